@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.daybreak</groupId>
+    <artifactId>daybreak</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>daybreak-planner</artifactId>
+  <description>The optimizer and the adaptive stager.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-engine</artifactId>
+    </dependency>
+  </dependencies>
+</project>

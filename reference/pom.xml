@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.daybreak</groupId>
+    <artifactId>daybreak</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>daybreak-reference</artifactId>
+  <description>The one-process run that defines the right answer.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-planner</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-task</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
