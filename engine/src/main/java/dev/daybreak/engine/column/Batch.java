@@ -1,0 +1,14 @@
+package dev.daybreak.engine.column;
+
+/**
+ * From 1 to {@link #MAX_ROWS} rows, with a column for each output of the operator that made them.
+ * Nobody but that operator writes to its arrays.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Batch(int rows, Column[] columns) {
+  public static final int MAX_ROWS = 2048;
+
+  public Column column(int index) {
+    return columns[index];
+  }
+}

@@ -1,0 +1,83 @@
+package dev.daybreak.engine.column;
+
+import org.jspecify.annotations.Nullable;
+
+/** Picks rows of a column into arrays that it reuses, so each result lasts until the next call. */
+public final class Gatherer {
+  private long[] values = {};
+  private long[] high = {};
+  private int[] positions = {};
+  private int[] lengths = {};
+  private boolean[] nulls = {};
+
+  /** The given rows of the source, in the same physical form. */
+  public Column gather(Column source, int[] rows, int count) {
+    boolean[] picked = gatherNulls(source.nulls(), rows, count);
+    return switch (source) {
+      case LongColumn column -> {
+        values = pick(column.values(), rows, count, values);
+        yield new LongColumn(values, picked);
+      }
+      case WideColumn column -> {
+        high = pick(column.high(), rows, count, high);
+        values = pick(column.low(), rows, count, values);
+        yield new WideColumn(high, values, picked);
+      }
+      case StringColumn column -> strings(column, rows, count, picked);
+      case DictionaryColumn column -> {
+        positions = pick(column.codes(), rows, count, positions);
+        yield new DictionaryColumn(column.dictionary(), positions, picked);
+      }
+    };
+  }
+
+  /** A column of strings as views, whichever form it has. */
+  public StringColumn flatten(Column source, int count) {
+    if (!(source instanceof DictionaryColumn(var dictionary, var codes, var isNull))) {
+      return (StringColumn) source;
+    }
+    StringColumn flat = strings(dictionary.values(), codes, count, isNull);
+    for (int row = 0; isNull != null && row < count; row++) {
+      lengths[row] = isNull[row] ? 0 : lengths[row];
+    }
+    return flat;
+  }
+
+  private StringColumn strings(StringColumn source, int[] rows, int count, boolean @Nullable [] isNull) {
+    positions = pick(source.starts(), rows, count, positions);
+    lengths = pick(source.lengths(), rows, count, lengths);
+    return new StringColumn(source.bytes(), positions, lengths, isNull);
+  }
+
+  private boolean @Nullable [] gatherNulls(boolean @Nullable [] source, int[] rows, int count) {
+    if (source == null) {
+      return null;
+    }
+    boolean[] target = nulls.length < count ? new boolean[capacity(count)] : nulls;
+    for (int i = 0; i < count; i++) {
+      target[i] = source[rows[i]];
+    }
+    nulls = target;
+    return target;
+  }
+
+  private static long[] pick(long[] source, int[] rows, int count, long[] scratch) {
+    long[] target = scratch.length < count ? new long[capacity(count)] : scratch;
+    for (int i = 0; i < count; i++) {
+      target[i] = source[rows[i]];
+    }
+    return target;
+  }
+
+  private static int[] pick(int[] source, int[] rows, int count, int[] scratch) {
+    int[] target = scratch.length < count ? new int[capacity(count)] : scratch;
+    for (int i = 0; i < count; i++) {
+      target[i] = source[rows[i]];
+    }
+    return target;
+  }
+
+  private static int capacity(int count) {
+    return Math.max(count, Batch.MAX_ROWS);
+  }
+}

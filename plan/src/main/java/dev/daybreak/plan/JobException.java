@@ -1,0 +1,28 @@
+package dev.daybreak.plan;
+
+import org.jspecify.annotations.Nullable;
+
+/** A failure whose message names the cause, for people to read. */
+public class JobException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final ErrorCode code;
+
+  public JobException(ErrorCode code, String message) {
+    this(code, message, null);
+  }
+
+  public JobException(ErrorCode code, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.code = code;
+  }
+
+  public ErrorCode code() {
+    return code;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+}

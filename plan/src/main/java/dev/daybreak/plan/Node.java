@@ -1,0 +1,144 @@
+package dev.daybreak.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * An operator with its inputs. Rows have no order, except straight out of a {@link Sort}.
+ *
+ * <p>Where the order of tied rows could show (limits, row numbers, offsets, ROWS frames), ties break
+ * on the input's remaining columns, left to right, ascending with nulls last.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Node {
+  List<Symbol> outputs();
+
+  /** An operator with one input. */
+  sealed interface Unary extends Node {
+    Node input();
+  }
+
+  /**
+   * The rows of a table that pass every filter.
+   *
+   * @param columns all that outputs and filters use; a symbol's name is its column's name
+   */
+  record Scan(int id, String table, List<Symbol> columns, List<Expr> filters, List<Symbol> outputs) implements Node {}
+
+  /** The rows that an earlier stage wrote. Each split's slices say which. */
+  record Read(int id, int stage, Mode mode, List<Symbol> outputs) implements Node {
+    /** How the rows are shared among the reading stage's splits. */
+    public enum Mode {
+      /** By bucket, so that equal keys meet. */
+      BY_BUCKET,
+      /** By producer, with no regard to keys. */
+      BY_PRODUCER,
+      /** Every split reads all. */
+      WHOLE
+    }
+  }
+
+  record Values(List<Symbol> outputs, List<List<Literal>> rows) implements Node {}
+
+  /** The rows for which every conjunct is true, cut down to the outputs. */
+  record Filter(Node input, List<Expr> conjuncts, List<Symbol> outputs) implements Unary {}
+
+  /** One expression for each output. A column that only passes through keeps its symbol. */
+  record Project(Node input, List<Symbol> outputs, List<Expr> exprs) implements Unary {}
+
+  /** Each row once for every list of expressions. All outputs are new symbols. */
+  record Expand(Node input, List<Symbol> outputs, List<List<Expr>> projections) implements Unary {}
+
+  /**
+   * A row for each distinct key. Without keys, and not partial, exactly one row.
+   *
+   * @param partial whether a key may come out more than once, because a later step merges them
+   */
+  record Aggregate(Node input, List<Symbol> keys, List<AggregateCall> calls, boolean partial) implements Unary {
+    @Override
+    public List<Symbol> outputs() {
+      return Stream.concat(keys.stream(), calls.stream().map(AggregateCall::output)).toList();
+    }
+  }
+
+  /**
+   * Rows match if all keys are equal and all of the residual is true.
+   *
+   * @param outputs any of the symbols of the sides that the kind emits, in any order
+   */
+  record Join(JoinKind kind, Node left, Node right, List<Key> keys, List<Expr> residual, List<Symbol> outputs)
+      implements Node {
+    /** Two columns of one type, or of two integer types, or of decimals with one scale. */
+    public record Key(Symbol left, Symbol right, boolean nullsMatch) {}
+
+    public List<Symbol> leftKeys() {
+      return keys.stream().map(Key::left).toList();
+    }
+
+    public List<Symbol> rightKeys() {
+      return keys.stream().map(Key::right).toList();
+    }
+  }
+
+  /** The input's columns, then one for each call. */
+  record Window(Node input, List<Symbol> partition, List<SortKey> order, List<WindowCall> calls) implements Unary {
+    @Override
+    public List<Symbol> outputs() {
+      return Stream.concat(input.outputs().stream(), calls.stream().map(WindowCall::output)).toList();
+    }
+  }
+
+  /**
+   * The first rows of each group, in no order.
+   *
+   * @param partial whether more rows may come out, because a later step cuts them
+   */
+  record TopPerGroup(Node input, List<Symbol> partition, List<SortKey> order, int limit, boolean partial)
+      implements Unary {
+    @Override
+    public List<Symbol> outputs() {
+      return input.outputs();
+    }
+  }
+
+  /** The rows in order, less the first {@code offset}, and at most {@code limit} of them. */
+  record Sort(Node input, List<SortKey> order, long offset, long limit) implements Unary {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+
+    @Override
+    public List<Symbol> outputs() {
+      return input.outputs();
+    }
+  }
+
+  /** All rows of all inputs, whose columns match the outputs, new symbols, by position and type. */
+  record Union(List<Node> inputs, List<Symbol> outputs) implements Node {}
+
+  /**
+   * One use of a subquery that is computed once. Uses with one id have equal inputs, and each names
+   * that input's columns, by position, with symbols of its own.
+   */
+  record Shared(int id, Node input, List<Symbol> outputs) implements Unary {}
+
+  /**
+   * A Bloom filter of the input's keys, as rows of one BINARY column. Those of several parts of an
+   * input together make the filter of the whole.
+   *
+   * @param bits the filter's size, a power of two
+   */
+  record BuildKeyFilter(Node input, List<Symbol> keys, int bits, Symbol output) implements Unary {
+    @Override
+    public List<Symbol> outputs() {
+      return List.of(output);
+    }
+  }
+
+  /** Drops some of the rows whose keys are not in the filter, which a {@link BuildKeyFilter} made. */
+  record KeyFilter(Node input, List<Symbol> keys, Node filter) implements Node {
+    @Override
+    public List<Symbol> outputs() {
+      return input.outputs();
+    }
+  }
+}

@@ -1,0 +1,8 @@
+package dev.daybreak.plan;
+
+/** One column of an ordering. */
+public record SortKey(Symbol symbol, boolean descending, boolean nullsFirst) {
+  public static SortKey ascending(Symbol symbol) {
+    return new SortKey(symbol, false, false);
+  }
+}

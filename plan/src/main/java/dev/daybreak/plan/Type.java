@@ -1,0 +1,85 @@
+package dev.daybreak.plan;
+
+/**
+ * A SQL type. Every type admits null.
+ *
+ * @param precision total digits of a decimal, otherwise 0
+ * @param scale digits after a decimal's point, otherwise 0
+ */
+public record Type(Kind kind, int precision, int scale) {
+  /** The family of a type. Each constant says how a value is held. */
+  public enum Kind {
+    /** A long: 0 or 1. */
+    BOOLEAN,
+    TINYINT,
+    SMALLINT,
+    INTEGER,
+    BIGINT,
+    /** The unscaled value: a long up to 18 digits, and up to 128 bits beyond. */
+    DECIMAL,
+    /** As {@link #DOUBLE}, always rounded to a value that a float can hold. */
+    FLOAT,
+    /** A long with the double's bits. Whatever makes a NaN makes the canonical one. */
+    DOUBLE,
+    /** A long: days since 1970-01-01. */
+    DATE,
+    /** A long: microseconds since midnight. */
+    TIME,
+    /** A long: microseconds since 1970-01-01 00:00, without a zone. */
+    TIMESTAMP,
+    /** A long: microseconds. Months are never a value, only an argument of date arithmetic. */
+    INTERVAL,
+    /** UTF-8, ordered by unsigned bytes. */
+    VARCHAR,
+    /** Bytes that only their maker reads, such as an aggregate's state. */
+    BINARY
+  }
+
+  public static final int MAX_PRECISION = 38;
+  public static final int MAX_LONG_PRECISION = 18;
+
+  public static final Type BOOLEAN = of(Kind.BOOLEAN);
+  public static final Type TINYINT = of(Kind.TINYINT);
+  public static final Type SMALLINT = of(Kind.SMALLINT);
+  public static final Type INTEGER = of(Kind.INTEGER);
+  public static final Type BIGINT = of(Kind.BIGINT);
+  public static final Type FLOAT = of(Kind.FLOAT);
+  public static final Type DOUBLE = of(Kind.DOUBLE);
+  public static final Type DATE = of(Kind.DATE);
+  public static final Type TIME = of(Kind.TIME);
+  public static final Type TIMESTAMP = of(Kind.TIMESTAMP);
+  public static final Type INTERVAL = of(Kind.INTERVAL);
+  public static final Type VARCHAR = of(Kind.VARCHAR);
+  public static final Type BINARY = of(Kind.BINARY);
+
+  public static Type of(Kind kind) {
+    return new Type(kind, 0, 0);
+  }
+
+  public static Type decimal(int precision, int scale) {
+    return new Type(Kind.DECIMAL, precision, scale);
+  }
+
+  public boolean integral() {
+    return kind == Kind.TINYINT || kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+  }
+
+  public boolean floating() {
+    return kind == Kind.FLOAT || kind == Kind.DOUBLE;
+  }
+
+  /** Whether values are strings of bytes, not numbers. */
+  public boolean bytes() {
+    return kind == Kind.VARCHAR || kind == Kind.BINARY;
+  }
+
+  /** Whether a value may need more than 64 bits. */
+  public boolean wide() {
+    return precision > MAX_LONG_PRECISION;
+  }
+
+  @Override
+  public String toString() {
+    return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
+  }
+}

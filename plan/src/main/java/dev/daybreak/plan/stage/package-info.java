@@ -1,0 +1,5 @@
+/** The stage graph: what the scheduler places and workers run. */
+@NullMarked
+package dev.daybreak.plan.stage;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,8 @@
+package dev.daybreak.plan.table;
+
+/** The formats that a job can read. */
+public enum TableFormat {
+  PARQUET,
+  CSV,
+  JSONL
+}
