@@ -10,7 +10,12 @@ import java.util.List;
  * @param distinct the optimizer rewrites these away, so the engine never sees one
  */
 public record AggregateCall(
-    Symbol output, AggregateFunction function, List<Symbol> args, List<Type> argTypes, boolean distinct, Step step) {
+    Symbol output,
+    AggregateFunction function,
+    List<Symbol> args,
+    List<Type> argTypes,
+    boolean distinct,
+    Step step) {
   /** What a call reads and writes. */
   public enum Step {
     VALUES_TO_RESULT,
@@ -27,9 +32,15 @@ public record AggregateCall(
     }
   }
 
-  public static AggregateCall of(Symbol output, AggregateFunction function, List<Symbol> args, boolean distinct) {
+  public static AggregateCall of(
+      Symbol output, AggregateFunction function, List<Symbol> args, boolean distinct) {
     return new AggregateCall(
-        output, function, args, args.stream().map(Symbol::type).toList(), distinct, Step.VALUES_TO_RESULT);
+        output,
+        function,
+        args,
+        args.stream().map(Symbol::type).toList(),
+        distinct,
+        Step.VALUES_TO_RESULT);
   }
 
   /** The type of the column that carries the state from one step to the next. */
@@ -39,7 +50,9 @@ public record AggregateCall(
       case MIN, MAX -> argTypes.getFirst();
       case SUM -> {
         Type arg = argTypes.getFirst();
-        yield arg.floating() || arg.wide() ? Type.BINARY : Type.decimal(Type.MAX_PRECISION, arg.scale());
+        yield arg.floating() || arg.wide()
+            ? Type.BINARY
+            : Type.decimal(Type.MAX_PRECISION, arg.scale());
       }
     };
   }

@@ -6,7 +6,9 @@ import java.math.BigInteger;
 public sealed interface Literal extends Expr {
   record Null(Type type) implements Literal {}
 
-  /** A value of any type that is neither floating nor bytes, as {@link Type.Kind} says it is held. */
+  /**
+   * A value of any type that is neither floating nor bytes, as {@link Type.Kind} says it is held.
+   */
   record Exact(Type type, BigInteger value) implements Literal {}
 
   record Real(Type type, double value) implements Literal {}

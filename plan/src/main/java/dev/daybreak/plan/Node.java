@@ -7,8 +7,8 @@ import java.util.stream.Stream;
 /**
  * An operator with its inputs. Rows have no order, except straight out of a {@link Sort}.
  *
- * <p>Where the order of tied rows could show (limits, row numbers, offsets, ROWS frames), ties break
- * on the input's remaining columns, left to right, ascending with nulls last.
+ * <p>Where the order of tied rows could show (limits, row numbers, offsets, ROWS frames), ties
+ * break on the input's remaining columns, left to right, ascending with nulls last.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Node {
@@ -24,7 +24,8 @@ public sealed interface Node {
    *
    * @param columns all that outputs and filters use; a symbol's name is its column's name
    */
-  record Scan(int id, String table, List<Symbol> columns, List<Expr> filters, List<Symbol> outputs) implements Node {}
+  record Scan(int id, String table, List<Symbol> columns, List<Expr> filters, List<Symbol> outputs)
+      implements Node {}
 
   /** The rows that an earlier stage wrote. Each split's slices say which. */
   record Read(int id, int stage, Mode mode, List<Symbol> outputs) implements Node {
@@ -55,7 +56,8 @@ public sealed interface Node {
    *
    * @param partial whether a key may come out more than once, because a later step merges them
    */
-  record Aggregate(Node input, List<Symbol> keys, List<AggregateCall> calls, boolean partial) implements Unary {
+  record Aggregate(Node input, List<Symbol> keys, List<AggregateCall> calls, boolean partial)
+      implements Unary {
     @Override
     public List<Symbol> outputs() {
       return Stream.concat(keys.stream(), calls.stream().map(AggregateCall::output)).toList();
@@ -67,7 +69,13 @@ public sealed interface Node {
    *
    * @param outputs any of the symbols of the sides that the kind emits, in any order
    */
-  record Join(JoinKind kind, Node left, Node right, List<Key> keys, List<Expr> residual, List<Symbol> outputs)
+  record Join(
+      JoinKind kind,
+      Node left,
+      Node right,
+      List<Key> keys,
+      List<Expr> residual,
+      List<Symbol> outputs)
       implements Node {
     /** Two columns of one type, or of two integer types, or of decimals with one scale. */
     public record Key(Symbol left, Symbol right, boolean nullsMatch) {}
@@ -82,10 +90,12 @@ public sealed interface Node {
   }
 
   /** The input's columns, then one for each call. */
-  record Window(Node input, List<Symbol> partition, List<SortKey> order, List<WindowCall> calls) implements Unary {
+  record Window(Node input, List<Symbol> partition, List<SortKey> order, List<WindowCall> calls)
+      implements Unary {
     @Override
     public List<Symbol> outputs() {
-      return Stream.concat(input.outputs().stream(), calls.stream().map(WindowCall::output)).toList();
+      return Stream.concat(input.outputs().stream(), calls.stream().map(WindowCall::output))
+          .toList();
     }
   }
 
@@ -94,7 +104,8 @@ public sealed interface Node {
    *
    * @param partial whether more rows may come out, because a later step cuts them
    */
-  record TopPerGroup(Node input, List<Symbol> partition, List<SortKey> order, int limit, boolean partial)
+  record TopPerGroup(
+      Node input, List<Symbol> partition, List<SortKey> order, int limit, boolean partial)
       implements Unary {
     @Override
     public List<Symbol> outputs() {
@@ -134,7 +145,9 @@ public sealed interface Node {
     }
   }
 
-  /** Drops some of the rows whose keys are not in the filter, which a {@link BuildKeyFilter} made. */
+  /**
+   * Drops some of the rows whose keys are not in the filter, which a {@link BuildKeyFilter} made.
+   */
   record KeyFilter(Node input, List<Symbol> keys, Node filter) implements Node {
     @Override
     public List<Symbol> outputs() {

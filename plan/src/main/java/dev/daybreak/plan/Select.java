@@ -10,8 +10,11 @@ import java.util.stream.IntStream;
  * @param order the query's ORDER BY, over the root's symbols; a LIMIT is a Sort inside the root
  * @param nextId the first id that the tree does not use
  */
-public record Select(Node root, List<Symbol> columns, List<String> names, List<SortKey> order, int nextId) {
+public record Select(
+    Node root, List<Symbol> columns, List<String> names, List<SortKey> order, int nextId) {
   public List<Field> fields() {
-    return IntStream.range(0, names.size()).mapToObj(i -> new Field(names.get(i), columns.get(i).type())).toList();
+    return IntStream.range(0, names.size())
+        .mapToObj(i -> new Field(names.get(i), columns.get(i).type()))
+        .toList();
   }
 }

@@ -61,7 +61,10 @@ public record Type(Kind kind, int precision, int scale) {
   }
 
   public boolean integral() {
-    return kind == Kind.TINYINT || kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+    return kind == Kind.TINYINT
+        || kind == Kind.SMALLINT
+        || kind == Kind.INTEGER
+        || kind == Kind.BIGINT;
   }
 
   public boolean floating() {

@@ -4,4 +4,5 @@ import org.jspecify.annotations.Nullable;
 
 /** Strings as positions in a dictionary. A null row's code is still a valid position. */
 @SuppressWarnings("ArrayRecordComponent")
-public record DictionaryColumn(Dictionary dictionary, int[] codes, boolean @Nullable [] nulls) implements Column {}
+public record DictionaryColumn(Dictionary dictionary, int[] codes, boolean @Nullable [] nulls)
+    implements Column {}

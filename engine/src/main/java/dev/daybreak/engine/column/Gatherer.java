@@ -43,7 +43,8 @@ public final class Gatherer {
     return flat;
   }
 
-  private StringColumn strings(StringColumn source, int[] rows, int count, boolean @Nullable [] isNull) {
+  private StringColumn strings(
+      StringColumn source, int[] rows, int count, boolean @Nullable [] isNull) {
     positions = pick(source.starts(), rows, count, positions);
     lengths = pick(source.lengths(), rows, count, lengths);
     return new StringColumn(source.bytes(), positions, lengths, isNull);

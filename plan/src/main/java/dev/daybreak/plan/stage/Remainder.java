@@ -15,5 +15,6 @@ import java.util.List;
  */
 public record Remainder(Node node, List<Input> inputs, long costMicros, int nextStage, int nextId) {
   /** What the stager remembers of a stage that it has cut. */
-  public record Input(int stage, List<Symbol> columns, Sink sink, int splits, int maxRange, double estimatedRows) {}
+  public record Input(
+      int stage, List<Symbol> columns, Sink sink, int splits, int maxRange, double estimatedRows) {}
 }

@@ -15,7 +15,8 @@ public sealed interface Sink {
   int buckets();
 
   /**
-   * By the top bits of the keys' hash, so bucket b of n is the same share of all keys in every stage.
+   * By the top bits of the keys' hash, so bucket b of n is the same share of all keys in every
+   * stage.
    *
    * @param buckets a power of two
    */

@@ -9,8 +9,23 @@ package dev.daybreak.plan.stage;
  * @param bytes an estimate of its size
  */
 public record Slice(
-    int read, int stage, int fromBucket, int toBucket, int fromSplit, int toSplit, boolean whole, long bytes) {
+    int read,
+    int stage,
+    int fromBucket,
+    int toBucket,
+    int fromSplit,
+    int toSplit,
+    boolean whole,
+    long bytes) {
   public Slice withBuckets(int from, int to) {
-    return new Slice(read, stage, from, to, fromSplit, toSplit, whole, bytes * (to - from) / (toBucket - fromBucket));
+    return new Slice(
+        read,
+        stage,
+        from,
+        to,
+        fromSplit,
+        toSplit,
+        whole,
+        bytes * (to - from) / (toBucket - fromBucket));
   }
 }

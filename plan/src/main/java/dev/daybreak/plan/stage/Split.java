@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The smallest unit of a stage's work. A leaf of the program that has nothing here is empty.
  *
- * @param lanes how many equal parts of its buckets the split takes in turn, so that each fits a cache
+ * @param lanes how many equal parts of its buckets the split takes in turn, so that each fits a
+ *     cache
  * @param costMicros an estimate of the slot time that it takes
  * @param rows for the output's encoders: the part of the sorted rows that is this split's
  */
-public record Split(List<TablePart> parts, List<Slice> slices, int lanes, long costMicros, @Nullable Rows rows) {
+public record Split(
+    List<TablePart> parts, List<Slice> slices, int lanes, long costMicros, @Nullable Rows rows) {
   /** What the scan with this id reads. */
   public record TablePart(int scan, List<FilePiece> pieces) {}
 

@@ -3,26 +3,38 @@ package dev.daybreak.plan.stage;
 import java.util.List;
 
 /**
- * A pipeline between barriers, with its work cut into splits. It is logged before it runs, and never
- * changes.
+ * A pipeline between barriers, with its work cut into splits. It is logged before it runs, and
+ * never changes.
  *
  * @param id never used twice in a job, and larger than those of the stages that it reads
  * @param label what it does, in a few words
  * @param splits at least one
- * @param maxRange the most splits that one run may cover, a power of two: later stages cut this one's
- *     output at multiples of it
+ * @param maxRange the most splits that one run may cover, a power of two: later stages cut this
+ *     one's output at multiples of it
  * @param outputBytes an estimate of the size of all its runs
  */
-public record Stage(int id, String label, Program program, List<Split> splits, int maxRange, long outputBytes) {
+public record Stage(
+    int id, String label, Program program, List<Split> splits, int maxRange, long outputBytes) {
   /** The stages whose runs this one reads, in order. */
   public List<Integer> inputs() {
-    return splits.stream().flatMap(split -> split.slices().stream()).map(Slice::stage).distinct().sorted().toList();
+    return splits.stream()
+        .flatMap(split -> split.slices().stream())
+        .map(Slice::stage)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** This stage, whose sink is an upload, as a new stage that writes to the target. */
   public Stage forUpload(int newId, Sink.Target target) {
     Sink.Upload upload = (Sink.Upload) program.sink();
     Sink sink = new Sink.Upload(upload.layout(), upload.encoded(), target);
-    return new Stage(newId, label, new Program(program.root(), sink, program.tables()), splits, maxRange, outputBytes);
+    return new Stage(
+        newId,
+        label,
+        new Program(program.root(), sink, program.tables()),
+        splits,
+        maxRange,
+        outputBytes);
   }
 }

@@ -18,9 +18,15 @@ import java.util.stream.IntStream;
  * @param hotKeys estimates, the hottest first
  * @param results in order of split
  */
-@SuppressWarnings("ArrayRecordComponent") // Nothing writes to the arrays, and boxes would triple them.
+@SuppressWarnings(
+    "ArrayRecordComponent") // Nothing writes to the arrays, and boxes would triple them.
 public record StageSummary(
-    long[] bucketRows, long[] bucketBytes, List<Bounds> bounds, List<Sample> samples, List<HotKey> hotKeys, List<Result> results) {
+    long[] bucketRows,
+    long[] bucketBytes,
+    List<Bounds> bounds,
+    List<Sample> samples,
+    List<HotKey> hotKeys,
+    List<Result> results) {
   private static final int MAX_SAMPLES = 1 << 16;
   private static final int MAX_HOT_KEYS = 4;
 
@@ -68,7 +74,10 @@ public record StageSummary(
         mergeBounds(parts),
         thinned(parts.stream().flatMap(part -> part.samples.stream()).toList()),
         mergeHotKeys(parts),
-        parts.stream().flatMap(part -> part.results.stream()).sorted(Comparator.comparingInt(Result::split)).toList());
+        parts.stream()
+            .flatMap(part -> part.results.stream())
+            .sorted(Comparator.comparingInt(Result::split))
+            .toList());
   }
 
   private static List<Bounds> mergeBounds(List<StageSummary> parts) {

@@ -14,5 +14,6 @@ public interface Stager {
    *
    * @param complete by stage: the summaries of those of the remainder's inputs that are complete
    */
-  Step advance(Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool);
+  Step advance(
+      Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool);
 }

@@ -9,4 +9,5 @@ import org.jspecify.annotations.Nullable;
  * @param distinct the number of distinct values, or 0 if unknown
  * @param averageBytes a value's size in memory
  */
-public record ColumnStats(@Nullable Literal min, @Nullable Literal max, long distinct, double averageBytes) {}
+public record ColumnStats(
+    @Nullable Literal min, @Nullable Literal max, long distinct, double averageBytes) {}

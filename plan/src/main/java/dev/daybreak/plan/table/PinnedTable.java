@@ -9,4 +9,5 @@ import java.util.Map;
  * @param rows an estimate
  * @param stats by column name
  */
-public record PinnedTable(TableSchema schema, List<PinnedFile> files, long rows, Map<String, ColumnStats> stats) {}
+public record PinnedTable(
+    TableSchema schema, List<PinnedFile> files, long rows, Map<String, ColumnStats> stats) {}

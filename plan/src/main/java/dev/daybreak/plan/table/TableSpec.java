@@ -5,7 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A table as a user gives it: a file, folder or glob, with whatever they declare of it. */
-public record TableSpec(String url, @Nullable TableFormat format, List<Field> columns, List<Field> partitionColumns) {
+public record TableSpec(
+    String url, @Nullable TableFormat format, List<Field> columns, List<Field> partitionColumns) {
   public static TableSpec of(String url) {
     return new TableSpec(url, null, List.of(), List.of());
   }
