@@ -328,6 +328,18 @@
   </build>
 
   <profiles>
+    <!-- Unchecked classes go elsewhere, or a later checked build would take them as up to date. -->
+    <profile>
+      <id>quick</id>
+      <activation>
+        <property>
+          <name>quick</name>
+        </property>
+      </activation>
+      <build>
+        <directory>${project.basedir}/target/quick</directory>
+      </build>
+    </profile>
     <!-- The formatter and the static checkers run unless -Dquick is given. -->
     <profile>
       <id>checked</id>
