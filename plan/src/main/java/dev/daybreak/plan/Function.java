@@ -1,36 +1,229 @@
 package dev.daybreak.plan;
 
-/** The scalar kernels. Unless a constant says otherwise, a null argument gives null. */
+/**
+ * The scalar kernels, with DuckDB's semantics. None converts its arguments: whoever builds a call
+ * inserts the casts. Unless a constant says otherwise, a null argument gives null.
+ *
+ * <p>In the signatures, T is any one type, Int is any integer type (each may differ), and Real is
+ * FLOAT or DOUBLE. A {@code literal} argument is a non-null {@link Literal} once constants are
+ * folded. A result that does not fit the call's type is an error.
+ */
 public enum Function {
-  /** Two or more booleans, in three-valued logic. */
+  // Logic. An argument raises no error for a row that the arguments before it have decided.
+
+  /** (BOOLEAN, BOOLEAN...) BOOLEAN, in three-valued logic. */
   AND,
-  /** Two or more booleans, in three-valued logic. */
+  /** (BOOLEAN, BOOLEAN...) BOOLEAN, in three-valued logic. */
   OR,
+  /** (BOOLEAN) BOOLEAN. */
   NOT,
-  /** Never null. */
+  /** (T) BOOLEAN, never null. */
   IS_NULL,
-  /** Never null. */
+  /** (T) BOOLEAN, never null. */
   IS_NOT_NULL,
-  /** This and the other comparisons take two values of one type. */
+  /** (BOOLEAN, T, BOOLEAN, T, ..., T) T: pairs of condition and result, then the last resort. */
+  CASE,
+  /** (T, T...) T: the first that is not null. */
+  COALESCE,
+  /** (VARCHAR) T: fails the job with this message. */
+  ERROR,
+
+  // Comparisons. Integer types may be mixed, and so may decimals of one scale. NaN equals itself
+  // and is above every other number, and the two zeros are equal.
+
+  /** (T, T) BOOLEAN, as are the next five. */
   EQUAL,
   NOT_EQUAL,
   LESS,
   LESS_EQUAL,
   GREATER,
   GREATER_EQUAL,
-  /** Equality in which null equals null. Never null. */
+  /** (T, T) BOOLEAN: equality in which null equals null. Never null. */
   NOT_DISTINCT,
-  /** A value, then literals of its type. */
+  /** (T, literal T...) BOOLEAN. The list may hold nulls. */
   IN,
-  /** Pairs of condition and result, then the result otherwise. */
-  CASE,
-  COALESCE,
-  /** To the call's type. */
+  /** (T, T...) T, skipping nulls. */
+  LEAST,
+  /** (T, T...) T, skipping nulls. */
+  GREATEST,
+
+  // Casts.
+
+  /**
+   * (any) to the call's type: among BOOLEAN and the numbers; anything to and from VARCHAR; DATE to
+   * TIMESTAMP; TIMESTAMP to DATE or TIME.
+   */
   CAST,
+  /** As {@link #CAST}, with null for a value that does not convert. */
+  TRY_CAST,
+  /**
+   * (any held as a long) any held as a long: the same long under another type, so a TIMESTAMP,
+   * INTERVAL or TIME to and from BIGINT microseconds, or a DATE to and from days.
+   */
+  REINTERPRET,
+
+  // Arithmetic.
+
+  /**
+   * (Real, Real) Real; or the sum of what two exact values hold, under the call's type: (Int, Int)
+   * Int, decimals of the result's scale and any precision, (DATE, Int) DATE, (TIMESTAMP, INTERVAL)
+   * TIMESTAMP, (INTERVAL, INTERVAL) INTERVAL, and (TIME, INTERVAL) TIME, which wraps at midnight.
+   */
   ADD,
+  /** As {@link #ADD}, and also (DATE, DATE) BIGINT and (TIMESTAMP, TIMESTAMP) INTERVAL. */
   SUBTRACT,
+  /**
+   * (Real, Real) Real, (Int, Int) Int, (INTERVAL, Int) INTERVAL, or any mix of integers and
+   * decimals whose scales add up to the result's.
+   */
   MULTIPLY,
+  /** (Real, Real) Real. Division by zero gives an infinity or NaN. */
   DIVIDE,
+  /** (Int, Int) Int, or exact values of one scale, towards zero. Null if the divisor is zero. */
+  INTEGER_DIVIDE,
+  /** (Real, Real) Real; or integers or decimals of one scale, where a divisor of 0 gives null. */
+  MODULO,
+  /** (T) T, for numbers and INTERVAL. */
   NEGATE,
-  LIKE
+  /** (T) T, for numbers and INTERVAL. */
+  ABS,
+  /** (number) Int. */
+  SIGN,
+  /**
+   * Half away from zero, to so many digits after the point, which may be negative: (Real, Int)
+   * Real, (Int, Int) Int, or (DECIMAL(p, s), literal Int d) DECIMAL(p, min(s, max(d, 0))).
+   */
+  ROUND,
+  /** As {@link #ROUND}, towards zero. */
+  TRUNCATE,
+  /** (Real) Real, or (DECIMAL(p, s)) DECIMAL(p, 0). */
+  FLOOR,
+  /** As {@link #FLOOR}. */
+  CEIL,
+  /** (Int, Int) Int, as are the next six. */
+  BIT_AND,
+  BIT_OR,
+  BIT_XOR,
+  SHIFT_LEFT,
+  SHIFT_RIGHT,
+  GCD,
+  LCM,
+  /** (Int) Int. */
+  BIT_COUNT,
+
+  // Mathematics. An argument outside the function's domain is an error.
+
+  /** (DOUBLE) DOUBLE, as are all up to TANH. */
+  SQRT,
+  CBRT,
+  EXP,
+  LN,
+  LOG2,
+  LOG10,
+  SIN,
+  COS,
+  TAN,
+  ASIN,
+  ACOS,
+  ATAN,
+  SINH,
+  COSH,
+  TANH,
+  /** (DOUBLE, DOUBLE) DOUBLE. */
+  ATAN2,
+  /** (DOUBLE, DOUBLE) DOUBLE. */
+  POWER,
+  /** (Real) BOOLEAN, as are the next two. */
+  IS_NAN,
+  IS_INFINITE,
+  IS_FINITE,
+
+  // Strings. Positions and lengths count code points, from 1.
+
+  /** (VARCHAR, VARCHAR...) VARCHAR: the operator ||, so null if any is. */
+  CONCAT,
+  /** (VARCHAR separator, VARCHAR...) VARCHAR, skipping null parts. */
+  CONCAT_WS,
+  /** (VARCHAR) BIGINT. */
+  LENGTH,
+  /** (VARCHAR) BIGINT, in bytes. */
+  OCTET_LENGTH,
+  /** (VARCHAR) VARCHAR, as are the next four. */
+  UPPER,
+  LOWER,
+  REVERSE,
+  MD5,
+  SHA256,
+  /** (VARCHAR, Int start [, Int length]) VARCHAR. */
+  SUBSTRING,
+  /** (VARCHAR, Int) VARCHAR. */
+  LEFT,
+  /** (VARCHAR, Int) VARCHAR. */
+  RIGHT,
+  /** (VARCHAR [, VARCHAR characters]) VARCHAR, as are the next two. */
+  TRIM,
+  LTRIM,
+  RTRIM,
+  /** (VARCHAR, Int length, VARCHAR padding) VARCHAR. */
+  LPAD,
+  /** As {@link #LPAD}. */
+  RPAD,
+  /** (VARCHAR, Int) VARCHAR. */
+  REPEAT,
+  /** (VARCHAR, VARCHAR from, VARCHAR to) VARCHAR. */
+  REPLACE,
+  /** (VARCHAR, VARCHAR from, VARCHAR to) VARCHAR. */
+  TRANSLATE,
+  /** (VARCHAR, VARCHAR separator, Int) VARCHAR. */
+  SPLIT_PART,
+  /** (VARCHAR, VARCHAR sought) BIGINT: where it first is, or 0. */
+  STRPOS,
+  /** (VARCHAR, VARCHAR) BOOLEAN, as are the next two. */
+  STARTS_WITH,
+  ENDS_WITH,
+  CONTAINS,
+  /** (VARCHAR) INTEGER: the first code point, or 0. */
+  ASCII,
+  /** (Int) VARCHAR. */
+  CHR,
+  /** (VARCHAR, VARCHAR) BIGINT, over bytes. */
+  LEVENSHTEIN,
+
+  // Patterns. Regular expressions are RE2's. Options are among c, i, l, s, m, n, p and g.
+
+  /** (VARCHAR, VARCHAR pattern [, VARCHAR escape]) BOOLEAN. ILIKE is LIKE of LOWERs. */
+  LIKE,
+  /** (VARCHAR, VARCHAR pattern, VARCHAR options) BOOLEAN: whether any part matches. */
+  REGEXP_MATCHES,
+  /** (VARCHAR, VARCHAR pattern, VARCHAR options) BOOLEAN: whether the whole matches. */
+  REGEXP_FULL_MATCH,
+  /** (VARCHAR, VARCHAR pattern, VARCHAR options, Int group) VARCHAR. */
+  REGEXP_EXTRACT,
+  /** (VARCHAR, VARCHAR pattern, VARCHAR options, VARCHAR replacement) VARCHAR. */
+  REGEXP_REPLACE,
+
+  // Dates and times. A part is one of the names of DatePart, as a literal VARCHAR.
+
+  /** (literal part, DATE or TIMESTAMP or TIME or INTERVAL) BIGINT; DOUBLE for EPOCH. */
+  DATE_PART,
+  /** (literal part, DATE or TIMESTAMP) DATE or TIMESTAMP, in any pairing. */
+  DATE_TRUNC,
+  /** (literal part, T start, T end) BIGINT, for DATE, TIMESTAMP and TIME: boundaries crossed. */
+  DATE_DIFF,
+  /** (literal part, TIMESTAMP start, TIMESTAMP end) BIGINT: whole parts between them. */
+  DATE_SUB,
+  /** (DATE, Int) DATE or (TIMESTAMP, Int) TIMESTAMP. The day is cut to the month's last. */
+  ADD_MONTHS,
+  /** (DATE) DATE. */
+  LAST_DAY,
+  /** (Int, Int, Int) DATE. */
+  MAKE_DATE,
+  /** (Int, Int, DOUBLE seconds) TIME. */
+  MAKE_TIME,
+  /** (TIMESTAMP, literal VARCHAR format) VARCHAR. Names of days and months are %A and %B. */
+  STRFTIME,
+  /** (VARCHAR, literal VARCHAR format) TIMESTAMP. */
+  STRPTIME,
+  /** As {@link #STRPTIME}, with null for text that does not match. */
+  TRY_STRPTIME
 }

@@ -1,0 +1,49 @@
+package dev.daybreak.plan;
+
+import java.util.List;
+import java.util.Locale;
+
+/** A field of a date or time, or a unit to count them in. */
+public enum DatePart {
+  MILLENNIUM("millennia", "millenniums", "mil", "mils"),
+  CENTURY("centuries", "cent", "c"),
+  DECADE("decades", "dec", "decs"),
+  YEAR("years", "yr", "yrs", "y"),
+  QUARTER("quarters"),
+  MONTH("months", "mon", "mons"),
+  WEEK("weeks", "w", "weekofyear"),
+  DAY("days", "d", "dayofmonth"),
+  HOUR("hours", "hr", "hrs", "h"),
+  MINUTE("minutes", "min", "mins", "m"),
+  SECOND("seconds", "sec", "secs", "s"),
+  MILLISECOND("milliseconds", "ms", "msec", "msecs"),
+  MICROSECOND("microseconds", "us", "usec", "usecs"),
+  /** Sunday is 0. */
+  DOW("dayofweek", "weekday"),
+  /** Monday is 1. */
+  ISODOW,
+  DOY("dayofyear"),
+  ISOYEAR,
+  YEARWEEK,
+  EPOCH;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<String> aliases;
+
+  DatePart(String... aliases) {
+    this.aliases = List.of(aliases);
+  }
+
+  /** The part with this name or alias, in any case. */
+  public static DatePart named(String name) {
+    for (DatePart part : values()) {
+      if (part.name().equalsIgnoreCase(name)
+          || part.aliases.contains(name.toLowerCase(Locale.ROOT))) {
+        return part;
+      }
+    }
+    throw new JobException(
+        ErrorCode.INVALID_ARGUMENT,
+        "'%s' is not a date part. Use one of %s.".formatted(name, List.of(values())));
+  }
+}
