@@ -1,0 +1,89 @@
+package dev.daybreak.api;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The API's routes, limits and JSON conventions. Each route names its request and its reply. */
+public final class Api {
+  /** POST {@link Submission} gives {@link JobStatus}; GET gives {@link JobList}. */
+  public static final String JOBS = "/v1/jobs";
+
+  /** GET gives {@link JobStatus}; with {@code ?wait_ms=N}, as soon as the job ends. */
+  public static final String JOB = "/v1/jobs/{id}";
+
+  /** GET gives {@link JobDetail}. */
+  public static final String JOB_DETAIL = "/v1/jobs/{id}/detail";
+
+  /** POST gives {@link JobStatus}, which says whether the job ended some other way first. */
+  public static final String JOB_CANCEL = "/v1/jobs/{id}/cancel";
+
+  /** POST {@link Watch} gives {@link JobList}. */
+  public static final String WATCH = "/v1/watch";
+
+  /** POST {@link Explanation.Request} gives {@link Explanation}. */
+  public static final String EXPLAIN = "/v1/explain";
+
+  /** GET gives a list of {@link NodeStatus}. */
+  public static final String NODES = "/v1/nodes";
+
+  /** PUT drains a worker, and DELETE gives it work again. */
+  public static final String NODE_DRAIN = "/v1/nodes/{name}/drain";
+
+  /** GET gives {@link PoolStatus}. */
+  public static final String POOL = "/v1/pool";
+
+  /** GET gives the token's {@link Identity}. Every coordinator answers. */
+  public static final String ME = "/v1/me";
+
+  /** PUT {@link TeamSettings}. */
+  public static final String TEAM = "/v1/teams/{team}";
+
+  /** GET gives a map from name to {@link TableDefinition}. */
+  public static final String TABLES = "/v1/teams/{team}/tables";
+
+  /** PUT {@link TableDefinition}, or DELETE. */
+  public static final String TABLE = "/v1/teams/{team}/tables/{name}";
+
+  /** POST {@link Token.Request} gives {@link Token}; GET gives a list of them, without secrets. */
+  public static final String TOKENS = "/v1/tokens";
+
+  /** DELETE revokes a token. */
+  public static final String TOKEN = "/v1/tokens/{id}";
+
+  /** GET gives {@link Health}, with no token. */
+  public static final String HEALTH = "/healthz";
+
+  /** As {@link #HEALTH}, with status 503 unless this coordinator is a voter and knows a leader. */
+  public static final String READY = "/readyz";
+
+  public static final String METRICS = "/metrics";
+  public static final String OPENAPI = "/openapi.json";
+
+  public static final String DEFAULT_TEAM = "default";
+  public static final int MAX_REQUEST_BYTES = 1 << 20;
+
+  /** A longer wait is cut to this. */
+  public static final long MAX_WAIT_MS = 30_000;
+
+  /** Names are snake_case, times are ISO 8601, and an absent list or map is empty. */
+  public static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(tools.jackson.databind.cfg.EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .enable(tools.jackson.databind.MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .withConfigOverride(List.class, lists -> lists.setNullHandling(emptyIfAbsent()))
+          .withConfigOverride(Map.class, maps -> maps.setNullHandling(emptyIfAbsent()))
+          .build();
+
+  private Api() {}
+
+  private static JsonSetter.Value emptyIfAbsent() {
+    return JsonSetter.Value.construct(Nulls.AS_EMPTY, Nulls.FAIL);
+  }
+}

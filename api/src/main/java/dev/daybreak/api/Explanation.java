@@ -1,0 +1,14 @@
+package dev.daybreak.api;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A query's optimised plan, as text. */
+public record Explanation(String plan) {
+  /** The parts of a {@link Submission} that decide its plan. */
+  public record Request(
+      String sql,
+      Map<String, TableDefinition> tables,
+      Map<String, Parameter> parameters,
+      @Nullable String team) {}
+}

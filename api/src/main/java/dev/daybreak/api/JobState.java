@@ -1,0 +1,24 @@
+package dev.daybreak.api;
+
+import java.util.Locale;
+
+/** Where a job is in its life. */
+public enum JobState {
+  /** The jobs that it comes after have not all succeeded. */
+  WAITING,
+  RUNNING,
+  /** The decision to publish is logged, so it is too late to cancel. */
+  COMMITTING,
+  SUCCEEDED,
+  FAILED,
+  CANCELLED;
+
+  public boolean ended() {
+    return this == SUCCEEDED || this == FAILED || this == CANCELLED;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.daybreak.api;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole pool.
+ *
+ * @param now by the leader's clock
+ * @param term grows with each new leader
+ * @param slotS since the cluster began; the difference of two readings describes a night
+ * @param forecast when the jobs that have not ended are expected to
+ * @param events the most recent, oldest first
+ */
+public record PoolStatus(
+    Instant now,
+    String leader,
+    long term,
+    int workers,
+    int slots,
+    int tasksRunning,
+    int jobsUnfinished,
+    SlotSeconds slotS,
+    @Nullable Instant forecast,
+    List<TeamShare> teams,
+    List<PoolEvent> events) {
+
+  /**
+   * One team's use of the pool.
+   *
+   * @param slotS used under this leader
+   */
+  public record TeamShare(
+      String team, double weight, int jobsUnfinished, int tasksRunning, double slotS) {}
+}

@@ -1,0 +1,40 @@
+package dev.daybreak.api;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job, as a client asks for it. Local paths must be absolute.
+ *
+ * @param tables by the names that the SQL uses; these hide the team's named tables
+ * @param parameters values for the SQL's {@code :name} placeholders
+ * @param output its extension gives the format
+ * @param team by default the token's, or {@code default} for an operator
+ * @param name a label for people
+ * @param key the same key from the same team gives the same job, so always send one when retrying
+ * @param after the ids of jobs that must succeed before this one's inputs are pinned
+ */
+public record Submission(
+    String sql,
+    Map<String, TableDefinition> tables,
+    Map<String, Parameter> parameters,
+    String output,
+    boolean overwrite,
+    @Nullable String team,
+    @Nullable String name,
+    @Nullable String key,
+    @Nullable Instant deadline,
+    List<String> after) {
+
+  /** A job with no options. */
+  public static Submission of(String sql, Map<String, TableDefinition> tables, String output) {
+    return new Submission(sql, tables, Map.of(), output, false, null, null, null, null, List.of());
+  }
+
+  public Submission withKey(String newKey) {
+    return new Submission(
+        sql, tables, parameters, output, overwrite, team, name, newKey, deadline, after);
+  }
+}
