@@ -27,18 +27,12 @@ public sealed interface Node {
   record Scan(int id, String table, List<Symbol> columns, List<Expr> filters, List<Symbol> outputs)
       implements Node {}
 
-  /** The rows that an earlier stage wrote. Each split's slices say which. */
-  record Read(int id, int stage, Mode mode, List<Symbol> outputs) implements Node {
-    /** How the rows are shared among the reading stage's splits. */
-    public enum Mode {
-      /** By bucket, so that equal keys meet. */
-      BY_BUCKET,
-      /** By producer, with no regard to keys. */
-      BY_PRODUCER,
-      /** Every split reads all. */
-      WHOLE
-    }
-  }
+  /**
+   * The rows that an earlier stage wrote. Each split's slices say which.
+   *
+   * @param whole whether every split reads them all
+   */
+  record Read(int id, int stage, boolean whole, List<Symbol> outputs) implements Node {}
 
   record Values(List<Symbol> outputs, List<List<Literal>> rows) implements Node {}
 
@@ -131,6 +125,20 @@ public sealed interface Node {
    * that input's columns, by position, with symbols of its own.
    */
   record Shared(int id, Node input, List<Symbol> outputs) implements Unary {}
+
+  /**
+   * The body's rows, given a definition that is computed once. The optimizer makes these of {@link
+   * Shared}.
+   */
+  record Let(int id, Node definition, Node body) implements Node {
+    @Override
+    public List<Symbol> outputs() {
+      return body.outputs();
+    }
+  }
+
+  /** Some columns of the definition of the enclosing {@link Let} with this id. */
+  record Use(int id, List<Symbol> outputs) implements Node {}
 
   /**
    * A Bloom filter of the input's keys, as rows of one BINARY column. Those of several parts of an

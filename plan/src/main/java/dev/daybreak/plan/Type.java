@@ -19,7 +19,7 @@ public record Type(Kind kind, int precision, int scale) {
     DECIMAL,
     /** As {@link #DOUBLE}, always rounded to a value that a float can hold. */
     FLOAT,
-    /** A long with the double's bits. Whatever makes a NaN makes the canonical one. */
+    /** A long with the double's bits. A column holds only the canonical NaN, and never -0.0. */
     DOUBLE,
     /** A long: days since 1970-01-01. */
     DATE,

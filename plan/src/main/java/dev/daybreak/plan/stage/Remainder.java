@@ -2,6 +2,7 @@ package dev.daybreak.plan.stage;
 
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.ColumnStats;
 import java.util.List;
 
 /**
@@ -16,5 +17,11 @@ import java.util.List;
 public record Remainder(Node node, List<Input> inputs, long costMicros, int nextStage, int nextId) {
   /** What the stager remembers of a stage that it has cut. */
   public record Input(
-      int stage, List<Symbol> columns, Sink sink, int splits, int maxRange, double estimatedRows) {}
+      int stage,
+      List<Symbol> columns,
+      Sink sink,
+      int splits,
+      int maxRange,
+      double estimatedRows,
+      List<ColumnStats> estimates) {}
 }
