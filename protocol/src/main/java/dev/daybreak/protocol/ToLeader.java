@@ -1,0 +1,94 @@
+package dev.daybreak.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.StageSummary;
+import java.util.List;
+
+/** What a worker tells the leader, in the sessions that {@link ToWorker} describes. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ToLeader {
+  /**
+   * The first message of a session: all that the worker has. Requests of earlier sessions are void.
+   * Tasks that are waiting for lost inputs send {@link InputsMissing} again after it.
+   *
+   * @param incarnation differs each time that the process starts
+   * @param memoryBytes the size of its memory pool
+   * @param poolSize from the last {@link ToWorker.Ping} of any leader, or 0
+   * @param jobs every job of which it keeps anything, so that those which ended can be dropped
+   * @param tasks those that have not had their last message
+   */
+  record Register(
+      Peer peer,
+      long incarnation,
+      int slots,
+      long memoryBytes,
+      Disk disk,
+      int poolSize,
+      List<String> jobs,
+      List<HeldRuns> runs,
+      List<HeldTask> tasks)
+      implements ToLeader {}
+
+  /** The answer to a ping. */
+  record Heartbeat(long ping, Disk disk) implements ToLeader {}
+
+  /** The task has its inputs and has taken a slot. */
+  record TaskStarted(long task) implements ToLeader {}
+
+  /**
+   * The task's run is sealed, and can be fetched.
+   *
+   * @param slotMicros how long it held its slot
+   * @param waitMicros the part of that in which it was blocked, such as on the store
+   * @param bytes the size of the run
+   */
+  record TaskFinished(long task, long slotMicros, long waitMicros, long bytes)
+      implements ToLeader {}
+
+  /** The task left no run. The code's fault decides whether it is tried again, and where. */
+  record TaskFailed(long task, ErrorCode code, String message, long slotMicros)
+      implements ToLeader {}
+
+  /** The task was taken back or cancelled, and left no run. */
+  record TaskReturned(long task, long slotMicros) implements ToLeader {}
+
+  /**
+   * Every known holder has answered or failed, and the task still lacks some of a stage. It keeps
+   * what it has and waits, with no slot, for {@link ToWorker.Holders}. If it lacks anything after
+   * asking those, it says so again.
+   *
+   * @param ranges splits that no run it found covers; they need not be aligned
+   * @param unreachable the holders that failed to answer
+   */
+  record InputsMissing(long task, StageId stage, List<Range> ranges, List<String> unreachable)
+      implements ToLeader {}
+
+  /**
+   * Runs are missing or fail their checksums. The holder says so when it finds out, as does a
+   * worker that fetched bad bytes from it, before any {@link InputsMissing} that results.
+   */
+  record RunsLost(String holder, List<RunId> runs) implements ToLeader {}
+
+  /** The answer to {@link ToWorker.Summarize}. */
+  record Summarized(long request, StageSummary summary) implements ToLeader {}
+
+  /**
+   * The answer to {@link ToWorker.CopyRuns}.
+   *
+   * @param runs those that the worker now holds, which is none if the copy failed
+   */
+  record RunsCopied(long request, List<RunId> runs) implements ToLeader {}
+
+  /** The space for runs, fetched blocks and spills. */
+  record Disk(long usedBytes, long capacityBytes) {}
+
+  /** A worker's runs of one stage. */
+  record HeldRuns(StageId stage, List<HeldRun> runs) {}
+
+  /** A sealed run, made here or copied. */
+  record HeldRun(Range range, long bytes) {}
+
+  /** A task that is gathering, queued or running. */
+  record HeldTask(long task, RunId run, boolean started) {}
+}

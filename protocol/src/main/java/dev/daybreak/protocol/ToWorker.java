@@ -1,0 +1,100 @@
+package dev.daybreak.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.daybreak.plan.stage.Program;
+import dev.daybreak.plan.stage.Split;
+import java.util.List;
+
+/**
+ * What the leader tells a worker.
+ *
+ * <p>A link delivers in order and loses nothing until it breaks. A <em>session</em> starts with
+ * {@link Lead} and lasts until the next one, or until its link breaks. A worker obeys only the link
+ * of its current session. Its tasks and runs outlive sessions: with no leader it carries on, and
+ * drops what it would have reported, because the next {@link ToLeader.Register} says it all.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ToWorker {
+  /**
+   * Starts a session, unless the worker has seen a higher term. The worker answers at once with
+   * {@link ToLeader.Register}; the leader sends nothing more until then. It comes again in the same
+   * term when the leader has given the worker up as silent.
+   */
+  record Lead(long term) implements ToWorker {}
+
+  /**
+   * Asks for a {@link ToLeader.Heartbeat} at once. Only answered pings count as signs of life, so a
+   * cut in either direction is noticed.
+   *
+   * @param poolSize how many workers are registered; the next leader is told, and waits for them
+   */
+  record Ping(long number, int poolSize) implements ToWorker {}
+
+  /**
+   * Comes once a session, before the stage's first task. The worker keeps it until the job ends.
+   *
+   * @param inputs the stages that its slices name by number
+   */
+  record DefineStage(StageId stage, Program program, List<StageId> inputs) implements ToWorker {}
+
+  /**
+   * These workers, which may include the receiver, hold runs of the stage. They are <em>added</em>
+   * to the holders that it knows, and each is to be asked, or asked <em>again</em>, by every task
+   * that still lacks some of the stage. All holders come before the session's first task that reads
+   * the stage. Later messages answer {@link ToLeader.InputsMissing}, or announce repairs.
+   */
+  record Holders(StageId stage, List<Peer> holders) implements ToWorker {}
+
+  /**
+   * These workers are gone or silent. Requests to them fail now, and they are forgotten as holders
+   * of every stage until a {@link Holders} names them again.
+   */
+  record PeersLost(List<String> workers) implements ToWorker {}
+
+  /**
+   * Gather the splits' slices, then take a slot and make the run. Every task gets exactly one last
+   * message: {@link ToLeader.TaskFinished}, {@link ToLeader.TaskFailed} or {@link
+   * ToLeader.TaskReturned}. The worker may already hold the run, or be making it for another task.
+   *
+   * @param task never used twice, even by another leader
+   * @param splits those of the run's range, in order
+   * @param priority of the tasks that have their inputs, the lowest starts first, then the oldest
+   * @param alone once it has its inputs no other task starts, and it starts when none is running
+   */
+  record RunTask(long task, RunId run, List<Split> splits, int priority, boolean alone)
+      implements ToWorker {}
+
+  /** Return the task if it has not taken a slot yet. Otherwise, or if it is unknown, do nothing. */
+  record TakeBack(long task) implements ToWorker {}
+
+  /** Return the task, stopping it first if it is running. If it is unknown, do nothing. */
+  record CancelTask(long task) implements ToWorker {}
+
+  /**
+   * Asks for the merged summary of these disjoint runs. The answer is {@link ToLeader.Summarized},
+   * or {@link ToLeader.RunsLost} naming those that the worker does not have.
+   */
+  record Summarize(long request, StageId stage, List<Range> ranges) implements ToWorker {}
+
+  /**
+   * Fetch these whole runs, with their summaries, and hold them like one's own. Takes no slot. The
+   * answer is one {@link ToLeader.RunsCopied}.
+   */
+  record CopyRuns(long request, Peer from, List<RunId> runs) implements ToWorker {}
+
+  /**
+   * A hint that tasks will read these buckets here: fetch what the holders have of them so far, if
+   * there is room, and keep it for those tasks. It takes no slot and has no answer.
+   */
+  record PullEarly(StageId stage, int fromBucket, int toBucket, List<Peer> holders)
+      implements ToWorker {}
+
+  /** Delete these runs. Has no answer. */
+  record DropRuns(List<RunId> runs) implements ToWorker {}
+
+  /**
+   * The job has ended: stop its tasks, and delete everything of it, including runs that are sealed
+   * or copied later. Its tasks and requests need no answer, and any that comes is ignored.
+   */
+  record DropJob(String job) implements ToWorker {}
+}

@@ -1,0 +1,35 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.ToWorker;
+import java.util.List;
+
+/** What the scheduler asks of its host. */
+public sealed interface Command {
+  /** Send these in order on the worker's current link, or drop them if it has none. */
+  record Send(String worker, List<ToWorker> messages) implements Command {}
+
+  /** A wanted stage is complete, and this describes one exact cover of it. */
+  record StageComplete(String job, int stage, StageSummary summary) implements Command {}
+
+  /**
+   * The job cannot go on through this stage, which is no longer wanted. The host either ends the
+   * job or, as for an upload that has gone, adds a stage in its place.
+   */
+  record StageFailed(String job, int stage, ErrorCode code, String message) implements Command {}
+
+  /** Most workers have been out of reach for a while: another coordinator should lead. */
+  record HandOver(String reason) implements Command {}
+
+  /** Something for the pool's timeline, such as a lost worker and what it cost. */
+  record Notice(Kind kind, String worker, String text, List<String> jobs) implements Command {
+    /** What happened to the worker. */
+    public enum Kind {
+      JOINED,
+      LOST,
+      BENCHED,
+      DRAINED
+    }
+  }
+}

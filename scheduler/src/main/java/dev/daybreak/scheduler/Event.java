@@ -1,0 +1,54 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.ToLeader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the scheduler's host tells it. Events about a job that it does not have are ignored. */
+public sealed interface Event {
+  /**
+   * A job is live. A new leader adds every live job, with its logged stages, before any event about
+   * a worker: runs of other jobs and stages are deleted.
+   *
+   * @param deadlineMicros on the clock that is passed to {@link Scheduler#step}
+   * @param inherited whether an earlier leader may have run some of it, so that it must wait until
+   *     the workers have said what they hold
+   */
+  record JobAdded(String job, String team, @Nullable Long deadlineMicros, boolean inherited)
+      implements Event {}
+
+  /**
+   * Stages have been logged, each after those that it reads.
+   *
+   * @param wanted every stage of the job, old or new, that must be complete and stay so: the
+   *     remainder's inputs, or in the end the current upload stage. Each is reported complete once.
+   *     Any other stage runs only as far as a wanted one needs it, so leaving a stage out retires
+   *     it.
+   * @param laterCostMicros an estimate of the slot time of the stages that are still to be added
+   */
+  record StagesAdded(
+      String job, List<LoggedStage> stages, List<Integer> wanted, long laterCostMicros)
+      implements Event {}
+
+  /** A stage, with the digest of the decisions behind it. */
+  record LoggedStage(Stage stage, String digest) {}
+
+  /** The job's end is logged, however it ended. Everything of it is stopped and deleted. */
+  record JobEnded(String job) implements Event {}
+
+  /** Sets a team's weight, which is 1 until then. */
+  record TeamWeighted(String team, double weight) implements Event {}
+
+  /** A link to the worker is open: a new one, or one that was open when this leader began. */
+  record WorkerConnected(String worker) implements Event {}
+
+  /** The worker's link has broken. Nothing more from that link may be passed on. */
+  record WorkerDisconnected(String worker) implements Event {}
+
+  /** A message on the worker's current link. */
+  record Received(String worker, ToLeader message) implements Event {}
+
+  /** Starts or stops moving all work and needed runs off a worker. */
+  record Drain(String worker, boolean draining) implements Event {}
+}

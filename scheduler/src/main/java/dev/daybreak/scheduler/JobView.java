@@ -1,0 +1,37 @@
+package dev.daybreak.scheduler;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's progress under this leader. Times are on the scheduler's clock.
+ *
+ * @param waitingFor what keeps it from running, if anything does
+ * @param forecastMicros when it is expected to end; null while the pool is empty
+ * @param late whether the forecast is past its deadline
+ * @param progress an estimate from 0 to 1
+ */
+public record JobView(
+    @Nullable String waitingFor,
+    @Nullable Long startedMicros,
+    @Nullable Long forecastMicros,
+    boolean late,
+    double progress,
+    int crew,
+    SlotTime slotTime,
+    List<StageView> stages) {
+
+  /** One stage's progress. */
+  public record StageView(
+      int id,
+      int splits,
+      int splitsDone,
+      int splitsRedone,
+      int tasksRunning,
+      @Nullable String waitingFor,
+      @Nullable Long startedMicros,
+      @Nullable Long finishedMicros,
+      SlotTime slotTime,
+      long medianTaskMicros,
+      long maxTaskMicros) {}
+}

@@ -1,0 +1,37 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.Peer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pool under this leader. Times are on the scheduler's clock, and totals start with it.
+ *
+ * @param idleMicros the registered slots' time that no task has accounted for
+ * @param starvedMicros the part of that in which some split was ready to run, or waiting in a queue
+ * @param forecastMicros when the live jobs are expected to have ended; null if there are none
+ */
+public record PoolView(
+    SlotTime slotTime,
+    long idleMicros,
+    long starvedMicros,
+    @Nullable Long forecastMicros,
+    List<WorkerView> workers,
+    List<TeamView> teams) {
+
+  /** A worker that has registered with this leader at some time. */
+  public record WorkerView(Peer peer, State state, int slots, int tasksRunning, long storedBytes) {}
+
+  /** Whether a worker is used. */
+  public enum State {
+    UP,
+    /** Silent, or left without work for a while because of its faults. */
+    SUSPECT,
+    DRAINING,
+    DRAINED,
+    DOWN
+  }
+
+  /** One team's use of the pool. */
+  public record TeamView(String team, double weight, int jobs, int tasksRunning, long slotMicros) {}
+}
