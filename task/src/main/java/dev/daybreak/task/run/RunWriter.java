@@ -1,0 +1,104 @@
+package dev.daybreak.task.run;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.daybreak.engine.block.BlockSink;
+import dev.daybreak.engine.spill.DiskFaultException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** Writes one run file, on one thread. Closing it before it is sealed deletes the file. */
+public final class RunWriter implements BlockSink, AutoCloseable {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private final Path path;
+  private final FileChannel channel;
+  private final Arena arena;
+  private final ByteBuffer buffer;
+  private final RunIndex.Builder index = new RunIndex.Builder();
+  private final CRC32C crc = new CRC32C();
+  private boolean sealed;
+
+  /** Creates the file, which must not exist. */
+  public RunWriter(Path path) {
+    this.path = path;
+    try {
+      channel = FileChannel.open(path, CREATE_NEW, WRITE);
+    } catch (IOException e) {
+      throw new DiskFaultException("create " + path, e);
+    }
+    arena = Arena.ofConfined();
+    buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
+  }
+
+  @Override
+  public void append(int bucket, int rows, byte[] bytes, int offset, int length) {
+    if (!channel.isOpen()) {
+      throw new IllegalStateException("A block came after the end of the run " + path);
+    }
+    crc.reset();
+    crc.update(bytes, offset, length);
+    index.add(bucket, rows, length, (int) crc.getValue());
+    try {
+      write(bytes, offset, length);
+    } catch (IOException e) {
+      throw new DiskFaultException("write " + path, e);
+    }
+  }
+
+  /**
+   * Ends the run.
+   *
+   * @param label stored with it, for {@link RunFile#load}: workers put its name and summary here
+   */
+  public RunFile seal(byte[] label) {
+    RunIndex built = index.build();
+    byte[] tail = RunFile.tail(built, label);
+    try {
+      write(tail, 0, tail.length);
+      flush();
+      channel.close();
+    } catch (IOException e) {
+      throw new DiskFaultException("write " + path, e);
+    }
+    sealed = true;
+    return new RunFile(path, built);
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+    if (!sealed) {
+      try (channel) {
+        Files.deleteIfExists(path);
+      } catch (IOException e) {
+        throw new DiskFaultException("delete " + path, e);
+      }
+    }
+  }
+
+  private void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int done = 0; done < length; ) {
+      int count = Math.min(length - done, buffer.remaining());
+      buffer.put(bytes, offset + done, count);
+      done += count;
+      if (!buffer.hasRemaining()) {
+        flush();
+      }
+    }
+  }
+
+  private void flush() throws IOException {
+    buffer.flip();
+    while (buffer.hasRemaining()) {
+      channel.write(buffer);
+    }
+    buffer.clear();
+  }
+}
