@@ -1,0 +1,44 @@
+package dev.daybreak.wire;
+
+import java.io.InputStream;
+import java.io.OutputStream;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.dataformat.smile.SmileMapper;
+import tools.jackson.dataformat.smile.SmileWriteFeature;
+
+/**
+ * Turns records into bytes and back, as Smile (binary JSON). The bytes can name only the permitted
+ * subtypes of a sealed interface, never an arbitrary class. Malformed bytes throw {@link
+ * tools.jackson.core.JacksonException}.
+ */
+public final class Codec {
+  private static final SmileMapper MAPPER =
+      SmileMapper.builder()
+          .enable(SmileWriteFeature.CHECK_SHARED_STRING_VALUES)
+          .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
+          // A record's isSomething() method is written as a property, and has no component.
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private Codec() {}
+
+  public static byte[] encode(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  public static <T> T decode(byte[] bytes, Class<T> type) {
+    return MAPPER.readValue(bytes, type);
+  }
+
+  public static <T> T decode(byte[] bytes, int offset, int length, Class<T> type) {
+    return MAPPER.readValue(bytes, offset, length, type);
+  }
+
+  static void encode(Object value, OutputStream out) {
+    MAPPER.writeValue(out, value);
+  }
+
+  static <T> T decode(InputStream in, Class<T> type) {
+    return MAPPER.readValue(in, type);
+  }
+}

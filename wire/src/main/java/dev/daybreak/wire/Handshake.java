@@ -1,0 +1,100 @@
+package dev.daybreak.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of every connection. Each end sends its version and a fresh challenge, then answers the
+ * other's challenge with the cluster's secret. No message is parsed before both have passed.
+ */
+final class Handshake extends ByteToMessageDecoder {
+  /** Changes whenever a message between nodes changes its meaning. */
+  static final int VERSION = 1;
+
+  static final int MAGIC = 0x44425257;
+  private static final int CHALLENGE_BYTES = 16;
+  private static final int PROOF_BYTES = 32;
+  private static final int TIME_LIMIT_SECONDS = 15;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final NodeCredentials credentials;
+  private final boolean server;
+  private final Consumer<Channel> whenTrusted;
+  private final byte[] ourChallenge = new byte[CHALLENGE_BYTES];
+  private byte @Nullable [] theirChallenge;
+
+  Handshake(NodeCredentials credentials, boolean server, Consumer<Channel> whenTrusted) {
+    this.credentials = credentials;
+    this.server = server;
+    this.whenTrusted = whenTrusted;
+    RANDOM.nextBytes(ourChallenge);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    ByteBuf greeting = context.alloc().ioBuffer().writeInt(MAGIC).writeInt(VERSION);
+    var _ = context.writeAndFlush(greeting.writeBytes(ourChallenge));
+    Runnable giveUp =
+        () -> {
+          if (!context.isRemoved()) {
+            var _ = context.close();
+          }
+        };
+    var _ = context.executor().schedule(giveUp, TIME_LIMIT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    if (!context.channel().isOpen()) {
+      in.skipBytes(in.readableBytes());
+    } else if (theirChallenge == null) {
+      if (in.readableBytes() >= 2 * Integer.BYTES + CHALLENGE_BYTES) {
+        checkGreeting(in.readInt(), in.readInt());
+        theirChallenge = ByteBufUtil.getBytes(in.readSlice(CHALLENGE_BYTES));
+        byte[] proof = proof(server, ourChallenge, theirChallenge);
+        var _ = context.writeAndFlush(context.alloc().ioBuffer().writeBytes(proof));
+      }
+    } else if (in.readableBytes() >= PROOF_BYTES) {
+      byte[] proof = ByteBufUtil.getBytes(in.readSlice(PROOF_BYTES));
+      if (!MessageDigest.isEqual(proof, proof(!server, theirChallenge, ourChallenge))) {
+        throw new DecoderException(
+            "it has another cluster's secret. Give every node the same credentials folder.");
+      }
+      whenTrusted.accept(context.channel());
+      context.pipeline().remove(this);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Transport.closeAfter(context.channel(), cause);
+  }
+
+  private static void checkGreeting(int magic, int version) {
+    if (magic != MAGIC) {
+      throw new DecoderException(
+          "it is not a Daybreak node, or only one end uses TLS. Check address and credentials.");
+    }
+    if (version != VERSION) {
+      throw new DecoderException(
+          "it speaks protocol version %d, and this node %d. Run the same release on every node."
+              .formatted(version, VERSION));
+    }
+  }
+
+  // The role is signed too, so that an end's own proof cannot be sent back to it.
+  private byte[] proof(boolean ofServer, byte[] proversChallenge, byte[] checkersChallenge) {
+    return credentials.sign(
+        new byte[] {(byte) (ofServer ? 1 : 0)}, proversChallenge, checkersChallenge);
+  }
+}

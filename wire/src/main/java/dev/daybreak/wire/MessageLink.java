@@ -1,0 +1,119 @@
+package dev.daybreak.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A {@link Link} on an authenticated channel. It pings when idle, and closes after silence. */
+final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
+  private static final int PING_SECONDS = 2;
+  private static final int SILENCE_SECONDS = 12;
+  private static final long MAX_UNSENT_BYTES = 2L * Frames.MAX_MESSAGE_BYTES;
+
+  private final Channel channel;
+  private final Class<I> incoming;
+  private final Listener<I, O> listener;
+  private final Queue<O> outbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean flushIsDue = new AtomicBoolean();
+
+  private MessageLink(Channel channel, Class<I> incoming, Listener<I, O> listener) {
+    this.channel = channel;
+    this.incoming = incoming;
+    this.listener = listener;
+  }
+
+  static <I, O> void attach(Channel channel, Class<I> incoming, Listener<I, O> listener) {
+    MessageLink<I, O> link = new MessageLink<>(channel, incoming, listener);
+    channel.pipeline().addLast(new IdleStateHandler(SILENCE_SECONDS, PING_SECONDS, 0), link);
+    listener.opened(link);
+  }
+
+  @Override
+  public void send(O message) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    outbox.add(message);
+    if (flushIsDue.compareAndSet(false, true)) {
+      try {
+        channel.eventLoop().execute(this::flush);
+      } catch (RejectedExecutionException closing) {
+        outbox.clear();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    var _ = channel.close();
+  }
+
+  /** Writes all that has been queued with one system call. */
+  private void flush() {
+    flushIsDue.set(false);
+    try {
+      for (O message = outbox.poll(); message != null; message = outbox.poll()) {
+        var _ = channel.write(Frames.encode(channel.alloc(), message), channel.voidPromise());
+      }
+      channel.flush();
+      if (channel.isOpen() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+        throw new IOException("the other end has stopped reading");
+      }
+    } catch (IOException | RuntimeException e) {
+      Transport.closeAfter(channel, e);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    // Invariant: nothing is delivered after a message that failed, or there would be a gap.
+    boolean intact = false;
+    try {
+      for (I message; channel.isOpen() && (message = Frames.decode(in, incoming)) != null; ) {
+        listener.received(this, message);
+      }
+      intact = true;
+    } finally {
+      if (!intact) {
+        in.skipBytes(in.readableBytes());
+      }
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent idle) {
+      if (idle.state() == IdleState.WRITER_IDLE) {
+        var _ = channel.writeAndFlush(Frames.ping(channel.alloc()), channel.voidPromise());
+      } else {
+        close();
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    listener.closed(this);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Transport.closeAfter(channel, cause);
+  }
+
+  @Override
+  public String toString() {
+    return "link to " + channel.remoteAddress();
+  }
+}

@@ -1,0 +1,17 @@
+package dev.daybreak.wire;
+
+import java.nio.file.Path;
+
+/**
+ * A cluster's PEM files.
+ *
+ * @param authority the only certificate that nodes and clients trust
+ * @param certificate every node's, as server and as client. It names the coordinators' hosts
+ * @param key the certificate's, in PKCS #8
+ */
+public record TlsFiles(Path authority, Path certificate, Path key) {
+  static TlsFiles in(Path folder) {
+    return new TlsFiles(
+        folder.resolve("ca.pem"), folder.resolve("node.pem"), folder.resolve("node.key"));
+  }
+}

@@ -1,0 +1,202 @@
+package dev.daybreak.wire;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Network threads and the connections on them. Both ends of every connection prove that they hold
+ * the cluster's credentials, and use mutual TLS if those have a certificate.
+ */
+public final class Transport implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+  private static final int CONNECT_LIMIT_MILLIS = 3000;
+  private static final int FIRST_RETRY_MILLIS = 50;
+  private static final int LAST_RETRY_MILLIS = 800;
+  private static final int BACKLOG = 4096;
+
+  private final NodeCredentials credentials;
+  private final EventLoopGroup threads;
+  private final @Nullable SslContext serverTls;
+  private final @Nullable SslContext clientTls;
+
+  /** Starts threads whose names begin with {@code name}. */
+  public Transport(NodeCredentials credentials, String name, int threadCount) {
+    this.credentials = credentials;
+    TlsFiles tls = credentials.tls();
+    serverTls = tls == null ? null : tlsContext(tls, true);
+    clientTls = tls == null ? null : tlsContext(tls, false);
+    threads =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+
+  /** Accepts links until this transport closes, and returns the address that it listens on. */
+  public <I, O> InetSocketAddress serve(
+      InetSocketAddress bind, Class<I> incoming, Link.Listener<I, O> listener) {
+    return listen(bind, channel -> MessageLink.attach(channel, incoming, listener));
+  }
+
+  /** Keeps a link to the address, and opens another whenever it closes. */
+  public <I, O> void keepConnected(
+      InetSocketAddress address, Class<I> incoming, Link.Listener<I, O> listener) {
+    credentials.requireTlsOffLoopback(address);
+    reconnect(address, channel -> MessageLink.attach(channel, incoming, listener), 0);
+  }
+
+  /** Hands over each accepted channel, on its own thread, once the other end is trusted. */
+  public InetSocketAddress listen(InetSocketAddress bind, Consumer<Channel> whenTrusted) {
+    credentials.requireTlsOffLoopback(bind);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(initializer(true, whenTrusted))
+            .bind(bind)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot listen on %s:%d (%s). Choose another address or port."
+              .formatted(bind.getHostString(), bind.getPort(), bound.cause()),
+          bound.cause());
+    }
+    return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  /**
+   * Starts to connect, and hands over the channel, on its own thread, once the other end is
+   * trusted. Every failure closes the returned channel.
+   */
+  public Channel connect(String host, int port, Consumer<Channel> whenTrusted) {
+    InetSocketAddress address = new InetSocketAddress(host, port);
+    credentials.requireTlsOffLoopback(address);
+    return new Bootstrap()
+        .group(threads)
+        .channel(NioSocketChannel.class)
+        .disableResolver()
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_LIMIT_MILLIS)
+        .handler(initializer(false, whenTrusted))
+        .connect(address)
+        .channel();
+  }
+
+  /** Whether bytes are encrypted, and so cannot go straight from a file to a socket. */
+  public boolean encrypts() {
+    return serverTls != null;
+  }
+
+  /** The network threads, for timers and work that never blocks. */
+  public ScheduledExecutorService executor() {
+    return threads;
+  }
+
+  /** Closes a channel that has failed, and logs why unless the connection merely broke. */
+  public static void closeAfter(Channel channel, Throwable cause) {
+    if (cause instanceof IOException && !(cause instanceof SSLException)) {
+      LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
+    } else if (cause instanceof DecoderException && cause.getCause() == null) {
+      LOG.warn("Refused {}: {}", channel.remoteAddress(), cause.getMessage());
+    } else {
+      LOG.warn("Closed the connection with {}", channel.remoteAddress(), cause);
+    }
+    var _ = channel.close();
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void reconnect(InetSocketAddress address, Consumer<Channel> whenTrusted, int failures) {
+    int[] failuresInARow = {failures + 1};
+    Runnable later =
+        () -> {
+          int limit = Math.min(LAST_RETRY_MILLIS, FIRST_RETRY_MILLIS * (failuresInARow[0] + 1));
+          // The spread keeps a whole pool from returning at one instant.
+          int delay = ThreadLocalRandom.current().nextInt(limit / 2, limit);
+          Runnable again = () -> reconnect(address, whenTrusted, failuresInARow[0] % 1_000_000);
+          if (!threads.isShuttingDown()) {
+            var _ = threads.schedule(again, delay, TimeUnit.MILLISECONDS);
+          }
+        };
+    try {
+      Consumer<Channel> trusted = whenTrusted.andThen(_ -> failuresInARow[0] = 0);
+      var _ =
+          connect(address.getHostString(), address.getPort(), trusted)
+              .closeFuture()
+              .addListener(_ -> later.run());
+    } catch (JobException refused) {
+      LOG.warn(refused.getMessage());
+      later.run();
+    }
+  }
+
+  private ChannelInitializer<Channel> initializer(boolean server, Consumer<Channel> whenTrusted) {
+    SslContext tls = server ? serverTls : clientTls;
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        if (tls != null) {
+          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(new Handshake(credentials, server, whenTrusted));
+      }
+    };
+  }
+
+  private static SslContext tlsContext(TlsFiles files, boolean server) {
+    File certificate = files.certificate().toFile();
+    File key = files.key().toFile();
+    try {
+      // The authority signed one certificate, so a host name would tell nothing more, and workers
+      // can be added without new credentials.
+      SslContextBuilder builder =
+          server
+              ? SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE)
+              : SslContextBuilder.forClient()
+                  .keyManager(certificate, key)
+                  .endpointIdentificationAlgorithm(null);
+      return builder
+          .sslProvider(SslProvider.JDK)
+          .protocols("TLSv1.3")
+          .trustManager(files.authority().toFile())
+          .build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot use the certificates: %s. Copy the cluster's credentials folder again."
+              .formatted(e.getMessage()),
+          e);
+    }
+  }
+}
