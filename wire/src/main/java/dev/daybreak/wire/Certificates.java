@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -60,7 +61,7 @@ final class Certificates {
               .addExtension(Extension.subjectAlternativeName, false, names(hosts));
       writePem(files.authority(), "CERTIFICATE", ofAuthority.build(signer).getEncoded());
       writePem(files.certificate(), "CERTIFICATE", ofNode.build(signer).getEncoded());
-      writePem(files.key(), "PRIVATE KEY", node.getPrivate().getEncoded());
+      writePem(files.key(), "PRIVATE KEY", Objects.requireNonNull(node.getPrivate().getEncoded()));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("Every JDK has ECDSA on P-256", e);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,7 +94,8 @@ public final class NodeCredentials {
 
   /** Refuses an address to listen on or connect to that is off loopback, unless there is TLS. */
   public void requireTlsOffLoopback(InetSocketAddress address) {
-    if (tls == null && !address.isUnresolved() && !address.getAddress().isLoopbackAddress()) {
+    InetAddress resolved = address.getAddress();
+    if (tls == null && resolved != null && !resolved.isLoopbackAddress()) {
       throw invalid(
           """
           %s is not a loopback address, so it needs TLS, and these credentials have no certificate.
@@ -117,7 +119,8 @@ public final class NodeCredentials {
 
   static void writePrivate(Path file, String text) throws IOException {
     var ownerOnly = PosixFilePermissions.fromString("rw-------");
-    Files.writeString(Files.createFile(file, PosixFilePermissions.asFileAttribute(ownerOnly)), text);
+    Files.writeString(
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(ownerOnly)), text);
   }
 
   private static byte[] newSecret() {

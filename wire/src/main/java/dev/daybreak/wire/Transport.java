@@ -146,7 +146,10 @@ public final class Transport implements AutoCloseable {
           int delay = ThreadLocalRandom.current().nextInt(limit / 2, limit);
           Runnable again = () -> reconnect(address, whenTrusted, failuresInARow[0] % 1_000_000);
           if (!threads.isShuttingDown()) {
-            var _ = threads.schedule(again, delay, TimeUnit.MILLISECONDS);
+            // Looking the name up may block, which a network thread must not.
+            var _ =
+                threads.schedule(
+                    () -> Thread.startVirtualThread(again), delay, TimeUnit.MILLISECONDS);
           }
         };
     try {

@@ -10,8 +10,8 @@ import java.util.zip.CRC32C;
  * A sealed run on disk: its blocks, their index, a label, and a trailer.
  *
  * <p>The trailer holds the sizes of the index and the label, one CRC32C of both, the format's
- * version and a magic number. The index holds a CRC32C of each block. Files are not synced, so after
- * a power loss any part may be missing, and no byte is used before its checksum has passed.
+ * version and a magic number. The index holds a CRC32C of each block. Files are not synced, so
+ * after a power loss any part may be missing, and no byte is used before its checksum has passed.
  */
 public record RunFile(Path path, RunIndex index) {
   static final int VERSION = 1;

@@ -4,7 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.daybreak.engine.block.BlockSink;
-import dev.daybreak.engine.spill.DiskFaultException;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -26,12 +27,13 @@ public final class RunWriter implements BlockSink, AutoCloseable {
   private boolean sealed;
 
   /** Creates the file, which must not exist. */
+  @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
   public RunWriter(Path path) {
     this.path = path;
     try {
       channel = FileChannel.open(path, CREATE_NEW, WRITE);
     } catch (IOException e) {
-      throw new DiskFaultException("create " + path, e);
+      throw diskFault("create", e);
     }
     arena = Arena.ofConfined();
     buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
@@ -48,7 +50,7 @@ public final class RunWriter implements BlockSink, AutoCloseable {
     try {
       write(bytes, offset, length);
     } catch (IOException e) {
-      throw new DiskFaultException("write " + path, e);
+      throw diskFault("write", e);
     }
   }
 
@@ -65,7 +67,7 @@ public final class RunWriter implements BlockSink, AutoCloseable {
       flush();
       channel.close();
     } catch (IOException e) {
-      throw new DiskFaultException("write " + path, e);
+      throw diskFault("write", e);
     }
     sealed = true;
     return new RunFile(path, built);
@@ -78,9 +80,14 @@ public final class RunWriter implements BlockSink, AutoCloseable {
       try (channel) {
         Files.deleteIfExists(path);
       } catch (IOException e) {
-        throw new DiskFaultException("delete " + path, e);
+        throw diskFault("delete", e);
       }
     }
+  }
+
+  private JobException diskFault(String verb, IOException cause) {
+    return new JobException(
+        ErrorCode.DISK_FAILED, "Cannot %s %s: %s".formatted(verb, path, cause), cause);
   }
 
   private void write(byte[] bytes, int offset, int length) throws IOException {

@@ -1,0 +1,47 @@
+package dev.daybreak.worker;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.wire.NodeCredentials;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * How one worker is set up.
+ *
+ * @param name unique in the cluster, and kept across restarts
+ * @param dir holds its runs and spill files, in folders of its own making
+ * @param bind where it serves runs to other workers. Port 0 picks a free one
+ * @param advertisedHost the name by which other workers reach it
+ * @param coordinators where all the coordinators accept workers
+ * @param poolBytes the heap that operators may use
+ * @param fetchBytes the direct memory that holds fetched blocks. More goes to disk
+ * @param diskBytes the most that its runs may take, if the disk has that much
+ */
+public record WorkerConfig(
+    String name,
+    Path dir,
+    InetSocketAddress bind,
+    String advertisedHost,
+    List<InetSocketAddress> coordinators,
+    NodeCredentials credentials,
+    int slots,
+    long poolBytes,
+    long fetchBytes,
+    long diskBytes) {
+  private static final int MAX_SLOTS = 1024;
+
+  public WorkerConfig {
+    if (slots < 1 || slots > MAX_SLOTS) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A worker cannot have %d slots. Choose from 1 to %d.".formatted(slots, MAX_SLOTS));
+    }
+    if (coordinators.isEmpty()) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT, "A worker needs the address of every coordinator.");
+    }
+    coordinators = List.copyOf(coordinators);
+  }
+}
