@@ -1,0 +1,118 @@
+package dev.daybreak.storage.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.daybreak.storage.store.StoreException.Kind;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** The file operations that make a local write atomic, conditional and durable. */
+final class LocalFiles {
+  /** The JDK copies a heap buffer through a native one of the same size, which it then keeps. */
+  static final int IO_STEP_BYTES = 256 << 10;
+
+  /** File locks belong to the process, so its threads take turns first. */
+  private static final Object REPLACING = new Object();
+
+  private LocalFiles() {}
+
+  /** A version is its inode, size and time of change, all of which a link or rename keeps. */
+  static String etagOf(BasicFileAttributes file) {
+    return Integer.toHexString(Objects.hashCode(file.fileKey()))
+        + "-"
+        + Long.toHexString(file.size())
+        + "-"
+        + Long.toHexString(file.lastModifiedTime().to(TimeUnit.NANOSECONDS));
+  }
+
+  static String etagOf(Path file) throws IOException {
+    return etagOf(Files.readAttributes(file, BasicFileAttributes.class));
+  }
+
+  static Path folderOf(Path file) {
+    return Objects.requireNonNull(file.toAbsolutePath().getParent(), "a file has a folder");
+  }
+
+  /** Writes a new file, without syncing it. */
+  static void write(Path file, List<ByteBuffer> content) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
+      for (ByteBuffer buffer : content) {
+        for (int at = buffer.position(); at < buffer.limit(); ) {
+          at += channel.write(buffer.slice(at, Math.min(IO_STEP_BYTES, buffer.limit() - at)));
+        }
+      }
+    }
+  }
+
+  /** Gives a finished file its final name, if the condition holds, and returns its ETag. */
+  static String publish(Path staged, Path target, Condition condition) throws IOException {
+    // The file system's clock ticks in milliseconds and inodes are reused, so without a finer
+    // time two quick versions of one size could share an ETag.
+    Files.setLastModifiedTime(staged, FileTime.from(Instant.now()));
+    sync(staged);
+    String etag = etagOf(staged);
+    switch (condition) {
+      case Condition.Always _ -> Files.move(staged, target, ATOMIC_MOVE);
+      case Condition.IfAbsent _ -> link(staged, target);
+      case Condition.IfMatch(var expected) -> replace(staged, target, expected);
+    }
+    sync(folderOf(target));
+    return etag;
+  }
+
+  private static void link(Path staged, Path target) throws IOException {
+    try {
+      Files.createLink(target, staged);
+    } catch (FileAlreadyExistsException e) {
+      throw StoreException.conditionFailed(target.toString());
+    }
+  }
+
+  /** Of the writers that saw one version, the first to lock it replaces it; the rest see that. */
+  private static void replace(Path staged, Path target, String expected) throws IOException {
+    synchronized (REPLACING) {
+      // Checked before opening too, so that the file locked is the version that is replaced.
+      requireVersion(target, expected);
+      try (FileChannel current = FileChannel.open(target, WRITE);
+          FileLock lock = current.tryLock()) {
+        if (lock == null) {
+          throw new StoreException(Kind.TRY_AGAIN, "Another process is replacing " + target);
+        }
+        requireVersion(target, expected);
+        Files.move(staged, target, ATOMIC_MOVE);
+      }
+    }
+  }
+
+  private static void requireVersion(Path target, String expected) throws IOException {
+    try {
+      if (etagOf(target).equals(expected)) {
+        return;
+      }
+    } catch (NoSuchFileException e) {
+      throw StoreException.conditionFailed(target.toString());
+    }
+    throw StoreException.conditionFailed(target.toString());
+  }
+
+  static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.daybreak.storage.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.UserDefinedFileAttributeView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open upload to a local path: a hidden folder of parts beside the target.
+ *
+ * <p>Invariant: the file that is published is linked or renamed from inside that folder. Aborting
+ * renames the folder, so a paused writer that wakes afterwards can publish nothing.
+ */
+final class LocalUpload {
+  /** An extended attribute lives on the inode, so it appears with the file, in the same step. */
+  private static final String OWNER_ATTRIBUTE = "daybreak.owner";
+
+  private static final String OWNER_FILE = "owner";
+  private static final String ABORTED = ".aborted";
+
+  private final Path target;
+  private final Path folder;
+
+  LocalUpload(Path target, String id) {
+    this.target = target;
+    this.folder = target.resolveSibling(prefixOf(target) + UUID.fromString(id));
+  }
+
+  private static String prefixOf(Path target) {
+    // The name is hashed because the target's own may already be as long as a name can be.
+    return ".upload-"
+        + UUID.nameUUIDFromBytes(String.valueOf(target.getFileName()).getBytes(UTF_8))
+        + "-";
+  }
+
+  static String create(Path target, String owner) throws IOException {
+    String id = UUID.randomUUID().toString();
+    Path folder = Files.createDirectories(new LocalUpload(target, id).folder);
+    Path marker = Files.createFile(folder.resolve(OWNER_FILE));
+    try {
+      setOwner(marker, owner);
+    } catch (IOException e) {
+      new LocalUpload(target, id).abort();
+      throw new StoreException(
+          StoreException.Kind.REFUSED,
+          "Cannot write %s: its file system must have extended attributes (%s)."
+              .formatted(target, e.getMessage()),
+          e);
+    }
+    return id;
+  }
+
+  static List<String> list(Path target) throws IOException {
+    String prefix = prefixOf(target);
+    List<String> ids = new ArrayList<>();
+    try (var folders = Files.newDirectoryStream(LocalFiles.folderOf(target), prefix + "*")) {
+      for (Path folder : folders) {
+        ids.add(
+            String.valueOf(folder.getFileName()).substring(prefix.length()).replace(ABORTED, ""));
+      }
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+    return ids;
+  }
+
+  String writePart(int number, List<ByteBuffer> content) throws IOException {
+    CRC32C checksum = new CRC32C();
+    content.forEach(buffer -> checksum.update(buffer.duplicate()));
+    String etag = Long.toHexString(checksum.getValue());
+    Path staged = folder.resolve(UUID.randomUUID().toString());
+    LocalFiles.write(staged, content);
+    LocalFiles.sync(staged);
+    Files.move(staged, part(number, etag), ATOMIC_MOVE);
+    return etag;
+  }
+
+  void complete(List<String> partEtags, Condition condition) throws IOException {
+    Path staged = folder.resolve(UUID.randomUUID().toString());
+    try (FileChannel whole = FileChannel.open(staged, CREATE_NEW, WRITE)) {
+      for (int i = 0; i < partEtags.size(); i++) {
+        try (FileChannel part = FileChannel.open(part(i + 1, partEtags.get(i)))) {
+          for (long at = 0, size = part.size(); at < size; ) {
+            at += part.transferTo(at, size - at, whole);
+          }
+        }
+      }
+    }
+    String owner = ownerOf(folder.resolve(OWNER_FILE));
+    if (owner == null) {
+      throw StoreException.uploadGone(target.toString());
+    }
+    setOwner(staged, owner);
+    LocalFiles.publish(staged, target, condition);
+    abort();
+  }
+
+  void abort() throws IOException {
+    Path aborted = folder.resolveSibling(folder.getFileName() + ABORTED);
+    try {
+      Files.move(folder, aborted, ATOMIC_MOVE);
+    } catch (NoSuchFileException e) {
+      // Ended already, but perhaps not yet cleared away.
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(aborted)) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    } catch (NoSuchFileException e) {
+      return;
+    }
+    Files.deleteIfExists(aborted);
+  }
+
+  private Path part(int number, String etag) {
+    return folder.resolve("part-" + number + "-" + Long.parseLong(etag, 16));
+  }
+
+  private static void setOwner(Path file, String owner) throws IOException {
+    attributesOf(file).write(OWNER_ATTRIBUTE, UTF_8.encode(owner));
+  }
+
+  static @Nullable String ownerOf(Path file) throws IOException {
+    UserDefinedFileAttributeView attributes = attributesOf(file);
+    if (!attributes.list().contains(OWNER_ATTRIBUTE)) {
+      return null;
+    }
+    ByteBuffer value = ByteBuffer.allocate(attributes.size(OWNER_ATTRIBUTE));
+    attributes.read(OWNER_ATTRIBUTE, value);
+    return UTF_8.decode(value.flip()).toString();
+  }
+
+  private static UserDefinedFileAttributeView attributesOf(Path file) throws IOException {
+    var view = Files.getFileAttributeView(file, UserDefinedFileAttributeView.class);
+    if (view == null) {
+      throw new IOException("extended attributes are not supported");
+    }
+    return view;
+  }
+}

@@ -1,0 +1,68 @@
+package dev.daybreak.storage.store;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Objects named by URL: {@code s3://bucket/key} or a local path. Neither form is %-encoded.
+ *
+ * <p>Every call blocks, is safe from any thread, and fails only with {@link StoreException}. Calls
+ * that can safely be repeated are retried for a few seconds before they fail.
+ */
+public interface ObjectStore {
+  /** The least size of every part of an upload but the last. */
+  int MIN_PART_BYTES = 5 << 20;
+
+  /** The most parts that one upload can have. */
+  int MAX_PARTS = 10_000;
+
+  /**
+   * Lists the objects at any depth below a folder, sorted by URL, without their owners. A folder
+   * that does not exist is empty. Listing stops after {@code limit} objects, whichever they are.
+   */
+  List<ObjectInfo> list(String folderUrl, int limit);
+
+  /** Describes an object, with its owner; empty if there is none. */
+  Optional<ObjectInfo> head(String url);
+
+  /** Reads a whole small object together with its ETag; empty if there is none. */
+  Optional<ObjectContent> get(String url);
+
+  /**
+   * Fills {@code into[at, at + length)} from {@code offset} of the object. Fails with {@code
+   * CHANGED} if the object is gone or no longer has this ETag.
+   */
+  void read(String url, String etag, long offset, byte[] into, int at, int length);
+
+  /** Durably and atomically writes a whole object, and returns its ETag. */
+  String put(String url, byte[] content, Condition condition);
+
+  /** Deletes an object if it exists. */
+  void delete(String url);
+
+  /**
+   * Starts an upload that no reader can see, and returns its id. Once it is completed, {@link
+   * #head} gives {@code owner}. A failed or retried call can leave an upload that only {@link
+   * #listUploads} knows of.
+   */
+  String createUpload(String url, String owner);
+
+  /**
+   * Stores the remaining bytes of {@code content}, which are heap buffers and are left unchanged,
+   * as one part. Parts are numbered from 1. Returns the part's ETag.
+   */
+  String uploadPart(String url, String uploadId, int partNumber, List<ByteBuffer> content);
+
+  /**
+   * Publishes parts 1 to n in one atomic step. After any failure, call {@link #abortUpload} and
+   * then {@link #head}: the owner tells whether the upload was published.
+   */
+  void completeUpload(String url, String uploadId, List<String> partEtags, Condition condition);
+
+  /** Ends an upload if it is still open. Once this returns, the upload cannot be published. */
+  void abortUpload(String url, String uploadId);
+
+  /** Lists the ids of the open uploads to exactly this URL. */
+  List<String> listUploads(String url);
+}

@@ -1,0 +1,114 @@
+package dev.daybreak.storage.store;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The store that a process uses: it sends each URL to S3 or to the local file system. */
+public final class ObjectStores implements ObjectStore, AutoCloseable {
+  private final LocalStore local = new LocalStore();
+  private final @Nullable S3Settings settings;
+  private @Nullable S3Store s3;
+
+  private ObjectStores(@Nullable S3Settings settings) {
+    this.settings = settings;
+  }
+
+  /** Finds S3 as AWS tools do. Nothing is looked up before the first {@code s3://} URL. */
+  public static ObjectStores fromEnvironment() {
+    return new ObjectStores(null);
+  }
+
+  /** Uses the given S3 endpoint and credentials. */
+  public static ObjectStores of(S3Settings settings) {
+    return new ObjectStores(settings);
+  }
+
+  /** Whether the URL names a path on a node's file system. */
+  public static boolean isLocal(String url) {
+    return !url.contains("://");
+  }
+
+  private ObjectStore storeOf(String url) {
+    if (isLocal(url)) {
+      return local;
+    }
+    if (url.startsWith(S3Location.SCHEME)) {
+      return s3();
+    }
+    throw new StoreException(
+        StoreException.Kind.REFUSED,
+        "Cannot use %s: write s3://bucket/key or a local path.".formatted(url));
+  }
+
+  private synchronized S3Store s3() {
+    if (s3 == null) {
+      s3 = S3Store.connect(settings);
+    }
+    return s3;
+  }
+
+  @Override
+  public List<ObjectInfo> list(String folderUrl, int limit) {
+    return storeOf(folderUrl).list(folderUrl, limit);
+  }
+
+  @Override
+  public Optional<ObjectInfo> head(String url) {
+    return storeOf(url).head(url);
+  }
+
+  @Override
+  public Optional<ObjectContent> get(String url) {
+    return storeOf(url).get(url);
+  }
+
+  @Override
+  public void read(String url, String etag, long offset, byte[] into, int at, int length) {
+    storeOf(url).read(url, etag, offset, into, at, length);
+  }
+
+  @Override
+  public String put(String url, byte[] content, Condition condition) {
+    return storeOf(url).put(url, content, condition);
+  }
+
+  @Override
+  public void delete(String url) {
+    storeOf(url).delete(url);
+  }
+
+  @Override
+  public String createUpload(String url, String owner) {
+    return storeOf(url).createUpload(url, owner);
+  }
+
+  @Override
+  public String uploadPart(String url, String uploadId, int partNumber, List<ByteBuffer> content) {
+    return storeOf(url).uploadPart(url, uploadId, partNumber, content);
+  }
+
+  @Override
+  public void completeUpload(
+      String url, String uploadId, List<String> partEtags, Condition condition) {
+    storeOf(url).completeUpload(url, uploadId, partEtags, condition);
+  }
+
+  @Override
+  public void abortUpload(String url, String uploadId) {
+    storeOf(url).abortUpload(url, uploadId);
+  }
+
+  @Override
+  public List<String> listUploads(String url) {
+    return storeOf(url).listUploads(url);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (s3 != null) {
+      s3.close();
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.daybreak.storage.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** A store call that failed, and what the caller may conclude from it. */
+public final class StoreException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** What is known after the failure. */
+  public enum Kind {
+    /** The write's condition did not hold, and this call changed nothing. */
+    CONDITION_FAILED,
+    /** The object being read is gone or has been replaced. */
+    CHANGED,
+    /** The upload has been completed or aborted, or lacks a part. */
+    UPLOAD_GONE,
+    /** The write may or may not have taken effect, or may yet do so. */
+    DOUBTFUL,
+    /** The store is busy or out of reach. The same call can safely be made again. */
+    TRY_AGAIN,
+    /** Trying again will not help: no permission, no such bucket, a malformed URL. */
+    REFUSED
+  }
+
+  private final Kind kind;
+
+  public StoreException(Kind kind, String message) {
+    this(kind, message, null);
+  }
+
+  public StoreException(Kind kind, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.kind = kind;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  static StoreException changed(String url) {
+    return new StoreException(
+        Kind.CHANGED,
+        "%s was replaced or deleted after the job pinned it. Submit the job again.".formatted(url));
+  }
+
+  static StoreException conditionFailed(String url) {
+    return new StoreException(
+        Kind.CONDITION_FAILED, "Cannot write %s: another writer got there first.".formatted(url));
+  }
+
+  static StoreException uploadGone(String url) {
+    return new StoreException(
+        Kind.UPLOAD_GONE, "The upload to %s is no longer open, or lacks a part.".formatted(url));
+  }
+}
