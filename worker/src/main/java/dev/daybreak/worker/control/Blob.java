@@ -1,0 +1,27 @@
+package dev.daybreak.worker.control;
+
+import dev.daybreak.protocol.Range;
+import org.jspecify.annotations.Nullable;
+
+/** One file, present or on its way. It lives while anything refers to it. */
+final class Blob {
+  final long file;
+  final StageState stage;
+
+  /** Set if the file is a whole run, rather than some buckets of several. */
+  final @Nullable Range run;
+
+  /** Set if the file comes from a peer. */
+  final @Nullable Holder source;
+
+  boolean present;
+  long diskBytes;
+  int references;
+
+  Blob(long file, StageState stage, @Nullable Range run, @Nullable Holder source) {
+    this.file = file;
+    this.stage = stage;
+    this.run = run;
+    this.source = source;
+  }
+}

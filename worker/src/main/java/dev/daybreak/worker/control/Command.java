@@ -1,0 +1,105 @@
+package dev.daybreak.worker.control;
+
+import dev.daybreak.plan.stage.Program;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
+import java.util.List;
+
+/**
+ * Something for the worker's host to do. Commands are begun in order, and none is waited for.
+ *
+ * <p>A <em>file</em> is a number that names stored blocks: a run, or what one fetch brought. No
+ * file is deleted while a task or a summary reads it.
+ */
+public sealed interface Command {
+  record Send(long link, ToLeader message) implements Command {}
+
+  /**
+   * Ask a peer for its {@link WorkerControl#heldRuns} of a stage. Answered by {@link Event.Listed}
+   * or {@link Event.ListFailed}.
+   */
+  record ListRuns(long request, Peer peer, StageId stage) implements Command {}
+
+  /**
+   * Fetch some buckets of a peer's runs into a file. Answered by {@link Event.Fetched}, {@link
+   * Event.FetchFailed} or {@link Event.StoreFailed}.
+   */
+  record Fetch(
+      long file,
+      Peer peer,
+      StageId stage,
+      int fromBucket,
+      int toBucket,
+      List<Range> ranges,
+      Purpose purpose)
+      implements Command {}
+
+  /** Why blocks are fetched. */
+  enum Purpose {
+    /** A task waits for them. */
+    TASK,
+    /** A task waits for them, and every worker that runs its stage wants the same. */
+    BROADCAST,
+    /** No task has asked yet, so they must not hold other fetches up. */
+    EARLY
+  }
+
+  /** Copy a whole run with its summary into a file. Answered like {@link Fetch}. */
+  record Copy(long file, Peer peer, RunId run) implements Command {}
+
+  /** Give up the requests to this peer. Their answers may still come, or not. */
+  record Disconnect(String peer) implements Command {}
+
+  /** The task is queued, so its input may be read from the store ahead of time. No answer. */
+  record Prefetch(Work work) implements Command {}
+
+  /**
+   * Run a task in a free slot, and write its run to the file. Answered by {@link Event.TaskSealed}
+   * or {@link Event.TaskStopped}.
+   *
+   * @param inputs all of its slices. Those of one stage and range of splits share no bucket
+   */
+  record Start(Work work, long file, List<Input> inputs) implements Command {}
+
+  /** Stop a running task soon. Its {@link Start} is still answered. */
+  record Cancel(long task) implements Command {}
+
+  /**
+   * Merge the summaries of these runs. Answered by {@link Event.Summarized} or {@link
+   * Event.SummaryFailed}.
+   */
+  record Summarize(long request, List<Long> files) implements Command {}
+
+  record Delete(long file) implements Command {}
+
+  /** No task of the job runs here any more: free what its tasks shared. */
+  record ReleaseJob(String job) implements Command {}
+
+  /** What a task computes. */
+  record Work(long task, RunId run, Program program, List<Split> splits) {}
+
+  /**
+   * Where some buckets of a range of an earlier stage's splits are.
+   *
+   * @param sources in order. Their ranges are an exact cover of the splits
+   */
+  record Input(int stage, int fromBucket, int toBucket, Range splits, List<Source> sources) {
+    public Input {
+      // Invariant: every split counts exactly once. This is the last check before rows are merged.
+      int next = splits.start();
+      for (Source source : sources) {
+        next = source.range.start() == next ? source.range.end() : -1;
+      }
+      if (next != splits.end()) {
+        throw new IllegalStateException(sources + " are no exact cover of splits " + splits);
+      }
+    }
+  }
+
+  /** One run's blocks in a file. */
+  record Source(long file, Range range) {}
+}

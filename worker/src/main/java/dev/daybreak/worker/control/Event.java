@@ -1,0 +1,58 @@
+package dev.daybreak.worker.control;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.ToWorker;
+import java.util.List;
+
+/** Something that happened to a worker. Most are the one answer to a {@link Command}. */
+public sealed interface Event {
+  /** A run was found on disk. These come before any other event. */
+  record Recovered(long file, RunId run, long bytes) implements Event {}
+
+  /** A coordinator sent a message. Each link has a number of its own, zero or more. */
+  record Received(long link, ToWorker message) implements Event {}
+
+  record LinkClosed(long link) implements Event {}
+
+  /** The disk has this much room left, whoever has used the rest. */
+  record DiskMeasured(long freeBytes) implements Event {}
+
+  /** The runs that a peer holds of the stage, in any order. */
+  record Listed(long request, List<Range> ranges) implements Event {}
+
+  /** The peer did not answer {@link Command.ListRuns}. */
+  record ListFailed(long request) implements Event {}
+
+  /**
+   * A fetch or a copy has arrived and passed its checksums, but for the ranges named here.
+   *
+   * @param diskBytes zero if it is kept in memory
+   * @param missing those that the peer does not have
+   * @param corrupt those that failed a checksum
+   */
+  record Fetched(long file, long diskBytes, List<Range> missing, List<Range> corrupt)
+      implements Event {}
+
+  /** The peer did not answer a fetch or a copy. Nothing was kept. */
+  record FetchFailed(long file) implements Event {}
+
+  /** This worker's disk did not take a fetch or a copy. Nothing was kept. */
+  record StoreFailed(long file, ErrorCode code, String message) implements Event {}
+
+  /** A file turned out to be missing or corrupt. It comes before the failure that this caused. */
+  record FileLost(long file) implements Event {}
+
+  /** The task's run is in its file, and its slot is free. */
+  record TaskSealed(long task, long bytes, long slotMicros, long waitMicros) implements Event {}
+
+  /** The task failed or was cancelled. It left no file, and its slot is free. */
+  record TaskStopped(long task, ErrorCode code, String message, long slotMicros) implements Event {}
+
+  record Summarized(long request, StageSummary summary) implements Event {}
+
+  /** One of the files of a {@link Command.Summarize} could not be read. */
+  record SummaryFailed(long request, long file) implements Event {}
+}

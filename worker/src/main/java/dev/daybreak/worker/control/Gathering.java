@@ -1,0 +1,220 @@
+package dev.daybreak.worker.control;
+
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Fills the gaps of needs: from this worker's runs, then from early pulls, then from peers.
+ *
+ * <p>Each holder is asked once which runs it has. This worker then picks the cover, so a run that
+ * has two copies is fetched once, and what nobody has is known before any block has moved.
+ */
+final class Gathering {
+  private record Listing(StageState stage, Holder holder) {}
+
+  private final String self;
+  private final Outbox out;
+  private final Blobs blobs;
+  private final Map<Long, Listing> listings = new LinkedHashMap<>();
+  private int turn;
+
+  Gathering(String self, Outbox out, Blobs blobs) {
+    this.self = self;
+    this.out = out;
+    this.blobs = blobs;
+    turn = self.hashCode();
+  }
+
+  void addHolders(StageState stage, List<Peer> peers) {
+    for (Peer peer : peers) {
+      if (!peer.name().equals(self)) {
+        stage.holders.put(peer.name(), new Holder(peer));
+      }
+    }
+    stage.news++;
+    fill(stage);
+  }
+
+  void listed(long request, List<Range> ranges) {
+    if (listings.remove(request) instanceof Listing(StageState stage, Holder holder)
+        && holder.state == Holder.State.ASKED
+        && holder.equals(stage.holders.get(holder.peer.name()))) {
+      holder.state = Holder.State.ANSWERED;
+      holder.runs = ranges.stream().sorted().toList();
+      stage.needs.stream().filter(Need::isHungry).forEach(need -> fetch(need, holder));
+      if (stage.allHoldersHeard()) {
+        fill(stage);
+      }
+    }
+  }
+
+  void listFailed(long request) {
+    if (listings.remove(request) instanceof Listing(StageState stage, Holder holder)) {
+      holder.unreachable();
+      stage.news++;
+      fill(stage);
+    }
+  }
+
+  /** Stops waiting for the listings of a peer that is gone. */
+  void forget(String peer) {
+    listings.values().removeIf(listing -> listing.holder.peer.name().equals(peer));
+  }
+
+  void arrived(Blob blob, Set<Range> absent) {
+    if (blob.source != null && !absent.isEmpty()) {
+      blob.source.runs = blob.source.runs.stream().filter(run -> !absent.contains(run)).toList();
+    }
+    for (Need need : blob.stage.needs) {
+      need.arrived(blob);
+      if (!absent.isEmpty()) {
+        need.remove(part -> part.blob().equals(blob) && absent.contains(part.range()));
+      }
+    }
+    if (!absent.isEmpty()) {
+      blob.stage.news++;
+      fill(blob.stage);
+    }
+  }
+
+  /** Takes a file out of every cover. The caller then calls {@link #fill}. */
+  void remove(Blob blob) {
+    blob.stage.needs.forEach(need -> need.remove(part -> part.blob().equals(blob)));
+    blob.stage.news++;
+  }
+
+  void fill(StageState stage) {
+    stage.needs.forEach(this::fill);
+  }
+
+  void fill(Need need) {
+    if (!need.isHungry()) {
+      return;
+    }
+    takeWhatIsHere(need);
+    takeFromPeers(need);
+    if (!need.isEarly() && need.hasGaps() && need.stage.allHoldersHeard()) {
+      useWiderRuns(need);
+    }
+  }
+
+  private static void takeWhatIsHere(Need need) {
+    Range last = new Range(need.splits.end() - 1, need.splits.end());
+    Range first = new Range(need.splits.start(), Integer.MAX_VALUE);
+    need.stage
+        .runs
+        .subMap(first, true, last, true)
+        .forEach((run, blob) -> takeIfFits(need, run, blob));
+    for (Need early : need.stage.needs) {
+      if (early.isEarly()
+          && !need.isEarly()
+          && early.fromBucket <= need.fromBucket
+          && need.toBucket <= early.toBucket) {
+        early.parts().forEach(part -> takeIfFits(need, part.range(), part.blob()));
+      }
+    }
+  }
+
+  private static void takeIfFits(Need need, Range run, Blob blob) {
+    if (need.fits(run)) {
+      need.add(run, blob);
+    }
+  }
+
+  private void takeFromPeers(Need need) {
+    // Each need starts elsewhere, so that copies share the load and no holder is everyone's first.
+    List<Holder> holders = new ArrayList<>(need.stage.holders.values());
+    Collections.rotate(holders, turn++);
+    for (Holder holder : holders) {
+      if (need.hasGaps()) {
+        fetch(need, holder);
+      }
+    }
+    for (Holder holder : holders) {
+      if (need.hasGaps() && holder.state == Holder.State.UNASKED) {
+        holder.state = Holder.State.ASKED;
+        long request = out.newRequest();
+        listings.put(request, new Listing(need.stage, holder));
+        out.add(new Command.ListRuns(request, holder.peer, need.stage.id));
+      }
+    }
+  }
+
+  /** Asks one holder, in one request, for all that it has of the gaps. */
+  private void fetch(Need need, Holder holder) {
+    Blob blob = null;
+    List<Range> wanted = new ArrayList<>();
+    for (Range run : holder.runs) {
+      if (need.fits(run)) {
+        blob = blob != null ? blob : blobs.expect(need.stage, null, holder);
+        need.add(run, blob);
+        wanted.add(run);
+      }
+    }
+    if (blob != null) {
+      request(need, holder, blob, wanted);
+    }
+  }
+
+  /**
+   * Where the only run that holds a gap is wider than it, gives up the parts that are in its way.
+   */
+  private void useWiderRuns(Need need) {
+    List<Range> gaps = need.gaps();
+    Set<Range> wider = new TreeSet<>();
+    Stream.concat(
+            need.stage.runs.keySet().stream(),
+            need.stage.holders.values().stream().flatMap(holder -> holder.runs.stream()))
+        .filter(run -> need.splits.contains(run) && overlapsAny(run, gaps))
+        .forEach(wider::add);
+    need.remove(part -> wider.stream().anyMatch(run -> run.contains(part.range())));
+    for (Range run : wider) {
+      if (need.fits(run)) {
+        takeRun(need, run);
+      }
+    }
+  }
+
+  private void takeRun(Need need, Range run) {
+    Blob own = need.stage.runs.get(run);
+    if (own != null) {
+      need.add(run, own);
+      return;
+    }
+    Holder holder =
+        need.stage.holders.values().stream()
+            .filter(candidate -> candidate.runs.contains(run))
+            .findFirst()
+            .orElseThrow();
+    Blob blob = blobs.expect(need.stage, null, holder);
+    need.add(run, blob);
+    request(need, holder, blob, List.of(run));
+  }
+
+  private void request(Need need, Holder holder, Blob blob, List<Range> runs) {
+    out.add(
+        new Command.Fetch(
+            blob.file,
+            holder.peer,
+            need.stage.id,
+            need.fromBucket,
+            need.toBucket,
+            runs,
+            need.purpose));
+  }
+
+  private static boolean overlapsAny(Range run, List<Range> disjointInOrder) {
+    int found = Collections.binarySearch(disjointInOrder, run);
+    int at = found >= 0 ? found : -found - 1;
+    return (at < disjointInOrder.size() && disjointInOrder.get(at).overlaps(run))
+        || (at > 0 && disjointInOrder.get(at - 1).overlaps(run));
+  }
+}

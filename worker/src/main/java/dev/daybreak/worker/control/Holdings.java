@@ -1,0 +1,153 @@
+package dev.daybreak.worker.control;
+
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs of which the worker keeps anything, and the runs that it offers. */
+final class Holdings {
+  private final String self;
+  private final Outbox out;
+  private final Blobs blobs;
+  private final Gathering gathering;
+  private final Needs needs;
+  private final Map<String, JobState> jobs = new LinkedHashMap<>();
+
+  Holdings(String self, Outbox out, Blobs blobs, Gathering gathering, Needs needs) {
+    this.self = self;
+    this.out = out;
+    this.blobs = blobs;
+    this.gathering = gathering;
+    this.needs = needs;
+  }
+
+  StageState stage(StageId id) {
+    return jobs.computeIfAbsent(id.job(), JobState::new).stage(id);
+  }
+
+  @Nullable StageState find(StageId id) {
+    JobState job = jobs.get(id.job());
+    return job == null ? null : job.stages.get(id);
+  }
+
+  @Nullable Blob find(RunId run) {
+    StageState stage = find(run.stage());
+    return stage == null ? null : stage.runs.get(run.range());
+  }
+
+  @Nullable JobState job(String name) {
+    return jobs.get(name);
+  }
+
+  List<String> jobNames() {
+    return List.copyOf(jobs.keySet());
+  }
+
+  List<StageState> stages() {
+    return jobs.values().stream().flatMap(job -> job.stages.values().stream()).toList();
+  }
+
+  /** Offers a run. It replaces an older one, which may have been made again for being corrupt. */
+  void hold(Range range, Blob blob) {
+    blobs.retain(blob);
+    Blob older = blob.stage.runs.put(range, blob);
+    if (older != null) {
+      letGo(older);
+    }
+    gathering.fill(blob.stage);
+  }
+
+  /** Stops offering a run. Tasks that already count on it keep it until they end. */
+  void drop(RunId run) {
+    Blob blob = find(run);
+    if (blob != null) {
+      blob.stage.runs.remove(run.range());
+      letGo(blob);
+    }
+  }
+
+  /** A file cannot be read. Tasks that have not started look elsewhere. */
+  void lose(Blob blob) {
+    if (blob.run != null && blob.stage.runs.remove(blob.run, blob)) {
+      tellLost(List.of(new RunId(blob.stage.id, blob.run)));
+      blobs.release(blob);
+    }
+    gathering.remove(blob);
+    gathering.fill(blob.stage);
+  }
+
+  void tellLost(List<RunId> runs) {
+    out.tell(new ToLeader.RunsLost(self, runs));
+  }
+
+  /** Deletes all of a job that has no waiting tasks left. */
+  void drop(JobState job) {
+    jobs.remove(job.name);
+    job.dropped = true;
+    for (StageState stage : job.stages.values()) {
+      needs.discardUnused(stage);
+      stage.runs.values().forEach(blobs::release);
+      stage.runs.clear();
+      stage.holders.clear();
+    }
+  }
+
+  /**
+   * Frees some disk for a job: what no task waits for, or else the runs of the lowest-ranked job.
+   * Invariant: a job never evicts one of its own rank or higher, so the highest always progresses.
+   *
+   * @return false if there was nothing to free
+   */
+  boolean makeRoomFor(JobState job) {
+    long usedBytes = blobs.disk().usedBytes();
+    stages().forEach(needs::discardUnused);
+    if (blobs.disk().usedBytes() < usedBytes) {
+      return true;
+    }
+    Optional<JobState> victim =
+        jobs.values().stream()
+            .filter(other -> other.priority > job.priority)
+            .filter(other -> other.stages.values().stream().anyMatch(s -> !s.runs.isEmpty()))
+            .max(Comparator.comparingInt(other -> other.priority));
+    victim.ifPresent(this::evict);
+    return victim.isPresent();
+  }
+
+  List<ToLeader.HeldRuns> inventory() {
+    List<ToLeader.HeldRuns> inventory = new ArrayList<>();
+    for (StageState stage : stages()) {
+      List<ToLeader.HeldRun> runs = new ArrayList<>();
+      stage.runs.forEach((range, blob) -> runs.add(new ToLeader.HeldRun(range, blob.diskBytes)));
+      if (!runs.isEmpty()) {
+        inventory.add(new ToLeader.HeldRuns(stage.id, runs));
+      }
+    }
+    return inventory;
+  }
+
+  private void evict(JobState job) {
+    List<RunId> runs = new ArrayList<>();
+    for (StageState stage : job.stages.values()) {
+      stage.runs.keySet().forEach(range -> runs.add(new RunId(stage.id, range)));
+    }
+    runs.forEach(this::drop);
+    tellLost(runs);
+  }
+
+  private void letGo(Blob run) {
+    for (Need need : run.stage.needs) {
+      if (need.tasks == 0 && run.references > 1) {
+        need.remove(part -> part.blob().equals(run));
+      }
+    }
+    blobs.release(run);
+  }
+}

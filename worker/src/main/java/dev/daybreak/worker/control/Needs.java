@@ -1,0 +1,133 @@
+package dev.daybreak.worker.control;
+
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.worker.control.Command.Purpose;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Makes the needs of tasks and of early pulls, and lets them go when they have served. */
+final class Needs {
+  private static final Range ALL_SPLITS = new Range(0, Integer.MAX_VALUE);
+
+  private record Producers(int stage, Range splits) {}
+
+  private static final class Wanted {
+    final BitSet buckets = new BitSet();
+    boolean byEverySplit;
+  }
+
+  private final Blobs blobs;
+  private final Gathering gathering;
+
+  Needs(Blobs blobs, Gathering gathering) {
+    this.blobs = blobs;
+    this.gathering = gathering;
+  }
+
+  /** Starts to gather the slices of some splits, with neighbouring buckets in one request. */
+  List<Need> open(JobState job, List<StageId> inputs, List<Split> splits) {
+    Map<Producers, Wanted> wants = new LinkedHashMap<>();
+    for (Split split : splits) {
+      for (Slice slice : split.slices()) {
+        Range producers = new Range(slice.fromSplit(), slice.toSplit());
+        Wanted wanted =
+            wants.computeIfAbsent(new Producers(slice.stage(), producers), _ -> new Wanted());
+        wanted.buckets.set(slice.fromBucket(), slice.toBucket());
+        wanted.byEverySplit |= slice.whole();
+      }
+    }
+    List<Need> needs = new ArrayList<>();
+    wants.forEach(
+        (producers, wanted) -> {
+          StageId id =
+              inputs.stream().filter(in -> in.stage() == producers.stage).findAny().orElseThrow();
+          open(job.stage(id), producers.splits, wanted, needs);
+        });
+    needs.forEach(gathering::fill);
+    return needs;
+  }
+
+  private void open(StageState stage, Range splits, Wanted wanted, List<Need> needs) {
+    stage.consumed = true;
+    Purpose purpose = wanted.byEverySplit ? Purpose.BROADCAST : Purpose.TASK;
+    for (int from = wanted.buckets.nextSetBit(0); from >= 0; ) {
+      int to = endOfNeed(stage, from, wanted.buckets.nextClearBit(from));
+      Need need = find(stage, from, to, splits, purpose);
+      need.tasks++;
+      needs.add(need);
+      from = wanted.buckets.nextSetBit(to);
+    }
+  }
+
+  /** A need can borrow only from an early pull that holds all its buckets, so it ends with one. */
+  private static int endOfNeed(StageState stage, int from, int to) {
+    int end = to;
+    for (Need early : stage.needs) {
+      if (early.isEarly() && early.toBucket > from) {
+        end = Math.min(end, early.fromBucket > from ? early.fromBucket : early.toBucket);
+      }
+    }
+    return end;
+  }
+
+  /** Keeps pulling these buckets, from whichever holders are named next. */
+  void pullEarly(StageState stage, int fromBucket, int toBucket) {
+    if (!stage.consumed && fromBucket < toBucket) {
+      find(stage, fromBucket, toBucket, ALL_SPLITS, Purpose.EARLY);
+    }
+  }
+
+  /** A task is done with its needs. A broadcast is kept for the next task. */
+  void close(List<Need> needs, boolean read) {
+    for (Need need : needs) {
+      need.tasks--;
+      if (read) {
+        need.stage.needs.stream()
+            .filter(Need::isEarly)
+            .forEach(early -> early.usedBuckets.set(need.fromBucket, need.toBucket));
+      }
+      discard(need.stage, Needs::hasServed);
+    }
+  }
+
+  /** Lets go of all that no task is waiting for. */
+  void discardUnused(StageState stage) {
+    discard(stage, need -> need.tasks == 0);
+  }
+
+  private static boolean hasServed(Need need) {
+    return switch (need.purpose) {
+      case TASK -> need.tasks == 0;
+      case BROADCAST -> false;
+      case EARLY -> need.usedBuckets.nextClearBit(need.fromBucket) >= need.toBucket;
+    };
+  }
+
+  private static void discard(StageState stage, Predicate<Need> unwanted) {
+    for (Need need : stage.needs.stream().filter(unwanted).toList()) {
+      stage.needs.remove(need);
+      need.remove(_ -> true);
+    }
+  }
+
+  private Need find(StageState stage, int from, int to, Range splits, Purpose purpose) {
+    for (Need need : stage.needs) {
+      if (need.fromBucket == from
+          && need.toBucket == to
+          && need.splits.equals(splits)
+          && need.purpose == purpose) {
+        return need;
+      }
+    }
+    Need need = new Need(blobs, stage, from, to, splits, purpose);
+    stage.needs.add(need);
+    return need;
+  }
+}

@@ -1,0 +1,281 @@
+package dev.daybreak.worker.control;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * The tasks that the leader has handed over, from arrival to their last message.
+ *
+ * <p>Invariant: a task takes a slot only when every block that it reads is on this worker, so no
+ * slot ever waits for a peer or a repair.
+ */
+final class Tasks {
+  private static final class Waiting {
+    final ToWorker.RunTask order;
+    final Command.Work work;
+    final StageState stage;
+    final List<Need> needs;
+    // For each input, the news as of which the leader has been told what this task lacks.
+    final Map<StageState, Long> told = new HashMap<>();
+    boolean prefetched;
+
+    Waiting(ToWorker.RunTask order, Command.Work work, StageState stage, List<Need> needs) {
+      this.order = order;
+      this.work = work;
+      this.stage = stage;
+      this.needs = needs;
+    }
+  }
+
+  private static final class Running {
+    final Waiting task;
+    final Blob output;
+    // Needs may lose files while the task runs, so it has references of its own.
+    final List<Blob> inputs;
+    boolean cancelled;
+
+    Running(Waiting task, Blob output, List<Blob> inputs) {
+      this.task = task;
+      this.output = output;
+      this.inputs = inputs;
+    }
+  }
+
+  private final int slots;
+  private final Outbox out;
+  private final Blobs blobs;
+  private final Needs needs;
+  private final Holdings holdings;
+  private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
+  private final Map<Long, Running> running = new LinkedHashMap<>();
+
+  Tasks(int slots, Outbox out, Blobs blobs, Needs needs, Holdings holdings) {
+    this.slots = slots;
+    this.out = out;
+    this.blobs = blobs;
+    this.needs = needs;
+    this.holdings = holdings;
+  }
+
+  void add(ToWorker.RunTask order) {
+    StageState stage = holdings.stage(order.run().stage());
+    ToWorker.DefineStage definition = stage.definition;
+    if (definition == null) {
+      String message = "A task came before the definition of stage " + stage.id;
+      out.tell(new ToLeader.TaskFailed(order.task(), ErrorCode.INTERNAL_ERROR, message, 0));
+    } else if (!waiting.containsKey(order.task()) && !running.containsKey(order.task())) {
+      stage.job.priority = order.priority();
+      var work = new Command.Work(order.task(), order.run(), definition.program(), order.splits());
+      List<Need> wanted = needs.open(stage.job, definition.inputs(), order.splits());
+      waiting.put(order.task(), new Waiting(order, work, stage, wanted));
+    }
+  }
+
+  void takeBack(long id) {
+    Waiting task = waiting.remove(id);
+    if (task != null) {
+      needs.close(task.needs, false);
+      out.tell(new ToLeader.TaskReturned(id, 0));
+    }
+  }
+
+  void cancel(long id) {
+    takeBack(id);
+    Running task = running.get(id);
+    if (task != null && !task.cancelled) {
+      task.cancelled = true;
+      out.add(new Command.Cancel(id));
+    }
+  }
+
+  void dropJob(JobState job) {
+    for (Waiting task : select(task -> task.stage.job.equals(job))) {
+      waiting.remove(task.order.task());
+      needs.close(task.needs, false);
+    }
+    running.values().stream()
+        .filter(run -> run.task.stage.job.equals(job))
+        .forEach(run -> cancel(run.task.order.task()));
+    holdings.drop(job);
+    releaseIfOver(job);
+  }
+
+  /** Ends the waiting tasks that count on a file which this worker could not store. */
+  void failThoseAwaiting(Blob blob, ErrorCode code, String message) {
+    for (Waiting task : select(task -> task.needs.stream().anyMatch(need -> need.awaits(blob)))) {
+      waiting.remove(task.order.task());
+      needs.close(task.needs, false);
+      out.tell(new ToLeader.TaskFailed(task.order.task(), code, message, 0));
+    }
+  }
+
+  void sealed(Event.TaskSealed sealed) {
+    Running run = running.remove(sealed.task());
+    if (run == null) {
+      return;
+    }
+    long id = sealed.task();
+    JobState job = run.task.stage.job;
+    blobs.arrived(run.output, sealed.bytes());
+    closeInputs(run, true);
+    while (!run.cancelled && blobs.overLimit() && holdings.makeRoomFor(job)) {
+      // Each round evicts one more job.
+    }
+    if (run.cancelled) {
+      report(job, new ToLeader.TaskReturned(id, sealed.slotMicros()));
+    } else if (blobs.overLimit()) {
+      String message =
+          "A worker may keep %d MiB of runs, and this job needs more. Give the workers more disk."
+              .formatted(blobs.disk().capacityBytes() >> 20);
+      report(job, new ToLeader.TaskFailed(id, ErrorCode.DISK_FULL, message, sealed.slotMicros()));
+    } else {
+      holdings.hold(run.task.order.run().range(), run.output);
+      report(
+          job,
+          new ToLeader.TaskFinished(id, sealed.slotMicros(), sealed.waitMicros(), sealed.bytes()));
+    }
+    blobs.release(run.output);
+    releaseIfOver(job);
+  }
+
+  void stopped(Event.TaskStopped stopped) {
+    Running run = running.remove(stopped.task());
+    if (run == null) {
+      return;
+    }
+    long id = stopped.task();
+    JobState job = run.task.stage.job;
+    closeInputs(run, false);
+    blobs.release(run.output);
+    // Once room has been made, the failure says nothing about whether the job fits.
+    if (run.cancelled || (stopped.code() == ErrorCode.DISK_FULL && holdings.makeRoomFor(job))) {
+      report(job, new ToLeader.TaskReturned(id, stopped.slotMicros()));
+    } else {
+      report(
+          job,
+          new ToLeader.TaskFailed(id, stopped.code(), stopped.message(), stopped.slotMicros()));
+    }
+    releaseIfOver(job);
+  }
+
+  /** Fills free slots, and speaks for the tasks that are left waiting. Called after every event. */
+  void advance() {
+    while (startNext()) {
+      // Each round fills one slot.
+    }
+    for (Waiting task : waiting.values()) {
+      if (!task.prefetched) {
+        task.prefetched = true;
+        if (task.order.splits().stream().anyMatch(split -> !split.parts().isEmpty())) {
+          out.add(new Command.Prefetch(task.work));
+        }
+      }
+      for (Need need : task.needs) {
+        if (need.hasGaps()) {
+          tellWhatIsLacking(task, need.stage);
+        }
+      }
+    }
+  }
+
+  /** Lists the tasks for a new leader, which has yet to hear what they lack. */
+  List<ToLeader.HeldTask> inventory() {
+    List<ToLeader.HeldTask> held = new ArrayList<>();
+    running.forEach(
+        (id, run) -> {
+          if (!run.task.stage.job.dropped) {
+            held.add(new ToLeader.HeldTask(id, run.task.order.run(), true));
+          }
+        });
+    waiting.forEach((id, task) -> held.add(new ToLeader.HeldTask(id, task.order.run(), false)));
+    waiting.values().forEach(task -> task.told.clear());
+    return held;
+  }
+
+  int count() {
+    return waiting.size() + running.size();
+  }
+
+  private boolean startNext() {
+    if (running.size() >= slots || running.values().stream().anyMatch(r -> r.task.order.alone())) {
+      return false;
+    }
+    Waiting best = null;
+    for (Waiting task : waiting.values()) {
+      if ((best == null || precedes(task.order, best.order))
+          && task.needs.stream().allMatch(Need::isLocal)) {
+        best = task;
+      }
+    }
+    if (best == null || (best.order.alone() && !running.isEmpty())) {
+      return false;
+    }
+    start(best);
+    return true;
+  }
+
+  private static boolean precedes(ToWorker.RunTask newer, ToWorker.RunTask older) {
+    return newer.alone() != older.alone() ? newer.alone() : newer.priority() < older.priority();
+  }
+
+  private void start(Waiting task) {
+    long id = task.order.task();
+    List<Blob> inputs = new ArrayList<>();
+    task.needs.forEach(need -> need.parts().forEach(part -> inputs.add(part.blob())));
+    inputs.forEach(blobs::retain);
+    Blob output = blobs.expect(task.stage, task.order.run().range(), null);
+    blobs.retain(output);
+    waiting.remove(id);
+    running.put(id, new Running(task, output, inputs));
+    out.tell(new ToLeader.TaskStarted(id));
+    out.add(
+        new Command.Start(task.work, output.file, task.needs.stream().map(Need::toInput).toList()));
+  }
+
+  private void tellWhatIsLacking(Waiting task, StageState input) {
+    if (task.told.getOrDefault(input, -1L) == input.news || !input.allHoldersHeard()) {
+      return;
+    }
+    task.told.put(input, input.news);
+    TreeSet<Range> gaps = new TreeSet<>();
+    task.needs.stream()
+        .filter(need -> need.stage.equals(input))
+        .forEach(need -> gaps.addAll(need.gaps()));
+    out.tell(
+        new ToLeader.InputsMissing(
+            task.order.task(), input.id, List.copyOf(gaps), input.unreachableHolders()));
+  }
+
+  private void closeInputs(Running run, boolean read) {
+    run.inputs.forEach(blobs::release);
+    needs.close(run.task.needs, read);
+    if (run.task.stage.job.dropped) {
+      run.task.needs.forEach(need -> needs.discardUnused(need.stage));
+    }
+  }
+
+  private void report(JobState job, ToLeader lastMessage) {
+    if (!job.dropped) {
+      out.tell(lastMessage);
+    }
+  }
+
+  private void releaseIfOver(JobState job) {
+    if (job.dropped && running.values().stream().noneMatch(r -> r.task.stage.job.equals(job))) {
+      out.add(new Command.ReleaseJob(job.name));
+    }
+  }
+
+  private List<Waiting> select(Predicate<Waiting> wanted) {
+    return waiting.values().stream().filter(wanted).toList();
+  }
+}

@@ -1,0 +1,211 @@
+package dev.daybreak.worker.control;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * One worker's decisions. Events go in and commands come out; the host owns threads, clocks, disk
+ * and network. The same events always give the same commands. Not thread-safe.
+ */
+public final class WorkerControl {
+  /**
+   * What a worker is, for the life of one process.
+   *
+   * @param diskBytes the most that its files may take
+   */
+  public record Identity(
+      Peer peer, long incarnation, int slots, long memoryBytes, long diskBytes) {}
+
+  private final Identity self;
+  private final Outbox out = new Outbox();
+  private final Blobs blobs;
+  private final Gathering gathering;
+  private final Needs needs;
+  private final Holdings holdings;
+  private final Tasks tasks;
+  private final Copies copies;
+  private final Summaries summaries;
+  private int poolSize;
+
+  public WorkerControl(Identity self) {
+    this.self = self;
+    blobs = new Blobs(out, self.diskBytes);
+    gathering = new Gathering(self.peer.name(), out, blobs);
+    needs = new Needs(blobs, gathering);
+    holdings = new Holdings(self.peer.name(), out, blobs, gathering, needs);
+    tasks = new Tasks(self.slots, out, blobs, needs, holdings);
+    copies = new Copies(out, blobs, holdings);
+    summaries = new Summaries(out, blobs, holdings);
+  }
+
+  public List<Command> step(Event event) {
+    switch (event) {
+      case Event.Recovered(long file, RunId run, long bytes) ->
+          holdings.hold(
+              run.range(), blobs.recover(file, holdings.stage(run.stage()), run.range(), bytes));
+      case Event.Received(long link, ToWorker message) -> receive(link, message);
+      case Event.LinkClosed(long link) -> out.closed(link);
+      case Event.DiskMeasured(long freeBytes) -> blobs.measured(freeBytes);
+      case Event.Listed(long request, List<Range> ranges) -> gathering.listed(request, ranges);
+      case Event.ListFailed(long request) -> gathering.listFailed(request);
+      case Event.Fetched fetched -> fetched(fetched);
+      case Event.FetchFailed(long file) -> {
+        if (blobs.awaited(file) instanceof Blob blob) {
+          unanswered(blob);
+          gathering.fill(blob.stage);
+        }
+      }
+      case Event.StoreFailed failed -> notStored(failed);
+      case Event.FileLost(long file) -> {
+        if (blobs.present(file) instanceof Blob blob) {
+          holdings.lose(blob);
+        }
+      }
+      case Event.TaskSealed sealed -> tasks.sealed(sealed);
+      case Event.TaskStopped stopped -> tasks.stopped(stopped);
+      case Event.Summarized merged -> summaries.merged(merged.request(), merged.summary());
+      case Event.SummaryFailed(long request, long file) -> summaries.failed(request, file);
+    }
+    tasks.advance();
+    return out.take();
+  }
+
+  /** The runs of a stage that this worker offers its peers. */
+  public List<Range> heldRuns(StageId stage) {
+    StageState state = holdings.find(stage);
+    return state == null ? List.of() : List.copyOf(state.runs.keySet());
+  }
+
+  /** The file to serve a run from. */
+  public OptionalLong fileOf(RunId run) {
+    Blob blob = holdings.find(run);
+    return blob == null ? OptionalLong.empty() : OptionalLong.of(blob.file);
+  }
+
+  public boolean hasLeader() {
+    return out.hasLeader();
+  }
+
+  /** Whether no job, task or file is left. */
+  public boolean isEmpty() {
+    return holdings.jobNames().isEmpty() && tasks.count() == 0 && blobs.count() == 0;
+  }
+
+  private void receive(long link, ToWorker message) {
+    // Invariant: only the newest leader is obeyed. An old one may wake with orders in its socket.
+    if (message instanceof ToWorker.Lead(long term) ? !out.follow(link, term) : !out.obeys(link)) {
+      return;
+    }
+    switch (message) {
+      case ToWorker.Lead _ -> register();
+      case ToWorker.Ping ping -> {
+        poolSize = ping.poolSize();
+        out.tell(new ToLeader.Heartbeat(ping.number(), blobs.disk()));
+      }
+      case ToWorker.DefineStage define -> holdings.stage(define.stage()).definition = define;
+      case ToWorker.Holders(StageId stage, List<Peer> holders) ->
+          gathering.addHolders(holdings.stage(stage), holders);
+      case ToWorker.PeersLost(List<String> peers) -> forget(peers);
+      case ToWorker.RunTask order -> tasks.add(order);
+      case ToWorker.TakeBack(long task) -> tasks.takeBack(task);
+      case ToWorker.CancelTask(long task) -> tasks.cancel(task);
+      case ToWorker.Summarize order -> summaries.start(order);
+      case ToWorker.CopyRuns order -> copies.start(order);
+      case ToWorker.PullEarly pull -> {
+        StageState stage = holdings.stage(pull.stage());
+        needs.pullEarly(stage, pull.fromBucket(), pull.toBucket());
+        gathering.addHolders(stage, pull.holders());
+      }
+      case ToWorker.DropRuns(List<RunId> runs) -> runs.forEach(holdings::drop);
+      case ToWorker.DropJob(String name) -> {
+        if (holdings.job(name) instanceof JobState job) {
+          tasks.dropJob(job);
+        }
+      }
+    }
+  }
+
+  private void register() {
+    out.tell(
+        new ToLeader.Register(
+            self.peer,
+            self.incarnation,
+            self.slots,
+            self.memoryBytes,
+            blobs.disk(),
+            poolSize,
+            holdings.jobNames(),
+            holdings.inventory(),
+            tasks.inventory()));
+  }
+
+  private void fetched(Event.Fetched fetched) {
+    Blob blob = blobs.awaited(fetched.file());
+    if (blob == null || blob.source == null) {
+      out.add(new Command.Delete(fetched.file()));
+      return;
+    }
+    blobs.arrived(blob, fetched.diskBytes());
+    if (!fetched.corrupt().isEmpty()) {
+      List<RunId> runs = fetched.corrupt().stream().map(r -> new RunId(blob.stage.id, r)).toList();
+      out.tell(new ToLeader.RunsLost(blob.source.peer.name(), runs));
+    }
+    Set<Range> absent = new HashSet<>(fetched.missing());
+    absent.addAll(fetched.corrupt());
+    if (copies.isCopy(blob)) {
+      copies.ended(blob, absent.isEmpty());
+    } else {
+      gathering.arrived(blob, absent);
+    }
+  }
+
+  private void unanswered(Blob blob) {
+    if (blob.source != null) {
+      blob.source.unreachable();
+    }
+    copies.ended(blob, false);
+    gathering.remove(blob);
+  }
+
+  private void notStored(Event.StoreFailed failed) {
+    Blob blob = blobs.awaited(failed.file());
+    if (blob == null) {
+      return;
+    }
+    if (copies.isCopy(blob)) {
+      copies.ended(blob, false);
+      return;
+    }
+    boolean awaitedByTask = blob.stage.needs.stream().anyMatch(n -> n.tasks > 0 && n.awaits(blob));
+    needs.discardUnused(blob.stage);
+    if (awaitedByTask
+        && !(failed.code() == ErrorCode.DISK_FULL && holdings.makeRoomFor(blob.stage.job))) {
+      tasks.failThoseAwaiting(blob, failed.code(), failed.message());
+    }
+    gathering.remove(blob);
+    gathering.fill(blob.stage);
+  }
+
+  private void forget(List<String> peers) {
+    for (String peer : peers) {
+      out.add(new Command.Disconnect(peer));
+      gathering.forget(peer);
+      blobs.awaitedFrom(peer).forEach(this::unanswered);
+    }
+    for (StageState stage : holdings.stages()) {
+      if (stage.holders.keySet().removeAll(Set.copyOf(peers))) {
+        stage.news++;
+      }
+      gathering.fill(stage);
+    }
+  }
+}
