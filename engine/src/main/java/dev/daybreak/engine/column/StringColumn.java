@@ -8,4 +8,13 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record StringColumn(byte[] bytes, int[] starts, int[] lengths, boolean @Nullable [] nulls)
-    implements Column {}
+    implements Column {
+  /** The sum of the first rows' lengths. */
+  public long totalBytes(int count) {
+    long total = 0;
+    for (int row = 0; row < count; row++) {
+      total += lengths[row];
+    }
+    return total;
+  }
+}

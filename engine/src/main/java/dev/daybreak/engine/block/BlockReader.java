@@ -1,0 +1,67 @@
+package dev.daybreak.engine.block;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Type;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a series of blocks, in order. Short blocks are joined into longer batches. */
+public final class BlockReader implements BatchStream {
+  /** A block this long is passed on as it is: a copy would cost more than it saved. */
+  private static final int LONG_ENOUGH_ROWS = 192;
+
+  private static final int LONG_ENOUGH_BYTES = 1 << 18;
+
+  private final BlockSource source;
+  private final TaskContext task;
+  private final BlockDecoder decoder;
+  private final RowBuffer joined;
+  private @Nullable Batch waiting;
+  private boolean ended;
+
+  public BlockReader(List<Type> types, BlockSource source, TaskContext task) {
+    this.source = source;
+    this.task = task;
+    this.decoder = new BlockDecoder(types.size());
+    this.joined = RowBuffer.keepingDictionaries(types);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    task.checkCancelled();
+    joined.clear();
+    long joinedBytes = 0;
+    while (waiting == null
+        && !ended
+        && joined.rowCount() <= Batch.MAX_ROWS - LONG_ENOUGH_ROWS
+        && joinedBytes < LONG_ENOUGH_BYTES) {
+      ByteBuffer block = source.next();
+      if (block == null) {
+        ended = true;
+        break;
+      }
+      Batch batch = decoder.decode(block);
+      if (batch.rows() >= LONG_ENOUGH_ROWS || block.remaining() >= LONG_ENOUGH_BYTES) {
+        waiting = batch;
+      } else {
+        joined.append(batch);
+        joinedBytes += block.remaining();
+      }
+    }
+    if (joined.rowCount() > 0) {
+      return new Batch(joined.rowCount(), joined.columns());
+    }
+    Batch batch = waiting;
+    waiting = null;
+    return batch;
+  }
+
+  @Override
+  public void close() {
+    source.close();
+  }
+}

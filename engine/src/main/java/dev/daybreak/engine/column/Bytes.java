@@ -1,0 +1,99 @@
+package dev.daybreak.engine.column;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Word-at-a-time operations on short runs of bytes. Words are little-endian. */
+public final class Bytes {
+  /** How far {@link #copy} may write past the end of what it copies. */
+  public static final int COPY_SLACK = 24;
+
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ODD_A = 0x9E3779B97F4A7C15L;
+  private static final long ODD_B = 0xD6E8FEB86659FD93L;
+
+  private Bytes() {}
+
+  public static long getLong(byte[] bytes, int at) {
+    return (long) LONG.get(bytes, at);
+  }
+
+  public static void putLong(byte[] bytes, int at, long value) {
+    LONG.set(bytes, at, value);
+  }
+
+  /** Fewer than eight bytes, as the low end of a word. */
+  public static long getShortWord(byte[] bytes, int at, int length) {
+    if (at <= bytes.length - Long.BYTES) {
+      return getLong(bytes, at) & ((1L << (length << 3)) - 1);
+    }
+    long word = 0;
+    for (int i = 0; i < length; i++) {
+      word |= (bytes[at + i] & 0xFFL) << (i << 3);
+    }
+    return word;
+  }
+
+  /** Copies to a target that has {@link #COPY_SLACK} bytes to spare after the copy. */
+  public static void copy(byte[] source, int from, byte[] target, int to, int length) {
+    if (length <= COPY_SLACK && from <= source.length - COPY_SLACK) {
+      putLong(target, to, getLong(source, from));
+      putLong(target, to + 8, getLong(source, from + 8));
+      putLong(target, to + 16, getLong(source, from + 16));
+    } else {
+      System.arraycopy(source, from, target, to, length);
+    }
+  }
+
+  public static boolean equal(byte[] a, int aFrom, byte[] b, int bFrom, int length) {
+    if (length < Long.BYTES) {
+      return getShortWord(a, aFrom, length) == getShortWord(b, bFrom, length);
+    }
+    if (length > 3 * Long.BYTES) {
+      return Arrays.equals(a, aFrom, aFrom + length, b, bFrom, bFrom + length);
+    }
+    int last = length - Long.BYTES;
+    int middle = last >>> 1;
+    return ((getLong(a, aFrom) ^ getLong(b, bFrom))
+            | (getLong(a, aFrom + middle) ^ getLong(b, bFrom + middle))
+            | (getLong(a, aFrom + last) ^ getLong(b, bFrom + last)))
+        == 0;
+  }
+
+  /** A hash that routes rows, so it must never change. That of the empty string is zero. */
+  public static long hash(byte[] bytes, int from, int length) {
+    long hash = length * ODD_B;
+    if (length < Long.BYTES) {
+      return fold(hash ^ getShortWord(bytes, from, length));
+    }
+    int last = from + length - Long.BYTES;
+    for (int at = from; at < last; at += Long.BYTES) {
+      hash = fold(hash ^ getLong(bytes, at));
+    }
+    return fold(hash ^ getLong(bytes, last));
+  }
+
+  /** The array, or a longer copy, with room for {@code bytes} and the slack of a copy. */
+  public static byte[] withRoom(byte[] array, long bytes) {
+    long needed = bytes + COPY_SLACK;
+    if (needed <= array.length) {
+      return array;
+    }
+    int most = Integer.MAX_VALUE - 64;
+    if (needed > most) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "An operator must hold more than 2 GiB of one column's text at once. Shorten the values.");
+    }
+    return Arrays.copyOf(array, Math.clamp(2L * array.length, (int) needed, most));
+  }
+
+  private static long fold(long word) {
+    return Math.multiplyHigh(word, ODD_A) ^ (word * ODD_A);
+  }
+}

@@ -1,0 +1,150 @@
+package dev.daybreak.engine.column;
+
+import dev.daybreak.plan.Type;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A growing copy of one column. */
+abstract sealed class ColumnBuffer {
+  private boolean @Nullable [] nulls;
+
+  static ColumnBuffer of(Type type, boolean keepsDictionaries) {
+    return type.bytes() ? new Strings(keepsDictionaries) : new Numbers();
+  }
+
+  /** Copies the source's first rows after the {@code size} that are held. */
+  final void append(Column source, int count, int size, int capacity) {
+    boolean[] sourceNulls = source.nulls();
+    if (nulls == null && sourceNulls != null) {
+      nulls = new boolean[capacity];
+    }
+    if (nulls != null) {
+      nulls = nulls.length < capacity ? Arrays.copyOf(nulls, capacity) : nulls;
+      if (sourceNulls == null) {
+        Arrays.fill(nulls, size, size + count, false);
+      } else {
+        System.arraycopy(sourceNulls, 0, nulls, size, count);
+      }
+    }
+    appendValues(source, count, size, capacity);
+  }
+
+  final Column column() {
+    return view(nulls);
+  }
+
+  final long retainedBytes() {
+    return valueBytes() + (nulls == null ? 0 : nulls.length);
+  }
+
+  void clear() {
+    nulls = null;
+  }
+
+  abstract void appendValues(Column source, int count, int size, int capacity);
+
+  abstract Column view(boolean @Nullable [] isNull);
+
+  abstract long valueBytes();
+
+  /** Holds high words only once a value needs them. */
+  private static final class Numbers extends ColumnBuffer {
+    private long[] low = {};
+    private long @Nullable [] high;
+
+    @Override
+    void appendValues(Column source, int count, int size, int capacity) {
+      low = low.length < capacity ? Arrays.copyOf(low, capacity) : low;
+      if (high != null && high.length < capacity) {
+        high = Arrays.copyOf(high, capacity);
+      }
+      if (source instanceof WideColumn wide) {
+        if (high == null) {
+          high = new long[capacity];
+          extendSigns(high, 0, size);
+        }
+        System.arraycopy(wide.low(), 0, low, size, count);
+        System.arraycopy(wide.high(), 0, high, size, count);
+      } else {
+        System.arraycopy(((LongColumn) source).values(), 0, low, size, count);
+        if (high != null) {
+          extendSigns(high, size, size + count);
+        }
+      }
+    }
+
+    private void extendSigns(long[] target, int from, int to) {
+      for (int row = from; row < to; row++) {
+        target[row] = low[row] >> 63;
+      }
+    }
+
+    @Override
+    Column view(boolean @Nullable [] isNull) {
+      return high == null ? new LongColumn(low, isNull) : new WideColumn(high, low, isNull);
+    }
+
+    @Override
+    long valueBytes() {
+      return (high == null ? 8L : 16L) * low.length;
+    }
+
+    @Override
+    void clear() {
+      super.clear();
+      high = null;
+    }
+  }
+
+  /** Holds codes into one merged dictionary for as long as it stays small, and then text. */
+  private static final class Strings extends ColumnBuffer {
+    private final StringHeap heap = new StringHeap();
+    private final Gatherer gatherer = new Gatherer();
+    private final StringTable merged = new StringTable();
+    private @Nullable StringCoder coder;
+    private int[] codes = {};
+    private int[] batchCodes = {};
+
+    Strings(boolean keepsDictionaries) {
+      coder = keepsDictionaries ? StringCoder.inserting(merged) : null;
+    }
+
+    @Override
+    void appendValues(Column source, int count, int size, int capacity) {
+      // A few plain strings are coded too: a small block carries no dictionary.
+      if (coder != null
+          && merged.fitsDictionary()
+          && (source instanceof DictionaryColumn || merged.size() <= 64 + size / 4)) {
+        codes = codes.length < capacity ? Arrays.copyOf(codes, capacity) : codes;
+        batchCodes = batchCodes.length < count ? new int[count] : batchCodes;
+        coder.code(source, count, batchCodes);
+        System.arraycopy(batchCodes, 0, codes, size, count);
+        return;
+      }
+      if (coder != null && size > 0) {
+        heap.addAll(new Gatherer().flatten(column(), size), size);
+      }
+      coder = null;
+      codes = new int[0];
+      heap.addAll(gatherer.flatten(source, count), count);
+    }
+
+    @Override
+    Column view(boolean @Nullable [] isNull) {
+      return coder != null && merged.size() > 0
+          ? new DictionaryColumn(merged.dictionary(), codes, isNull)
+          : heap.view(isNull);
+    }
+
+    @Override
+    long valueBytes() {
+      return heap.retainedBytes() + merged.retainedBytes() + 4L * codes.length;
+    }
+
+    @Override
+    void clear() {
+      super.clear();
+      heap.clear();
+    }
+  }
+}

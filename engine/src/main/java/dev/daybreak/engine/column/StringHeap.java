@@ -1,0 +1,77 @@
+package dev.daybreak.engine.column;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Strings copied end to end. Appending never changes what an earlier {@link #view} shows. */
+public final class StringHeap {
+  private byte[] bytes = {};
+  private int[] starts = {};
+  private int[] lengths = {};
+  private int usedBytes;
+  private int size;
+
+  public int size() {
+    return size;
+  }
+
+  public int usedBytes() {
+    return usedBytes;
+  }
+
+  public long retainedBytes() {
+    return bytes.length + 8L * starts.length;
+  }
+
+  /** Makes room for more strings, whose lengths add up to {@code moreBytes}. */
+  public void reserve(int moreStrings, long moreBytes) {
+    bytes = Bytes.withRoom(bytes, usedBytes + moreBytes);
+    if (size + moreStrings > starts.length) {
+      int capacity = Math.max(size + moreStrings, 2 * starts.length);
+      starts = Arrays.copyOf(starts, capacity);
+      lengths = Arrays.copyOf(lengths, capacity);
+    }
+  }
+
+  /** Adds a string and returns its position. */
+  public int add(byte[] source, int from, int length) {
+    if (size == starts.length || length > bytes.length - Bytes.COPY_SLACK - usedBytes) {
+      reserve(1, length);
+    }
+    Bytes.copy(source, from, bytes, usedBytes, length);
+    starts[size] = usedBytes;
+    lengths[size] = length;
+    usedBytes += length;
+    return size++;
+  }
+
+  public void addAll(StringColumn source, int count) {
+    reserve(count, source.totalBytes(count));
+    byte[] from = source.bytes();
+    int[] fromStarts = source.starts();
+    int[] fromLengths = source.lengths();
+    int at = usedBytes;
+    for (int row = 0; row < count; row++) {
+      Bytes.copy(from, fromStarts[row], bytes, at, fromLengths[row]);
+      starts[size + row] = at;
+      at += fromLengths[row];
+    }
+    System.arraycopy(fromLengths, 0, lengths, size, count);
+    usedBytes = at;
+    size += count;
+  }
+
+  public boolean holds(int position, byte[] other, int from, int length) {
+    return lengths[position] == length && Bytes.equal(bytes, starts[position], other, from, length);
+  }
+
+  public StringColumn view(boolean @Nullable [] nulls) {
+    return new StringColumn(bytes, starts, lengths, nulls);
+  }
+
+  /** Empties the heap and reuses its arrays, which spoils earlier views. */
+  public void clear() {
+    usedBytes = 0;
+    size = 0;
+  }
+}

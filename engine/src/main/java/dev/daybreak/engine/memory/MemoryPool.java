@@ -1,0 +1,168 @@
+package dev.daybreak.engine.memory;
+
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of one worker. Thread-safe.
+ *
+ * <p>A request is granted or refused at once, so there is no deadlock. It is granted if it is
+ * small, if its task stays within a slot's guarantee, or if the holder would have no more than
+ * twice what then remains free. The last rule shares memory with no central decision: a lone holder
+ * gets two thirds, and as others grow its next request is refused and it spills. Cached bytes count
+ * as free, and are evicted when they are needed.
+ */
+public final class MemoryPool {
+  /** Every holder may have this much, so that each operator can always make progress. */
+  public static final long ALWAYS_GRANTED_BYTES = 1 << 20;
+
+  /** No holder that can spill gets more, which keeps its arrays within reach of an int. */
+  private static final long MAX_GRANTED_BYTES = 1L << 30;
+
+  private static final int HELD_PER_FREE_BYTE = 2;
+
+  private final long capacityBytes;
+  private final long slotGuaranteeBytes;
+  private final long sharedBytes;
+  private final long alwaysGrantedBytes;
+  private final AtomicLong reservedBytes = new AtomicLong();
+  private final AtomicLong cachedBytes = new AtomicLong();
+  private final AtomicLong peakBytes = new AtomicLong();
+  private final SequencedSet<CacheEntry> oldestFirst = new LinkedHashSet<>();
+
+  /** A pool of which a quarter is kept as equal guarantees for {@code slots} tasks. */
+  public MemoryPool(long capacityBytes, int slots) {
+    if (capacityBytes <= 0 || slots <= 0) {
+      throw new IllegalArgumentException("A pool needs memory and at least one slot");
+    }
+    this.capacityBytes = capacityBytes;
+    this.slotGuaranteeBytes = capacityBytes / 4 / slots;
+    this.sharedBytes = capacityBytes - slotGuaranteeBytes * slots;
+    this.alwaysGrantedBytes = Math.min(ALWAYS_GRANTED_BYTES, slotGuaranteeBytes);
+  }
+
+  /** Starts the accounting of a task whose spill files go in {@code spillFolder}. */
+  public TaskContext openTask(Path spillFolder) {
+    return new TaskContext(this, spillFolder);
+  }
+
+  /** A reservation that belongs to no task, and so has no guarantee. */
+  public Reservation newReservation() {
+    return new Reservation(this, null);
+  }
+
+  /**
+   * Accounts for bytes that can be dropped on demand, evicting older entries to make room.
+   *
+   * @param onEvict drops the bytes; runs at most once, on any thread, with no lock of the pool held
+   * @return null if the bytes do not fit beside what is reserved
+   */
+  public @Nullable CacheEntry tryCache(long bytes, Runnable onEvict) {
+    if (bytes > capacityBytes - reservedBytes.get()) {
+      return null;
+    }
+    evictUntilFree(bytes);
+    var entry = new CacheEntry(this, bytes, onEvict);
+    synchronized (oldestFirst) {
+      oldestFirst.add(entry);
+      cachedBytes.addAndGet(bytes);
+    }
+    return entry;
+  }
+
+  public long capacityBytes() {
+    return capacityBytes;
+  }
+
+  public long reservedBytes() {
+    return reservedBytes.get();
+  }
+
+  public long cachedBytes() {
+    return cachedBytes.get();
+  }
+
+  /** The most that was ever reserved at once. */
+  public long peakBytes() {
+    return peakBytes.get();
+  }
+
+  /** What one task can count on, however busy the others are. */
+  public long slotGuaranteeBytes() {
+    return slotGuaranteeBytes;
+  }
+
+  /** Changes a holder from {@code held} to {@code wanted} bytes, if the rules allow it. */
+  boolean tryChange(long held, long wanted, @Nullable TaskContext task) {
+    if (wanted > MAX_GRANTED_BYTES) {
+      return false;
+    }
+    long growth = wanted - held;
+    if (wanted <= alwaysGrantedBytes
+        || (task != null && task.reservedBytes() + growth <= slotGuaranteeBytes)) {
+      change(growth);
+      return true;
+    }
+    while (true) {
+      long reserved = reservedBytes.get();
+      if (wanted > HELD_PER_FREE_BYTE * (sharedBytes - reserved - growth)) {
+        return false;
+      }
+      if (growth == 0) {
+        return true;
+      }
+      if (reservedBytes.compareAndSet(reserved, reserved + growth)) {
+        changedTo(reserved + growth);
+        return true;
+      }
+    }
+  }
+
+  void change(long growth) {
+    if (growth != 0) {
+      changedTo(reservedBytes.addAndGet(growth));
+    }
+  }
+
+  boolean remove(CacheEntry entry) {
+    synchronized (oldestFirst) {
+      boolean present = oldestFirst.remove(entry);
+      if (present) {
+        cachedBytes.addAndGet(-entry.bytes());
+      }
+      return present;
+    }
+  }
+
+  void touch(CacheEntry entry) {
+    synchronized (oldestFirst) {
+      if (oldestFirst.contains(entry)) {
+        oldestFirst.addLast(entry);
+      }
+    }
+  }
+
+  private void changedTo(long reserved) {
+    if (reserved > peakBytes.get()) {
+      peakBytes.accumulateAndGet(reserved, Math::max);
+    }
+    evictUntilFree(0);
+  }
+
+  private void evictUntilFree(long bytes) {
+    while (reservedBytes.get() + cachedBytes.get() + bytes > capacityBytes) {
+      CacheEntry victim;
+      synchronized (oldestFirst) {
+        if (oldestFirst.isEmpty()) {
+          return;
+        }
+        victim = oldestFirst.getFirst();
+        remove(victim);
+      }
+      victim.evicted();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.daybreak.engine.memory;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What one running task lends its operators: memory, a folder to spill to, and word that it has
+ * been cancelled. Closing it frees whatever the operators left behind. Thread-safe.
+ */
+public final class TaskContext implements AutoCloseable {
+  private final MemoryPool pool;
+  private final Path spillFolder;
+  private final Set<Reservation> reservations = ConcurrentHashMap.newKeySet();
+  private final Set<Closeable> openFiles = ConcurrentHashMap.newKeySet();
+  private final AtomicLong reservedBytes = new AtomicLong();
+  private final AtomicLong spilledBytes = new AtomicLong();
+  private volatile boolean cancelled;
+
+  TaskContext(MemoryPool pool, Path spillFolder) {
+    this.pool = pool;
+    this.spillFolder = spillFolder;
+  }
+
+  public MemoryPool pool() {
+    return pool;
+  }
+
+  /** An empty reservation, for one operator. */
+  public Reservation newReservation() {
+    return new Reservation(pool, this);
+  }
+
+  /** May be shared with other tasks, and is made when the first file is spilled. */
+  public Path spillFolder() {
+    return spillFolder;
+  }
+
+  public long reservedBytes() {
+    return reservedBytes.get();
+  }
+
+  /** How much the task has written to spill files. */
+  public long spilledBytes() {
+    return spilledBytes.get();
+  }
+
+  public void addSpilledBytes(long bytes) {
+    spilledBytes.addAndGet(bytes);
+  }
+
+  /** Has {@code file} closed when the task ends, unless it is {@linkplain #forget forgotten}. */
+  public void closeAtEnd(Closeable file) {
+    openFiles.add(file);
+  }
+
+  public void forget(Closeable file) {
+    openFiles.remove(file);
+  }
+
+  /** Makes the task's next {@link #checkCancelled} throw. */
+  public void cancel() {
+    cancelled = true;
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  /** Called by every loop that can run long without asking its input for a batch. */
+  public void checkCancelled() {
+    if (cancelled) {
+      throw new CancellationException("The task was cancelled");
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(reservations).forEach(Reservation::close);
+    try {
+      for (Closeable file : List.copyOf(openFiles)) {
+        file.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void resized(Reservation reservation, long fromBytes, long toBytes) {
+    reservedBytes.addAndGet(toBytes - fromBytes);
+    if (toBytes == 0) {
+      reservations.remove(reservation);
+    } else if (fromBytes == 0) {
+      reservations.add(reservation);
+    }
+  }
+}
