@@ -1,0 +1,230 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Bounds;
+import dev.daybreak.engine.column.Int128;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
+import dev.daybreak.engine.text.Civil;
+import dev.daybreak.engine.text.TextParser;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.Type.Kind;
+import java.math.BigDecimal;
+
+/** CAST and TRY_CAST. The common casts try a whole batch at once before they go row by row. */
+final class Casts {
+  /** Sets the result, or returns false if the value does not convert. */
+  @FunctionalInterface
+  private interface Conversion {
+    boolean apply(Row row, Result out);
+  }
+
+  private final Call call;
+  private final Type from;
+  private final Type to;
+  private final Bounds bounds;
+  private final LongResult result = new LongResult();
+
+  private Casts(Call call) {
+    this.call = call;
+    from = call.args().getFirst().type();
+    to = call.type();
+    bounds = Bounds.of(to);
+  }
+
+  static Kernel kernel(Call call) {
+    return new Casts(call).choose();
+  }
+
+  private static boolean isExact(Type type) {
+    return type.integral() || type.kind() == Kind.DECIMAL || type.kind() == Kind.BOOLEAN;
+  }
+
+  private Kernel choose() {
+    if (from.equals(to)
+        || (from.bytes() && to.bytes())
+        || (from.floating() && to.kind() == Kind.DOUBLE)) {
+      return (args, _) -> args[0];
+    }
+    if (to.bytes()) {
+      return new RowWise(call, RowWise.writing((row, out) -> row.print(0, out)));
+    }
+    if (from.bytes()) {
+      return parse();
+    }
+    if (to.kind() == Kind.BOOLEAN && (isExact(from) || from.floating())) {
+      return new RowWise(call, (row, out) -> out.set(row.exact(0).signum() != 0));
+    }
+    if (isExact(from) && (isExact(to) || to.floating())) {
+      return to.floating() ? exactToReal() : rescale();
+    }
+    if (from.floating() && (isExact(to) || to.floating())) {
+      return rowWise(to.floating() ? Casts::doubleToFloat : realToExact());
+    }
+    if (from.kind() == Kind.DATE && to.kind() == Kind.TIMESTAMP) {
+      return multiplied(Civil.MICROS_PER_DAY, rowWise(Casts::dateToTimestamp));
+    }
+    if (from.kind() == Kind.TIMESTAMP && (to.kind() == Kind.DATE || to.kind() == Kind.TIME)) {
+      return result.unary(to.kind() == Kind.DATE ? Civil::dateOf : Civil::timeOf);
+    }
+    return rowWise((_, _) -> false);
+  }
+
+  private Kernel rowWise(Conversion conversion) {
+    boolean lenient = call.function() == Function.TRY_CAST;
+    return new RowWise(
+        call,
+        (row, out) -> {
+          if (conversion.apply(row, out)) {
+            return;
+          }
+          if (!lenient) {
+            throw new JobException(
+                ErrorCode.BAD_CAST,
+                "Cannot cast the %s %s to %s. TRY_CAST gives null for such values."
+                    .formatted(from, row.show(0), to));
+          }
+          out.setNull();
+        });
+  }
+
+  private Kernel parse() {
+    TextParser parser = new TextParser(to);
+    return rowWise(
+        (row, out) -> {
+          Text text = row.text(0);
+          boolean valid = parser.parse(text.bytes(), text.start(), text.size());
+          if (valid) {
+            out.set(parser.high(), parser.low());
+          }
+          return valid;
+        });
+  }
+
+  private Kernel rescale() {
+    int shift = to.scale() - from.scale();
+    Kernel careful =
+        rowWise(
+            (row, out) -> {
+              Int128 value = row.exact(0);
+              Rounding.dropDigits(value, Math.max(-shift, 0), Function.ROUND);
+              boolean fits =
+                  value.scaleUp(Math.max(shift, 0)) && ExactArithmetic.fits(value, to, bounds);
+              if (fits) {
+                out.set(value);
+              }
+              return fits;
+            });
+    if (shift == 0) {
+      boolean widens = bounds.contains(Bounds.of(from));
+      return (args, rows) ->
+          args[0] instanceof LongColumn column
+                  && (widens || bounds.containsAll(column.values(), rows))
+              ? column
+              : careful.apply(args, rows);
+    }
+    return shift < 0 || shift > Type.MAX_LONG_PRECISION
+        ? careful
+        : multiplied(Int128.powerOfTen(shift), careful);
+  }
+
+  private Kernel multiplied(long factor, Kernel careful) {
+    long limit = bounds.max() / factor;
+    Bounds safe = new Bounds(-limit, limit);
+    return (args, rows) -> {
+      if (!(args[0] instanceof LongColumn(var values, var nulls))
+          || !safe.containsAll(values, rows)) {
+        return careful.apply(args, rows);
+      }
+      long[] out = result.values(rows);
+      for (int row = 0; row < rows; row++) {
+        out[row] = values[row] * factor;
+      }
+      return new LongColumn(out, nulls);
+    };
+  }
+
+  private static boolean dateToTimestamp(Row row, Result out) {
+    out.set(row.number(0) * Civil.MICROS_PER_DAY);
+    return Math.abs(row.number(0)) <= Long.MAX_VALUE / Civil.MICROS_PER_DAY;
+  }
+
+  private Kernel exactToReal() {
+    Int128 whole = new Int128();
+    Kernel careful = new RowWise(call, (row, out) -> out.setReal(toReal(row.exact(0), whole)));
+    if (to.kind() == Kind.FLOAT) {
+      return careful;
+    }
+    double divisor = RealFunctions.powerOfTen(from.scale());
+    Bounds heldExactly = from.scale() == 0 ? bounds : new Bounds(-(1L << 53), 1L << 53);
+    return (args, rows) -> {
+      if (!(args[0] instanceof LongColumn(var values, var nulls))
+          || !heldExactly.containsAll(values, rows)) {
+        return careful.apply(args, rows);
+      }
+      long[] out = result.values(rows);
+      for (int row = 0; row < rows; row++) {
+        out[row] = Double.doubleToRawLongBits((double) values[row] / divisor);
+      }
+      return new LongColumn(out, nulls);
+    };
+  }
+
+  /** As in DuckDB, a value with too many digits has its whole and fractional parts done apart. */
+  private double toReal(Int128 value, Int128 whole) {
+    double divisor = narrow(RealFunctions.powerOfTen(from.scale()));
+    long limit = 1L << (to.kind() == Kind.FLOAT ? 24 : 53);
+    if (from.scale() == 0 || (value.fitsLong() && value.low() >= -limit && value.low() <= limit)) {
+      return nearest(value) / divisor;
+    }
+    whole.set(value.high(), value.low()).scaleDown(from.scale());
+    double wholePart = nearest(whole);
+    whole.scaleUp(from.scale());
+    whole.negate();
+    value.add(whole);
+    return wholePart + narrow(nearest(value) / divisor);
+  }
+
+  private double nearest(Int128 value) {
+    if (value.fitsLong()) {
+      return to.kind() == Kind.FLOAT ? (float) value.low() : (double) value.low();
+    }
+    long low = value.low();
+    double unsignedLow = low >= 0 ? (double) low : 2.0 * (double) (low >>> 1 | (low & 1));
+    return narrow(value.high() == -1 ? unsignedLow - 0x1p64 : unsignedLow + value.high() * 0x1p64);
+  }
+
+  private double narrow(double value) {
+    return to.kind() == Kind.FLOAT ? (float) value : value;
+  }
+
+  private static boolean doubleToFloat(Row row, Result out) {
+    out.setReal(row.real(0));
+    return Float.isFinite((float) row.real(0)) || !Double.isFinite(row.real(0));
+  }
+
+  private Conversion realToExact() {
+    double factor = RealFunctions.powerOfTen(to.scale());
+    Int128 value = new Int128();
+    return (row, out) -> {
+      double x = Reals.value(row.number(0));
+      double rounded = to.integral() ? Math.rint(x) : RealFunctions.round(x * factor);
+      rounded = from.kind() == Kind.FLOAT ? (float) rounded : rounded;
+      if (Math.abs(rounded) < 0x1p63) {
+        value.set((long) rounded);
+      } else if (Math.abs(rounded) < 0x1p127) {
+        value.set(new BigDecimal(rounded).toBigInteger());
+      } else {
+        return false;
+      }
+      boolean fits = ExactArithmetic.fits(value, to, bounds);
+      if (fits) {
+        out.set(value);
+      }
+      return fits;
+    };
+  }
+}

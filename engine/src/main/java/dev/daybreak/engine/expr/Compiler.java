@@ -1,0 +1,76 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Turns an expression into a tree of precompiled kernels.
+ *
+ * @param perEntry whether a part that depends on one string column may work on its dictionary
+ */
+record Compiler(List<Symbol> layout, boolean perEntry) {
+  Evaluator compile(Expr expr) {
+    return switch (expr) {
+      case Symbol symbol -> {
+        int position = position(symbol);
+        yield batch -> batch.column(position);
+      }
+      case Literal literal -> new Repeated(literal);
+      case Call call -> compileCall(call);
+    };
+  }
+
+  int position(Symbol symbol) {
+    int position = layout.indexOf(symbol);
+    if (position < 0) {
+      throw new IllegalArgumentException(symbol + " is not among " + layout);
+    }
+    return position;
+  }
+
+  static List<Symbol> symbols(Expr expr) {
+    Set<Symbol> found = new LinkedHashSet<>();
+    collect(expr, found);
+    return List.copyOf(found);
+  }
+
+  private static void collect(Expr expr, Set<Symbol> found) {
+    switch (expr) {
+      case Symbol symbol -> found.add(symbol);
+      case Call call -> call.args().forEach(arg -> collect(arg, found));
+      case Literal _ -> {}
+    }
+  }
+
+  private Evaluator compileCall(Call call) {
+    List<Symbol> used = perEntry ? symbols(call) : List.of();
+    if (used.size() == 1 && used.getFirst().type().equals(Type.VARCHAR)) {
+      Evaluator direct = new Compiler(used, false).compile(call);
+      return new PerEntry(position(used.getFirst()), direct, call.type());
+    }
+    return switch (call.function()) {
+      case AND, OR -> new Connective(call, this);
+      case CASE, COALESCE -> new Choice(call, this);
+      case IN -> applied(InList.kernel(call), call.args().subList(0, 1));
+      default -> applied(Kernels.of(call), call.args());
+    };
+  }
+
+  private Evaluator applied(Kernel kernel, List<Expr> args) {
+    Evaluator[] inputs = args.stream().map(this::compile).toArray(Evaluator[]::new);
+    Column[] columns = new Column[inputs.length];
+    return batch -> {
+      for (int i = 0; i < inputs.length; i++) {
+        columns[i] = inputs[i].evaluate(batch);
+      }
+      return kernel.apply(columns, batch.rows());
+    };
+  }
+}

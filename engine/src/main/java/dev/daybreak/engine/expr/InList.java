@@ -1,0 +1,107 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.Int128;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.ValueOrder;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Literal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** IN over a sorted list of literals: one pass for each if they are few, else a binary search. */
+final class InList implements Kernel {
+  private static final int MAX_PASSES = 16;
+
+  private final Column list;
+  private final int size;
+  private final boolean hasNull;
+  private final LongResult result = new LongResult();
+  private final Gatherer flattener = new Gatherer();
+  private boolean[] unknown = {};
+
+  private InList(Call call) {
+    List<Literal> all =
+        IntStream.range(1, call.args().size()).mapToObj(i -> Constants.argument(call, i)).toList();
+    List<Literal> sorted =
+        all.stream().filter(v -> !(v instanceof Literal.Null)).sorted(Constants::compare).toList();
+    size = sorted.size();
+    hasNull = size < all.size();
+    list = Constants.column(call.args().getLast().type(), sorted);
+    if (list instanceof LongColumn longs) {
+      // Doubles are looked up by their bits.
+      Arrays.sort(longs.values(), 0, size);
+    }
+  }
+
+  static Kernel kernel(Call call) {
+    return new InList(call);
+  }
+
+  @Override
+  public Column apply(Column[] args, int rows) {
+    long[] found = result.values(rows);
+    Column input = args[0] instanceof DictionaryColumn ? flattener.flatten(args[0], rows) : args[0];
+    if (input instanceof LongColumn longs && list instanceof LongColumn members && size > 0) {
+      findLongs(longs.values(), members.values(), found, rows);
+    } else {
+      for (int row = 0; row < rows; row++) {
+        found[row] = contains(input, row) ? 1 : 0;
+      }
+    }
+    LongColumn column = result.finish(args, rows);
+    if (!hasNull) {
+      return column;
+    }
+    if (unknown.length < rows) {
+      unknown = new boolean[LongResult.capacity(rows)];
+    }
+    for (int row = 0; row < rows; row++) {
+      unknown[row] = found[row] == 0;
+    }
+    return new LongColumn(found, unknown);
+  }
+
+  private void findLongs(long[] values, long[] members, long[] found, int rows) {
+    Arrays.fill(found, 0, rows, 0);
+    if (size <= MAX_PASSES) {
+      for (int i = 0; i < size; i++) {
+        long member = members[i];
+        for (int row = 0; row < rows; row++) {
+          long differs = values[row] ^ member;
+          found[row] |= ~(differs | -differs) >>> 63;
+        }
+      }
+      return;
+    }
+    // All rows take each step of the search together, so that none waits for a load or a branch.
+    for (int span = size; span > 1; span -= span / 2) {
+      int half = span / 2;
+      for (int row = 0; row < rows; row++) {
+        found[row] += half & (Comparison.less(values[row], members[(int) found[row] + half]) - 1);
+      }
+    }
+    for (int row = 0; row < rows; row++) {
+      found[row] = members[(int) found[row]] == values[row] ? 1 : 0;
+    }
+  }
+
+  private boolean contains(Column input, int row) {
+    int from = 0;
+    int to = size;
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      int order = ValueOrder.compare(input, row, list, middle, false);
+      if (order == 0) {
+        return true;
+      }
+      from = order > 0 ? middle + 1 : from;
+      to = order < 0 ? middle : to;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,9 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Column;
+
+/** A function of whole columns. It owns the arrays of its result, and writes to no others. */
+@FunctionalInterface
+interface Kernel {
+  Column apply(Column[] args, int rows);
+}

@@ -1,0 +1,66 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+
+/** Finds the kernel of each function that evaluates all its arguments. */
+final class Kernels {
+  private Kernels() {}
+
+  static Kernel of(Call call) {
+    return switch (call.function()) {
+      case AND, OR, CASE, COALESCE, IN ->
+          throw new IllegalArgumentException(call.function() + " chooses what it evaluates");
+      case NOT -> new LongResult().unary(value -> value ^ 1);
+      case IS_NULL -> nullTest(1);
+      case IS_NOT_NULL -> nullTest(0);
+      case ERROR ->
+          new RowWise(
+              call,
+              (row, _) -> {
+                throw new JobException(ErrorCode.INVALID_ARGUMENT, row.text(0).toString());
+              });
+      case EQUAL, NOT_EQUAL, LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, NOT_DISTINCT ->
+          new Comparison(call.function(), call.args().getFirst().type());
+      case LEAST, GREATEST -> new Extreme(call);
+      case CAST, TRY_CAST -> Casts.kernel(call);
+      case REINTERPRET -> (args, _) -> args[0];
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO, NEGATE, ABS, SIGN ->
+          call.args().getFirst().type().floating()
+              ? RealFunctions.kernel(call)
+              : ExactArithmetic.kernel(call);
+      case ROUND, TRUNCATE, FLOOR, CEIL ->
+          call.type().floating() ? RealFunctions.kernel(call) : Rounding.kernel(call);
+      case BIT_AND, BIT_OR, BIT_XOR, SHIFT_LEFT, SHIFT_RIGHT, GCD, LCM, BIT_COUNT ->
+          IntegerFunctions.kernel(call);
+      case SQRT, CBRT, EXP, LN, LOG2, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH,
+          ATAN2, POWER, IS_NAN, IS_INFINITE, IS_FINITE ->
+          RealFunctions.kernel(call);
+      case CONCAT, CONCAT_WS, LENGTH, OCTET_LENGTH, UPPER, LOWER, REVERSE, MD5, SHA256, SUBSTRING,
+          LEFT, RIGHT, TRIM, LTRIM, RTRIM, LPAD, RPAD, REPEAT, REPLACE, TRANSLATE, SPLIT_PART,
+          STRPOS, STARTS_WITH, ENDS_WITH, CONTAINS, ASCII, CHR, LEVENSHTEIN ->
+          StringFunctions.kernel(call);
+      case LIKE -> LikePattern.kernel(call);
+      case REGEXP_MATCHES, REGEXP_FULL_MATCH, REGEXP_EXTRACT, REGEXP_REPLACE ->
+          Regexes.kernel(call);
+      case DATE_PART, DATE_TRUNC, DATE_DIFF, DATE_SUB, ADD_MONTHS, LAST_DAY, MAKE_DATE,
+          MAKE_TIME ->
+          DateFunctions.kernel(call);
+      case STRFTIME, STRPTIME, TRY_STRPTIME -> TimeFormat.kernel(call);
+    };
+  }
+
+  private static Kernel nullTest(int whenNull) {
+    LongResult result = new LongResult();
+    return (args, rows) -> {
+      boolean[] nulls = args[0].nulls();
+      long[] values = result.values(rows);
+      for (int row = 0; row < rows; row++) {
+        values[row] = (nulls != null && nulls[row] ? 0 : 1) ^ whenNull;
+      }
+      return new LongColumn(values, null);
+    };
+  }
+}

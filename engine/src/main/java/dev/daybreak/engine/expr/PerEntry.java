@@ -1,0 +1,117 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Dictionary;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates an expression of one string column once for each entry of its dictionary.
+ *
+ * <p>It does so only after as many rows have come with a dictionary as that has entries, so a large
+ * dictionary behind a few rows at most doubles the work.
+ */
+final class PerEntry implements Evaluator {
+  private final int position;
+  private final Evaluator direct;
+  private final Type type;
+  private final Gatherer gatherer = new Gatherer();
+  private int[] entries = {};
+  private @Nullable Dictionary dictionary;
+  private long rowsUntilTable;
+
+  /** The result for each entry of the dictionary, and then for null. */
+  private @Nullable Column table;
+
+  /** Takes an evaluator whose batches have just the string column. */
+  PerEntry(int position, Evaluator direct, Type type) {
+    this.position = position;
+    this.direct = direct;
+    this.type = type;
+  }
+
+  @Override
+  public Column evaluate(Batch batch) {
+    Column input = batch.column(position);
+    int rows = batch.rows();
+    if (input instanceof DictionaryColumn coded) {
+      Column results = tableFor(coded.dictionary(), rows);
+      if (results != null) {
+        return gatherer.gather(results, entriesOf(coded, rows), rows);
+      }
+    }
+    return direct.evaluate(new Batch(rows, new Column[] {input}));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Column tableFor(Dictionary current, int rows) {
+    if (current != dictionary) {
+      dictionary = current;
+      table = null;
+      rowsUntilTable = current.size();
+    }
+    rowsUntilTable -= rows;
+    if (table == null && rowsUntilTable < 0) {
+      try {
+        table = tabulate(current);
+      } catch (JobException _) {
+        // The entry that failed may belong to no row that gets here, so only rows can decide.
+        rowsUntilTable = Long.MAX_VALUE;
+      }
+    }
+    return table;
+  }
+
+  private Column tabulate(Dictionary source) {
+    int size = source.size() + 1;
+    int[] codes = new int[Math.min(size, Batch.MAX_ROWS)];
+    Result result = new Result(type);
+    result.start(size);
+    for (int first = 0; first < size; first += codes.length) {
+      int rows = Math.min(codes.length, size - first);
+      boolean[] nulls = new boolean[rows];
+      for (int i = 0; i < rows; i++) {
+        nulls[i] = first + i == source.size();
+        codes[i] = nulls[i] ? 0 : first + i;
+      }
+      Column[] input = {new DictionaryColumn(source, codes, nulls)};
+      Column values = direct.evaluate(new Batch(rows, input));
+      for (int i = 0; i < rows; i++) {
+        result.at(first + i).set(values, i);
+      }
+    }
+    Column results = result.finish();
+    return results instanceof StringColumn text && type.equals(Type.VARCHAR)
+        ? asDictionary(text, size)
+        : results;
+  }
+
+  /** Strings as codes into themselves, so that rows picked from them stay encoded. */
+  static DictionaryColumn asDictionary(StringColumn text, int size) {
+    int[] codes = new int[size];
+    Arrays.setAll(codes, code -> code);
+    StringColumn values = new StringColumn(text.bytes(), text.starts(), text.lengths(), null);
+    return new DictionaryColumn(new Dictionary(values, size), codes, text.nulls());
+  }
+
+  private int[] entriesOf(DictionaryColumn coded, int rows) {
+    boolean[] nulls = coded.nulls();
+    if (nulls == null) {
+      return coded.codes();
+    }
+    if (entries.length < rows) {
+      entries = new int[LongResult.capacity(rows)];
+    }
+    int nullEntry = coded.dictionary().size();
+    for (int row = 0; row < rows; row++) {
+      entries[row] = nulls[row] ? nullEntry : coded.codes()[row];
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Symbol;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the rows for which all conjuncts are true, on one thread. Each conjunct sees only the rows
+ * that passed those before it.
+ */
+public final class Predicate {
+  /** Narrows a list of ascending rows in place, and returns its new length. */
+  @FunctionalInterface
+  interface Test {
+    int narrow(Batch batch, int[] rows, int count);
+  }
+
+  private final List<Test> tests = new ArrayList<>();
+
+  private Predicate() {}
+
+  public static Predicate of(List<? extends Expr> conjuncts, List<Symbol> layout) {
+    Predicate predicate = new Predicate();
+    Compiler compiler = new Compiler(layout, true);
+    conjuncts.forEach(conjunct -> predicate.add(Constants.fold(conjunct), compiler));
+    return predicate;
+  }
+
+  /**
+   * Lists the rows that pass, in ascending order. Columns that no conjunct uses are not touched.
+   *
+   * @param rows at least as long as the batch
+   * @return how many rows pass
+   */
+  public int select(Batch batch, int[] rows) {
+    int count = batch.rows();
+    Branch.selectAll(rows, count);
+    for (int i = 0; i < tests.size() && count > 0; i++) {
+      count = tests.get(i).narrow(batch, rows, count);
+    }
+    return count;
+  }
+
+  private void add(Expr conjunct, Compiler compiler) {
+    if (conjunct instanceof Call call && call.function() == Function.AND) {
+      call.args().forEach(arg -> add(arg, compiler));
+      return;
+    }
+    RangeTest range = RangeTest.of(conjunct, compiler);
+    if (range == null) {
+      tests.add(general(new Branch(conjunct, compiler)));
+    } else if (!tests.isEmpty()
+        && tests.getLast() instanceof RangeTest previous
+        && previous.position() == range.position()) {
+      tests.set(tests.size() - 1, previous.intersect(range));
+    } else {
+      tests.add(range);
+    }
+  }
+
+  private static Test general(Branch branch) {
+    return (batch, rows, count) -> {
+      // A null holds zero, so it fails like false.
+      long[] truth = LongResult.longs(branch.evaluate(batch, rows, count));
+      boolean sameRows = branch.coversBatch(batch, count);
+      int kept = 0;
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        rows[kept] = row;
+        kept += (int) truth[sameRows ? row : i];
+      }
+      return kept;
+    };
+  }
+}

@@ -1,0 +1,111 @@
+package dev.daybreak.engine.expr;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.plan.Call;
+
+/** Regular expressions, on RE2/J, whose time is linear in the text whatever the pattern. */
+final class Regexes {
+  private final Matcher matcher;
+  private final boolean global;
+
+  private Regexes(Row row) {
+    String pattern = row.text(1).toString();
+    String options = row.text(2).toString();
+    int flags = 0;
+    for (int i = 0; i < options.length(); i++) {
+      switch (options.charAt(i)) {
+        case 'c' -> flags &= ~Pattern.CASE_INSENSITIVE;
+        case 'i' -> flags |= Pattern.CASE_INSENSITIVE;
+        case 's' -> flags |= Pattern.DOTALL;
+        case 'm', 'n', 'p' -> flags &= ~Pattern.DOTALL;
+        case 'l', 'g', ' ' -> {}
+        default -> throw row.invalid("the options are c, i, l, s, m, n, p and g.");
+      }
+    }
+    global = options.contains("g");
+    try {
+      matcher =
+          Pattern.compile(options.contains("l") ? Pattern.quote(pattern) : pattern, flags)
+              .matcher(new byte[0]);
+    } catch (PatternSyntaxException e) {
+      throw row.invalid(e.getDescription() + ".");
+    }
+  }
+
+  static Kernel kernel(Call call) {
+    Recompiled<Regexes> regex = new Recompiled<>(call, Regexes::new);
+    return new RowWise(
+        call,
+        switch (call.function()) {
+          case REGEXP_MATCHES -> (row, out) -> out.set(regex.of(row).over(row).find());
+          case REGEXP_FULL_MATCH -> (row, out) -> out.set(regex.of(row).over(row).matches());
+          case REGEXP_EXTRACT -> (row, out) -> regex.of(row).extract(row, out);
+          default -> RowWise.writing((row, out) -> regex.of(row).replace(row, out));
+        });
+  }
+
+  private Matcher over(Row row) {
+    return matcher.reset(row.text(0).copy());
+  }
+
+  private void extract(Row row, Result out) {
+    long group = row.number(3);
+    int base = row.text(0).start();
+    if (group < 0 || group > 9) {
+      throw row.invalid("the group must be from 0 to 9.");
+    }
+    if (group <= matcher.groupCount() && over(row).find() && matcher.start((int) group) >= 0) {
+      out.setView(base + matcher.start((int) group), base + matcher.end((int) group));
+    } else {
+      out.setView(base, base);
+    }
+  }
+
+  private void replace(Row row, TextWriter out) {
+    Text text = row.text(0);
+    int base = text.start();
+    int copied = 0;
+    int lastEnd = -1;
+    over(row);
+    for (int from = 0; from <= text.size() && matcher.find(from); ) {
+      int start = matcher.start();
+      int end = matcher.end();
+      // An empty match right after another match does not count.
+      if (end > lastEnd) {
+        text.writeTo(out, base + copied, base + start);
+        substitute(row, text, out);
+        copied = end;
+        lastEnd = end;
+      }
+      if (!global) {
+        break;
+      }
+      from = end > start ? end : text.next(base + end) - base;
+    }
+    text.writeTo(out, base + copied, text.end());
+  }
+
+  /** Writes the replacement, in which a backslash and a digit stand for a group. */
+  private void substitute(Row row, Text text, TextWriter out) {
+    Text replacement = row.text(3);
+    byte[] bytes = replacement.bytes();
+    for (int at = replacement.start(); at < replacement.end(); at++) {
+      if (bytes[at] != '\\') {
+        out.append(bytes[at]);
+        continue;
+      }
+      int escaped = ++at < replacement.end() ? bytes[at] : 0;
+      int group = escaped - '0';
+      if (escaped == '\\') {
+        out.append(bytes[at]);
+      } else if (group < 0 || group > Math.min(9, matcher.groupCount())) {
+        throw row.invalid("a backslash must come before another, or the number of a group.");
+      } else if (matcher.start(group) >= 0) {
+        text.writeTo(out, text.start() + matcher.start(group), text.start() + matcher.end(group));
+      }
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.Int128;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The arguments of a call in one row. The objects that it returns are reused for the next row. */
+final class Row {
+  private static final int MAX_SHOWN_CHARS = 100;
+
+  private final Call call;
+  private final long[][] numbers;
+  private final Text[] texts;
+  private final Int128[] exacts;
+  private final Gatherer[] flatteners;
+  private Column[] columns = {};
+  private int row;
+
+  Row(Call call) {
+    this.call = call;
+    int count = call.args().size();
+    numbers = new long[count][];
+    texts = new Text[count];
+    exacts = new Int128[count];
+    flatteners = new Gatherer[count];
+    Arrays.setAll(texts, _ -> new Text());
+    Arrays.setAll(exacts, _ -> new Int128());
+    Arrays.setAll(flatteners, _ -> new Gatherer());
+  }
+
+  void bind(Column[] args, int rows) {
+    columns = args;
+    for (int arg = 0; arg < args.length; arg++) {
+      switch (args[arg]) {
+        case LongColumn column -> numbers[arg] = column.values();
+        case StringColumn _, DictionaryColumn _ ->
+            texts[arg].bind(flatteners[arg].flatten(args[arg], rows));
+        case WideColumn _ -> {}
+      }
+    }
+  }
+
+  Row at(int position) {
+    row = position;
+    return this;
+  }
+
+  int size() {
+    return texts.length;
+  }
+
+  boolean isNull(int arg) {
+    return columns[arg].isNull(row);
+  }
+
+  long number(int arg) {
+    return numbers[arg][row];
+  }
+
+  double real(int arg) {
+    return Reals.value(numbers[arg][row]);
+  }
+
+  Int128 exact(int arg) {
+    return exacts[arg].set(columns[arg], row);
+  }
+
+  Text text(int arg) {
+    return texts[arg].at(row);
+  }
+
+  /** The array that holds the first argument's strings. */
+  byte[] firstBytes() {
+    return texts[0].bytes();
+  }
+
+  void print(int arg, TextWriter writer) {
+    writer.write(call.args().get(arg).type(), columns[arg], row);
+  }
+
+  /** An argument as a message shows it. */
+  String show(int arg) {
+    String text = TextWriter.show(call.args().get(arg).type(), columns[arg], row);
+    if (text.codePointCount(0, text.length()) > MAX_SHOWN_CHARS) {
+      text = text.substring(0, text.offsetByCodePoints(0, MAX_SHOWN_CHARS)) + "...";
+    }
+    return call.args().get(arg).type().bytes() ? "'" + text + "'" : text;
+  }
+
+  JobException overflow() {
+    return new JobException(
+        ErrorCode.OVERFLOW,
+        "%s overflows %s. Cast to a wider type first, or filter such rows out."
+            .formatted(this, call.type()));
+  }
+
+  JobException invalid(String rule) {
+    return new JobException(ErrorCode.INVALID_ARGUMENT, "Cannot compute " + this + ": " + rule);
+  }
+
+  @Override
+  public String toString() {
+    return IntStream.range(0, size())
+        .mapToObj(this::show)
+        .collect(Collectors.joining(", ", call.function() + "(", ")"));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.plan.Call;
+import java.util.Arrays;
+
+/**
+ * Runs a function once for each row, with no allocation. It serves the functions whose own work
+ * outweighs a call, and the rare batches that a vectorised kernel declines.
+ */
+final class RowWise implements Kernel {
+  /** Sets the result for one row. It may throw ArithmeticException to report an overflow. */
+  @FunctionalInterface
+  interface Body {
+    void apply(Row row, Result result);
+  }
+
+  /** Writes the string for one row. */
+  @FunctionalInterface
+  interface TextBody {
+    void apply(Row row, TextWriter out);
+  }
+
+  private final Body body;
+  private final int strictArgs;
+  private final Row row;
+  private final Result result;
+  private final LongResult nullFinder = new LongResult();
+
+  RowWise(Call call, Body body) {
+    this(call, call.args().size(), body);
+  }
+
+  /** A kernel whose result is null only if one of its first {@code strictArgs} arguments is. */
+  RowWise(Call call, int strictArgs, Body body) {
+    this.body = body;
+    this.strictArgs = strictArgs;
+    this.row = new Row(call);
+    this.result = new Result(call.type());
+  }
+
+  static Body writing(TextBody body) {
+    return (row, result) -> {
+      body.apply(row, result.beginText());
+      result.endText();
+    };
+  }
+
+  @Override
+  public Column apply(Column[] args, int rows) {
+    boolean[] nulls = nullFinder.anyNull(Arrays.copyOf(args, strictArgs), rows);
+    row.bind(args, rows);
+    result.start(rows);
+    try {
+      for (int i = 0; i < rows; i++) {
+        if (nulls != null && nulls[i]) {
+          result.at(i).setNull();
+        } else {
+          body.apply(row.at(i), result.at(i));
+        }
+      }
+    } catch (ArithmeticException _) {
+      throw row.overflow();
+    }
+    return result.finish(row.firstBytes());
+  }
+}

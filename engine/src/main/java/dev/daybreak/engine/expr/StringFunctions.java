@@ -1,0 +1,301 @@
+package dev.daybreak.engine.expr;
+
+import static dev.daybreak.engine.expr.RowWise.writing;
+
+import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Function;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/** The string functions. One whose result is a part of its argument copies no bytes. */
+final class StringFunctions {
+  private static final long MAX_LEVENSHTEIN_STEPS = 1L << 26;
+
+  private StringFunctions() {}
+
+  static Kernel kernel(Call call) {
+    if (call.function() == Function.CONCAT_WS) {
+      return new RowWise(call, 1, writing(StringFunctions::join));
+    }
+    return new RowWise(call, body(call.function()));
+  }
+
+  private static RowWise.Body body(Function function) {
+    return switch (function) {
+      case CONCAT -> writing(StringFunctions::concat);
+      case LENGTH -> (row, out) -> out.set(row.text(0).codePoints());
+      case OCTET_LENGTH -> (row, out) -> out.set(row.text(0).size());
+      case UPPER -> writing((row, out) -> changeCase(row.text(0), true, out));
+      case LOWER -> writing((row, out) -> changeCase(row.text(0), false, out));
+      case REVERSE -> writing(StringFunctions::reverse);
+      case MD5 -> digest("MD5");
+      case SHA256 -> digest("SHA-256");
+      case SUBSTRING -> StringFunctions::substring;
+      case LEFT -> StringFunctions::left;
+      case RIGHT -> StringFunctions::right;
+      case TRIM -> (row, out) -> trim(row, true, true, out);
+      case LTRIM -> (row, out) -> trim(row, true, false, out);
+      case RTRIM -> (row, out) -> trim(row, false, true, out);
+      case LPAD -> writing((row, out) -> pad(row, true, out));
+      case RPAD -> writing((row, out) -> pad(row, false, out));
+      case REPEAT -> writing(StringFunctions::repeat);
+      case REPLACE -> writing(StringFunctions::replace);
+      case TRANSLATE -> writing(StringFunctions::translate);
+      case SPLIT_PART -> StringFunctions::splitPart;
+      case STRPOS -> StringFunctions::position;
+      case STARTS_WITH -> (row, out) -> out.set(row.text(0).startsWith(row.text(1)));
+      case ENDS_WITH -> (row, out) -> out.set(row.text(0).endsWith(row.text(1)));
+      case CONTAINS ->
+          (row, out) -> {
+            Text text = row.text(0);
+            out.set(text.find(row.text(1), text.start()) >= 0);
+          };
+      case ASCII ->
+          (row, out) -> {
+            Text text = row.text(0);
+            out.set(text.size() == 0 ? 0 : text.codePointAt(text.start()));
+          };
+      case CHR -> writing(StringFunctions::character);
+      case LEVENSHTEIN -> StringFunctions::levenshtein;
+      default -> throw new IllegalArgumentException(function + " is not a string function");
+    };
+  }
+
+  private static void concat(Row row, TextWriter out) {
+    for (int arg = 0; arg < row.size(); arg++) {
+      row.text(arg).writeTo(out);
+    }
+  }
+
+  private static void join(Row row, TextWriter out) {
+    boolean first = true;
+    for (int arg = 1; arg < row.size(); arg++) {
+      if (!row.isNull(arg)) {
+        if (!first) {
+          row.text(0).writeTo(out);
+        }
+        row.text(arg).writeTo(out);
+        first = false;
+      }
+    }
+  }
+
+  private static void changeCase(Text text, boolean upper, TextWriter out) {
+    if (text.codePoints() == text.size()) {
+      int from = out.size();
+      text.writeTo(out);
+      byte[] bytes = out.bytes();
+      int first = upper ? 'a' : 'A';
+      for (int at = from, to = out.size(); at < to; at++) {
+        int offset = bytes[at] - first;
+        bytes[at] ^= (byte) (~(offset | (25 - offset)) >> 31 & 0x20);
+      }
+      return;
+    }
+    for (int at = text.start(); at < text.end(); at = text.next(at)) {
+      int codePoint = text.codePointAt(at);
+      if (upper) {
+        out.appendCodePoint(codePoint == 'ß' ? 'ẞ' : Character.toUpperCase(codePoint));
+      } else {
+        out.appendCodePoint(Character.toLowerCase(codePoint));
+      }
+    }
+  }
+
+  private static void reverse(Row row, TextWriter out) {
+    Text text = row.text(0);
+    for (int to = text.end(); to > text.start(); to = text.previous(to)) {
+      out.appendCodePoint(text.codePointAt(text.previous(to)));
+    }
+  }
+
+  private static RowWise.Body digest(String algorithm) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance(algorithm);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JDK has " + algorithm, e);
+    }
+    return writing(
+        (row, out) -> {
+          Text text = row.text(0);
+          digest.update(text.bytes(), text.start(), text.size());
+          out.append(HexFormat.of().formatHex(digest.digest()));
+        });
+  }
+
+  private static void substring(Row row, Result out) {
+    Text text = row.text(0);
+    long offset = Math.clamp(row.number(1), -Integer.MAX_VALUE, Integer.MAX_VALUE);
+    long length = Math.clamp(row.size() > 2 ? row.number(2) : 1L << 32, -(1L << 32), 1L << 32);
+    int anchor = offset < 0 ? text.skip(text.end(), offset) : text.start();
+    if (offset == 0) {
+      // Position 0 is just before the string, and uses up one of the length.
+      length = Math.max(length - 1, 0);
+    } else if (offset > 0) {
+      anchor = text.skip(anchor, offset - 1);
+    }
+    int other = length >= text.size() ? text.end() : text.skip(anchor, length);
+    out.setView(Math.min(anchor, other), Math.max(anchor, other));
+  }
+
+  private static void left(Row row, Result out) {
+    Text text = row.text(0);
+    long count = row.number(1);
+    out.setView(text.start(), text.skip(count < 0 ? text.end() : text.start(), count));
+  }
+
+  private static void right(Row row, Result out) {
+    Text text = row.text(0);
+    long count = Math.max(row.number(1), -Long.MAX_VALUE);
+    out.setView(text.skip(count < 0 ? text.start() : text.end(), -count), text.end());
+  }
+
+  private static void trim(Row row, boolean leading, boolean trailing, Result out) {
+    Text text = row.text(0);
+    int from = text.start();
+    int to = text.end();
+    while (leading && from < to && isTrimmed(row, text.codePointAt(from))) {
+      from = text.next(from);
+    }
+    while (trailing && from < to && isTrimmed(row, text.codePointAt(text.previous(to)))) {
+      to = text.previous(to);
+    }
+    out.setView(from, to);
+  }
+
+  private static boolean isTrimmed(Row row, int codePoint) {
+    return row.size() > 1
+        ? row.text(1).indexOfCodePoint(codePoint) >= 0
+        : Character.getType(codePoint) == Character.SPACE_SEPARATOR;
+  }
+
+  private static void pad(Row row, boolean before, TextWriter out) {
+    Text text = row.text(0);
+    Text padding = row.text(2);
+    long length = Math.max(row.number(1), 0);
+    long missing = length - text.codePoints();
+    if (missing <= 0) {
+      text.writeTo(out, text.start(), text.skip(text.start(), length));
+      return;
+    }
+    if (padding.size() == 0) {
+      throw row.invalid("the padding is empty.");
+    }
+    out.reserve(missing);
+    if (!before) {
+      text.writeTo(out);
+    }
+    for (int at = padding.start(); missing > 0; missing--) {
+      out.appendCodePoint(padding.codePointAt(at));
+      at = padding.next(at) < padding.end() ? padding.next(at) : padding.start();
+    }
+    if (before) {
+      text.writeTo(out);
+    }
+  }
+
+  private static void repeat(Row row, TextWriter out) {
+    Text text = row.text(0);
+    long times = text.size() == 0 ? 0 : Math.clamp(row.number(1), 0, Integer.MAX_VALUE);
+    out.reserve(times * text.size());
+    for (long i = 0; i < times; i++) {
+      text.writeTo(out);
+    }
+  }
+
+  private static void replace(Row row, TextWriter out) {
+    Text text = row.text(0);
+    Text sought = row.text(1);
+    int from = text.start();
+    for (int at; sought.size() > 0 && (at = text.find(sought, from)) >= 0; ) {
+      text.writeTo(out, from, at);
+      row.text(2).writeTo(out);
+      from = at + sought.size();
+    }
+    text.writeTo(out, from, text.end());
+  }
+
+  private static void translate(Row row, TextWriter out) {
+    Text text = row.text(0);
+    Text sources = row.text(1);
+    Text targets = row.text(2);
+    for (int at = text.start(); at < text.end(); at = text.next(at)) {
+      int codePoint = text.codePointAt(at);
+      int index = sources.indexOfCodePoint(codePoint);
+      int target = targets.skip(targets.start(), Math.max(index, 0));
+      if (index < 0) {
+        out.appendCodePoint(codePoint);
+      } else if (target < targets.end()) {
+        out.appendCodePoint(targets.codePointAt(target));
+      }
+    }
+  }
+
+  private static void splitPart(Row row, Result out) {
+    Text text = row.text(0);
+    Text separator = row.text(1);
+    long wanted = row.number(2);
+    if (wanted < 0) {
+      wanted += 2;
+      for (int at = text.start(); (at = endOfPart(text, separator, at)) < text.end(); wanted++) {
+        at += separator.size();
+      }
+    }
+    int from = text.start();
+    int to = endOfPart(text, separator, from);
+    for (; wanted > 1 && to < text.end(); wanted--) {
+      from = to + separator.size();
+      to = endOfPart(text, separator, from);
+    }
+    out.setView(from, wanted == 1 ? to : from);
+  }
+
+  /** With an empty separator, each code point is a part. */
+  private static int endOfPart(Text text, Text separator, int from) {
+    int at = separator.size() == 0 ? text.skip(from, 1) : text.find(separator, from);
+    return at < 0 ? text.end() : at;
+  }
+
+  private static void position(Row row, Result out) {
+    Text text = row.text(0);
+    int found = text.find(row.text(1), text.start());
+    int position = 0;
+    for (int at = text.start(); at <= found; at = text.next(at)) {
+      position++;
+    }
+    out.set(position);
+  }
+
+  private static void character(Row row, TextWriter out) {
+    long codePoint = row.number(0);
+    if (codePoint < 0
+        || codePoint > Character.MAX_CODE_POINT
+        || Character.getType((int) codePoint) == Character.SURROGATE) {
+      throw row.invalid("there is no such Unicode character.");
+    }
+    out.appendCodePoint((int) codePoint);
+  }
+
+  private static void levenshtein(Row row, Result out) {
+    Text a = row.text(0);
+    Text b = row.text(1);
+    if ((long) a.size() * b.size() > MAX_LEVENSHTEIN_STEPS) {
+      throw row.invalid("the product of the lengths may be " + MAX_LEVENSHTEIN_STEPS + " at most.");
+    }
+    int[] costs = new int[b.size() + 1];
+    Arrays.setAll(costs, j -> j);
+    for (int i = 0; i < a.size(); i++) {
+      int diagonal = costs[0]++;
+      for (int j = 0; j < b.size(); j++) {
+        int replace = diagonal + (a.bytes()[a.start() + i] == b.bytes()[b.start() + j] ? 0 : 1);
+        diagonal = costs[j + 1];
+        costs[j + 1] = Math.min(replace, Math.min(diagonal, costs[j]) + 1);
+      }
+    }
+    out.set(costs[b.size()]);
+  }
+}

@@ -1,0 +1,285 @@
+package dev.daybreak.engine.expr;
+
+import static dev.daybreak.engine.text.Civil.MICROS_PER_DAY;
+import static dev.daybreak.engine.text.Civil.MICROS_PER_HOUR;
+import static dev.daybreak.engine.text.Civil.MICROS_PER_MINUTE;
+import static dev.daybreak.engine.text.Civil.MICROS_PER_SECOND;
+
+import dev.daybreak.engine.column.Int128;
+import dev.daybreak.engine.text.Civil;
+import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import java.time.DayOfWeek;
+import java.time.Month;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** A format of STRFTIME and STRPTIME: literal text, and fields such as %Y or, unpadded, %-d. */
+final class TimeFormat {
+  private static final String READ_FIELDS = "aAbhBdmyYHIpMSfgnjz";
+  private static final String WRITTEN_FIELDS = READ_FIELDS + "wuUWVGZ";
+  private static final Text[] MONTHS = names(Month.values());
+  private static final Text[] DAYS = names(DayOfWeek.values());
+  private static final Text[] HALVES = {Text.of("AM"), Text.of("PM")};
+  private static final char LITERAL = 0;
+
+  private record Item(char field, boolean padded, Text literal) {}
+
+  private final Item[] items;
+
+  // The text being read, and the value read for each field's letter.
+  private final long[] fields = new long['z' + 1];
+  private Text text = Text.of("");
+  private int at;
+
+  private TimeFormat(String format, String known) {
+    List<Item> found = new ArrayList<>();
+    parseFormat(format, known, found);
+    items = found.toArray(Item[]::new);
+  }
+
+  static Kernel kernel(Call call) {
+    boolean writes = call.function() == Function.STRFTIME;
+    TimeFormat format =
+        new TimeFormat(Constants.textArgument(call, 1), writes ? WRITTEN_FIELDS : READ_FIELDS);
+    if (writes) {
+      return new RowWise(call, RowWise.writing((row, out) -> format.write(row.number(0), out)));
+    }
+    return new RowWise(
+        call,
+        (row, out) -> {
+          if (format.read(row.text(0), out)) {
+            return;
+          }
+          if (call.function() == Function.STRPTIME) {
+            throw row.invalid("the text is no time in that format. TRY_STRPTIME gives null.");
+          }
+          out.setNull();
+        });
+  }
+
+  private static Text[] names(Enum<?>[] constants) {
+    return Arrays.stream(constants)
+        .map(Enum::name)
+        .map(name -> Text.of(name.charAt(0) + name.substring(1).toLowerCase(Locale.ROOT)))
+        .toArray(Text[]::new);
+  }
+
+  private static void parseFormat(String format, String known, List<Item> items) {
+    int from = 0;
+    for (int percent; (percent = format.indexOf('%', from)) >= 0; ) {
+      addLiteral(format.substring(from, percent), items);
+      boolean padded = !format.startsWith("-", percent + 1);
+      from = Math.min(percent + (padded ? 2 : 3), format.length());
+      char field = percent + 1 == format.length() ? LITERAL : format.charAt(from - 1);
+      switch (field) {
+        case '%' -> addLiteral("%", items);
+        case 'c' -> parseFormat("%x %X", known, items);
+        case 'x', 'F' -> parseFormat("%Y-%m-%d", known, items);
+        case 'X', 'T' -> parseFormat("%H:%M:%S", known, items);
+        default -> {
+          if (known.indexOf(field) < 0) {
+            throw new JobException(
+                ErrorCode.INVALID_ARGUMENT,
+                "The format '%s' has the unknown field %s. After %% use one of %scxXFT%%."
+                    .formatted(format, format.substring(percent, from), known));
+          }
+          items.add(new Item(field, padded, Text.of("")));
+        }
+      }
+    }
+    addLiteral(format.substring(from), items);
+  }
+
+  private static void addLiteral(String literal, List<Item> items) {
+    if (!literal.isEmpty()) {
+      items.add(new Item(LITERAL, false, Text.of(literal)));
+    }
+  }
+
+  private static int width(char field) {
+    return switch (field) {
+      case 'w', 'u' -> 1;
+      case 'g', 'j' -> 3;
+      case 'Y', 'G' -> 4;
+      case 'f' -> 6;
+      case 'n' -> 9;
+      default -> 2;
+    };
+  }
+
+  private void write(long micros, TextWriter out) {
+    long days = Civil.dateOf(micros);
+    long date = Civil.fields(days);
+    long time = Civil.timeOf(micros);
+    for (Item item : items) {
+      switch (item.field) {
+        case LITERAL -> item.literal.writeTo(out);
+        case 'a' -> DAYS[Civil.dayOfWeek(days) - 1].writeTo(out, 0, 3);
+        case 'A' -> DAYS[Civil.dayOfWeek(days) - 1].writeTo(out);
+        case 'b', 'h' -> MONTHS[Civil.month(date) - 1].writeTo(out, 0, 3);
+        case 'B' -> MONTHS[Civil.month(date) - 1].writeTo(out);
+        case 'p' -> HALVES[time < MICROS_PER_DAY / 2 ? 0 : 1].writeTo(out);
+        case 'z' -> out.append("+00");
+        case 'Z' -> {}
+        default -> {
+          long value = number(item.field, days, date, time);
+          out.writeInteger(value, item.padded && value >= 0 ? width(item.field) : 1);
+        }
+      }
+    }
+  }
+
+  private static long number(char field, long days, long date, long time) {
+    return switch (field) {
+      case 'Y' -> Civil.year(date);
+      case 'y' -> Math.abs(Civil.year(date) % 100);
+      case 'G' -> Civil.isoYear(days);
+      case 'm' -> Civil.month(date);
+      case 'd' -> Civil.day(date);
+      case 'j' -> Civil.dayOfYear(days);
+      case 'w' -> Civil.dayOfWeek(days) % 7;
+      case 'u' -> Civil.dayOfWeek(days);
+      case 'U' -> (Civil.dayOfYear(days) + 6 - Civil.dayOfWeek(days) % 7) / 7;
+      case 'W' -> (Civil.dayOfYear(days) + 7 - Civil.dayOfWeek(days)) / 7;
+      case 'V' -> Civil.isoWeek(days);
+      case 'H' -> time / MICROS_PER_HOUR;
+      case 'I' -> (time / MICROS_PER_HOUR + 11) % 12 + 1;
+      case 'M' -> time / MICROS_PER_MINUTE % 60;
+      case 'S' -> time / MICROS_PER_SECOND % 60;
+      case 'g' -> time % MICROS_PER_SECOND / 1000;
+      case 'f' -> time % MICROS_PER_SECOND;
+      default -> time % MICROS_PER_SECOND * 1000;
+    };
+  }
+
+  private boolean read(Text source, Result out) {
+    text = source;
+    at = source.start();
+    fields['Y'] = 1900;
+    fields['m'] = fields['d'] = 1;
+    fields['H'] = fields['M'] = fields['S'] = fields['f'] = fields['z'] = 0;
+    fields['p'] = fields['j'] = -1;
+    skipSpaces();
+    for (Item item : items) {
+      if (!(item.field == LITERAL ? readLiteral(item.literal) : readField(item.field))) {
+        return false;
+      }
+    }
+    skipSpaces();
+    long hour = fields['p'] < 0 ? fields['H'] : fields['H'] % 12 + 12 * fields['p'];
+    if (at < text.end()
+        || !Civil.isValid(fields['Y'], fields['m'], fields['d'])
+        || fields['H'] > (fields['p'] < 0 ? 23 : 12)
+        || fields['M'] > 59
+        || fields['S'] > 59) {
+      return false;
+    }
+    long days =
+        fields['j'] < 0
+            ? Civil.days(fields['Y'], (int) fields['m'], (int) fields['d'])
+            : Civil.days(fields['Y'], 1, 1) + fields['j'] - 1;
+    long seconds = ((days * 24 + hour) * 60 + fields['M'] - fields['z']) * 60 + fields['S'];
+    out.set(seconds * MICROS_PER_SECOND + fields['f']);
+    return true;
+  }
+
+  private boolean readLiteral(Text literal) {
+    for (int i = 0; i < literal.size(); i++) {
+      byte expected = literal.bytes()[i];
+      if (expected != ' ' && !take(expected)) {
+        return false;
+      } else if (expected == ' ' && (i == 0 || literal.bytes()[i - 1] != ' ')) {
+        int before = at;
+        skipSpaces();
+        if (at == before) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean readField(char field) {
+    int start = at;
+    long value =
+        switch (field) {
+          case 'a', 'A' -> readName(DAYS, field == 'A');
+          case 'b', 'h', 'B' -> readName(MONTHS, field == 'B');
+          case 'p' -> readName(HALVES, true);
+          case 'z' -> readOffset() ? 0 : -1;
+          default -> readNumber(width(field));
+        };
+    switch (field) {
+      case 'b', 'h', 'B' -> fields['m'] = value + 1;
+      case 'y' -> fields['Y'] = value + (value < 69 ? 2000 : 1900);
+      case 'I' -> fields['H'] = value;
+      case 'f', 'g', 'n' -> fields['f'] = (value * Int128.powerOfTen(9 - (at - start)) + 500) / 1000;
+      case 'z' -> {}
+      default -> fields[field] = value;
+    }
+    return switch (field) {
+      case 'I' -> value >= 1 && value <= 12;
+      case 'j' -> value >= 1 && value <= 366;
+      default -> value >= 0;
+    };
+  }
+
+  private boolean readOffset() {
+    int sign = take('-') ? -1 : take('+') ? 1 : 0;
+    if (sign == 0) {
+      return take('Z');
+    }
+    long hours = readNumber(2);
+    take(':');
+    fields['z'] = sign * (hours * 60 + Math.max(readNumber(2), 0));
+    return hours >= 0;
+  }
+
+  private long readNumber(int mostDigits) {
+    int start = at;
+    long value = 0;
+    for (; at < text.end() && at - start < mostDigits && isDigit(text.bytes()[at]); at++) {
+      value = value * 10 + text.bytes()[at] - '0';
+    }
+    return at == start ? -1 : value;
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private int readName(Text[] names, boolean inFull) {
+    for (int index = 0; index < names.length; index++) {
+      int length = inFull ? names[index].size() : 3;
+      int same = 0;
+      while (same < length
+          && at + same < text.end()
+          && ((text.bytes()[at + same] ^ names[index].bytes()[same]) & ~0x20) == 0) {
+        same++;
+      }
+      if (same == length) {
+        at += length;
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private void skipSpaces() {
+    while (at < text.end() && Character.isWhitespace(text.bytes()[at])) {
+      at++;
+    }
+  }
+
+  private boolean take(int expected) {
+    boolean found = at < text.end() && text.bytes()[at] == expected;
+    at += found ? 1 : 0;
+    return found;
+  }
+}
