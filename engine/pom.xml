@@ -14,5 +14,9 @@
       <groupId>dev.daybreak</groupId>
       <artifactId>daybreak-plan</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
   </dependencies>
 </project>

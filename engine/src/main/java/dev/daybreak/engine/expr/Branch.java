@@ -64,8 +64,19 @@ final class Branch {
       return true;
     }
     return switch (call.function()) {
-      case AND, OR, NOT, IS_NULL, IS_NOT_NULL, EQUAL, NOT_EQUAL, LESS, LESS_EQUAL, GREATER,
-          GREATER_EQUAL, NOT_DISTINCT, IN ->
+      case AND,
+          OR,
+          NOT,
+          IS_NULL,
+          IS_NOT_NULL,
+          EQUAL,
+          NOT_EQUAL,
+          LESS,
+          LESS_EQUAL,
+          GREATER,
+          GREATER_EQUAL,
+          NOT_DISTINCT,
+          IN ->
           call.args().stream().allMatch(Branch::isHarmless);
       default -> false;
     };

@@ -4,10 +4,8 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows that pass, and copies only the columns that are wanted after it. */

@@ -35,18 +35,60 @@ final class Kernels {
           call.type().floating() ? RealFunctions.kernel(call) : Rounding.kernel(call);
       case BIT_AND, BIT_OR, BIT_XOR, SHIFT_LEFT, SHIFT_RIGHT, GCD, LCM, BIT_COUNT ->
           IntegerFunctions.kernel(call);
-      case SQRT, CBRT, EXP, LN, LOG2, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH,
-          ATAN2, POWER, IS_NAN, IS_INFINITE, IS_FINITE ->
+      case SQRT,
+          CBRT,
+          EXP,
+          LN,
+          LOG2,
+          LOG10,
+          SIN,
+          COS,
+          TAN,
+          ASIN,
+          ACOS,
+          ATAN,
+          SINH,
+          COSH,
+          TANH,
+          ATAN2,
+          POWER,
+          IS_NAN,
+          IS_INFINITE,
+          IS_FINITE ->
           RealFunctions.kernel(call);
-      case CONCAT, CONCAT_WS, LENGTH, OCTET_LENGTH, UPPER, LOWER, REVERSE, MD5, SHA256, SUBSTRING,
-          LEFT, RIGHT, TRIM, LTRIM, RTRIM, LPAD, RPAD, REPEAT, REPLACE, TRANSLATE, SPLIT_PART,
-          STRPOS, STARTS_WITH, ENDS_WITH, CONTAINS, ASCII, CHR, LEVENSHTEIN ->
+      case CONCAT,
+          CONCAT_WS,
+          LENGTH,
+          OCTET_LENGTH,
+          UPPER,
+          LOWER,
+          REVERSE,
+          MD5,
+          SHA256,
+          SUBSTRING,
+          LEFT,
+          RIGHT,
+          TRIM,
+          LTRIM,
+          RTRIM,
+          LPAD,
+          RPAD,
+          REPEAT,
+          REPLACE,
+          TRANSLATE,
+          SPLIT_PART,
+          STRPOS,
+          STARTS_WITH,
+          ENDS_WITH,
+          CONTAINS,
+          ASCII,
+          CHR,
+          LEVENSHTEIN ->
           StringFunctions.kernel(call);
       case LIKE -> LikePattern.kernel(call);
       case REGEXP_MATCHES, REGEXP_FULL_MATCH, REGEXP_EXTRACT, REGEXP_REPLACE ->
           Regexes.kernel(call);
-      case DATE_PART, DATE_TRUNC, DATE_DIFF, DATE_SUB, ADD_MONTHS, LAST_DAY, MAKE_DATE,
-          MAKE_TIME ->
+      case DATE_PART, DATE_TRUNC, DATE_DIFF, DATE_SUB, ADD_MONTHS, LAST_DAY, MAKE_DATE, MAKE_TIME ->
           DateFunctions.kernel(call);
       case STRFTIME, STRPTIME, TRY_STRPTIME -> TimeFormat.kernel(call);
     };

@@ -24,7 +24,8 @@ final class Recompiled<T> {
 
   T of(Row row) {
     if (compiled == null
-        || (!constant && !(row.text(1).sameAs(seen[1]) && row.text(lastArg).sameAs(seen[lastArg])))) {
+        || (!constant
+            && !(row.text(1).sameAs(seen[1]) && row.text(lastArg).sameAs(seen[lastArg])))) {
       compiled = compiler.apply(row);
       seen[1] = row.text(1).copy();
       seen[lastArg] = row.text(lastArg).copy();

@@ -44,8 +44,7 @@ final class Rounding {
       value.scaleDown(digits - 1);
       value.increase(5 * sign);
       value.scaleDown(1);
-    } else if (!value.scaleDown(digits)
-        && mode == (sign < 0 ? Function.FLOOR : Function.CEIL)) {
+    } else if (!value.scaleDown(digits) && mode == (sign < 0 ? Function.FLOOR : Function.CEIL)) {
       value.increase(sign);
     }
   }

@@ -3,7 +3,6 @@ package dev.daybreak.engine.expr;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
-import java.util.Arrays;
 
 /**
  * Runs a function once for each row, with no allocation. It serves the functions whose own work
@@ -23,19 +22,19 @@ final class RowWise implements Kernel {
   }
 
   private final Body body;
-  private final int strictArgs;
+  private final boolean firstOnly;
   private final Row row;
   private final Result result;
   private final LongResult nullFinder = new LongResult();
 
   RowWise(Call call, Body body) {
-    this(call, call.args().size(), body);
+    this(call, false, body);
   }
 
-  /** A kernel whose result is null only if one of its first {@code strictArgs} arguments is. */
-  RowWise(Call call, int strictArgs, Body body) {
+  /** With {@code firstOnly}, nulls in arguments after the first are left to the body. */
+  RowWise(Call call, boolean firstOnly, Body body) {
     this.body = body;
-    this.strictArgs = strictArgs;
+    this.firstOnly = firstOnly;
     this.row = new Row(call);
     this.result = new Result(call.type());
   }
@@ -49,7 +48,7 @@ final class RowWise implements Kernel {
 
   @Override
   public Column apply(Column[] args, int rows) {
-    boolean[] nulls = nullFinder.anyNull(Arrays.copyOf(args, strictArgs), rows);
+    boolean[] nulls = nullFinder.anyNull(firstOnly ? new Column[] {args[0]} : args, rows);
     row.bind(args, rows);
     result.start(rows);
     try {

@@ -18,7 +18,7 @@ final class StringFunctions {
 
   static Kernel kernel(Call call) {
     if (call.function() == Function.CONCAT_WS) {
-      return new RowWise(call, 1, writing(StringFunctions::join));
+      return new RowWise(call, true, writing(StringFunctions::join));
     }
     return new RowWise(call, body(call.function()));
   }

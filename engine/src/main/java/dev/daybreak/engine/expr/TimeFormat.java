@@ -219,7 +219,8 @@ final class TimeFormat {
       case 'b', 'h', 'B' -> fields['m'] = value + 1;
       case 'y' -> fields['Y'] = value + (value < 69 ? 2000 : 1900);
       case 'I' -> fields['H'] = value;
-      case 'f', 'g', 'n' -> fields['f'] = (value * Int128.powerOfTen(9 - (at - start)) + 500) / 1000;
+      case 'f', 'g', 'n' ->
+          fields['f'] = (value * Int128.powerOfTen(9 - (at - start)) + 500) / 1000;
       case 'z' -> {}
       default -> fields[field] = value;
     }

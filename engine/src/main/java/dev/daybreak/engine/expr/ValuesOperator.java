@@ -3,7 +3,6 @@ package dev.daybreak.engine.expr;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
-import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import java.util.Arrays;

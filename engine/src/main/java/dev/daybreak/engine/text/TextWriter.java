@@ -195,7 +195,8 @@ public final class TextWriter {
     }
     int exponent = Integer.parseInt(java, marker + 1, java.length(), 10);
     int first = java.charAt(0) == '-' ? 1 : 0;
-    String tail = java.endsWith(".0" + java.substring(marker)) ? "" : java.substring(first + 2, marker);
+    String tail =
+        java.endsWith(".0" + java.substring(marker)) ? "" : java.substring(first + 2, marker);
     String sign = java.substring(0, first);
     String digits = java.charAt(first) + tail;
     if (exponent < -4 || exponent >= 16) {
