@@ -56,7 +56,7 @@ public record RunFile(Path path, RunIndex index) {
   }
 
   /** What follows the blocks. */
-  static byte[] tail(RunIndex index, byte[] label) {
+  public static byte[] tail(RunIndex index, byte[] label) {
     byte[] entries = index.encode();
     byte[] both =
         ByteBuffer.allocate(entries.length + label.length).put(entries).put(label).array();

@@ -114,11 +114,12 @@ public final class RunIndex {
     return offsets[block];
   }
 
-  int length(int block) {
+  /** Blocks are numbered in the order written. */
+  public int length(int block) {
     return entries[block * FIELDS + LENGTH];
   }
 
-  int checksum(int block) {
+  public int checksum(int block) {
     return entries[block * FIELDS + CHECKSUM];
   }
 

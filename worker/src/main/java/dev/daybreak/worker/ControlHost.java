@@ -1,0 +1,62 @@
+package dev.daybreak.worker;
+
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.worker.control.Command;
+import dev.daybreak.worker.control.Event;
+import dev.daybreak.worker.control.WorkerControl;
+import dev.daybreak.worker.transfer.Host;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the control logic under a lock, on whichever thread has an event. A slot that finishes thus
+ * picks its own next task, with no hand-over to a thread that may have to wait for a core.
+ *
+ * <p>Invariant: nothing blocks under the lock, or a slow disk would delay heartbeats.
+ */
+final class ControlHost implements Host {
+  private final Consumer<Throwable> onBug;
+  private @Nullable WorkerControl control;
+  private Consumer<Command> commands = _ -> {};
+
+  ControlHost(Consumer<Throwable> onBug) {
+    this.onBug = onBug;
+  }
+
+  /** Until this is called, and after {@link #stop}, events are dropped and no run is held. */
+  synchronized void start(WorkerControl started, Consumer<Command> executor) {
+    control = started;
+    commands = executor;
+  }
+
+  synchronized void stop() {
+    control = null;
+  }
+
+  @Override
+  public synchronized void post(Event event) {
+    if (control != null) {
+      try {
+        control.step(event).forEach(commands);
+      } catch (RuntimeException | Error bug) {
+        // Half a step leaves a state that no invariant describes. A dead worker is harmless.
+        stop();
+        onBug.accept(bug);
+      }
+    }
+  }
+
+  @Override
+  public synchronized List<Range> heldRuns(StageId stage) {
+    return control == null ? List.of() : control.heldRuns(stage);
+  }
+
+  @Override
+  public synchronized OptionalLong fileOf(RunId run) {
+    return control == null ? OptionalLong.empty() : control.fileOf(run);
+  }
+}

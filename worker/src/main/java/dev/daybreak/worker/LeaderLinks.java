@@ -1,0 +1,51 @@
+package dev.daybreak.worker;
+
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.wire.Link;
+import dev.daybreak.worker.control.Command;
+import dev.daybreak.worker.control.Event;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Numbers a worker's links to the coordinators, and turns what they hear into events. */
+public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
+  private final Consumer<Event> events;
+  private final AtomicLong lastNumber = new AtomicLong();
+  private final Map<Link<ToLeader>, Long> numbers = new ConcurrentHashMap<>();
+  private final Map<Long, Link<ToLeader>> links = new ConcurrentHashMap<>();
+
+  public LeaderLinks(Consumer<Event> events) {
+    this.events = events;
+  }
+
+  public void send(Command.Send send) {
+    if (links.get(send.link()) instanceof Link<ToLeader> link) {
+      link.send(send.message());
+    }
+  }
+
+  @Override
+  public void opened(Link<ToLeader> link) {
+    long number = lastNumber.incrementAndGet();
+    numbers.put(link, number);
+    links.put(number, link);
+  }
+
+  @Override
+  public void received(Link<ToLeader> link, ToWorker message) {
+    if (numbers.get(link) instanceof Long number) {
+      events.accept(new Event.Received(number, message));
+    }
+  }
+
+  @Override
+  public void closed(Link<ToLeader> link) {
+    if (numbers.remove(link) instanceof Long number) {
+      links.remove(number);
+      events.accept(new Event.LinkClosed(number));
+    }
+  }
+}

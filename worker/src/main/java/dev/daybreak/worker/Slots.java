@@ -1,0 +1,109 @@
+package dev.daybreak.worker;
+
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.task.run.RunWriter;
+import dev.daybreak.worker.control.Command;
+import dev.daybreak.worker.control.Event;
+import dev.daybreak.worker.store.FileStore;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads that run tasks. Whatever a task throws, it ends in exactly one event. */
+final class Slots implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Slots.class);
+  private static final int MOST_MESSAGE_CHARS = 4000;
+  // Expressions are evaluated by recursion. Untouched stack costs nothing.
+  private static final long STACK_BYTES = 8 << 20;
+
+  private final MemoryPool memory;
+  private final FileStore store;
+  private final Computation computation;
+  private final Consumer<Event> events;
+  private final ExecutorService threads;
+  private final Map<Long, TaskContext> running = new ConcurrentHashMap<>();
+
+  Slots(
+      int count,
+      MemoryPool memory,
+      FileStore store,
+      Computation computation,
+      Consumer<Event> events) {
+    this.memory = memory;
+    this.store = store;
+    this.computation = computation;
+    this.events = events;
+    threads =
+        Executors.newFixedThreadPool(
+            count, Thread.ofPlatform().name("slot-", 0).stackSize(STACK_BYTES).daemon().factory());
+  }
+
+  void start(Command.Start start) {
+    TaskContext context = memory.openTask(store.spillFolder());
+    running.put(start.work().task(), context);
+    threads.execute(
+        () -> {
+          Event outcome = run(start, context);
+          running.remove(start.work().task());
+          events.accept(outcome);
+        });
+  }
+
+  void cancel(long task) {
+    if (running.get(task) instanceof TaskContext context) {
+      context.cancel();
+    }
+  }
+
+  @Override
+  public void close() {
+    running.values().forEach(TaskContext::cancel);
+    threads.close();
+  }
+
+  private Event run(Command.Start start, TaskContext context) {
+    Command.Work work = start.work();
+    SlotClock clock = new SlotClock();
+    long bytes;
+    try (context;
+        TaskInputs inputs =
+            new TaskInputs(store, start.inputs(), file -> events.accept(new Event.FileLost(file)));
+        RunWriter output = store.newRun(start.file())) {
+      StageSummary summary = computation.run(work, context, inputs, output);
+      bytes = store.seal(start.file(), output, work.run(), summary);
+    } catch (RuntimeException | Error failure) {
+      store.delete(start.file());
+      return stopped(work, failure, clock.slotMicros());
+    }
+    long waitMicros = clock.waitMicros();
+    return new Event.TaskSealed(work.task(), bytes, clock.slotMicros(), waitMicros);
+  }
+
+  private static Event stopped(Command.Work work, Throwable failure, long slotMicros) {
+    ErrorCode code =
+        switch (failure) {
+          case JobException known when known.code() == ErrorCode.DISK_FAILED ->
+              FileStore.diskFault(known);
+          case JobException known -> known.code();
+          case OutOfMemoryError _ -> ErrorCode.OUT_OF_MEMORY;
+          default -> ErrorCode.INTERNAL_ERROR;
+        };
+    String message = failure instanceof JobException known ? known.getMessage() : failure.toString();
+    if (code.fault() != ErrorCode.Fault.INTERNAL) {
+      LOG.info("Task {} of {} failed: {}", work.task(), work.run(), message);
+    } else if (!(failure instanceof CancellationException)) {
+      LOG.error("Task {} of {} failed", work.task(), work.run(), failure);
+    }
+    message = message.substring(0, Math.min(message.length(), MOST_MESSAGE_CHARS));
+    return new Event.TaskStopped(work.task(), code, message, slotMicros);
+  }
+}

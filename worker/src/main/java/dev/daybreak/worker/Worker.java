@@ -1,0 +1,201 @@
+package dev.daybreak.worker;
+
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.task.run.CorruptRunException;
+import dev.daybreak.wire.Transport;
+import dev.daybreak.worker.control.Command;
+import dev.daybreak.worker.control.Event;
+import dev.daybreak.worker.control.WorkerControl;
+import dev.daybreak.worker.store.FileStore;
+import dev.daybreak.worker.transfer.Broadcasts;
+import dev.daybreak.worker.transfer.PeerClient;
+import dev.daybreak.worker.transfer.PeerServer;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running worker: the control logic, and the parts that carry out its commands.
+ *
+ * <p>The leader's links, serving, fetching, deleting and each slot have threads of their own, so
+ * that neither a slow disk nor busy slots delay a heartbeat.
+ */
+public final class Worker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+  private static final int SLOTS_PER_SERVING_THREAD = 4;
+  private static final int POOL_BYTES_PER_CONNECTION = 1 << 20;
+  private static final int LEAST_CONNECTIONS = 64;
+
+  private final CountDownLatch registered = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private final ControlHost host = new ControlHost(this::fail);
+  private final LeaderLinks leader = new LeaderLinks(host::post);
+  private final Broadcasts broadcasts = new Broadcasts();
+  private final Deque<Runnable> closers;
+  private final Computation computation;
+  private final FileStore store;
+  private final InetSocketAddress address;
+  private final PeerClient peers;
+  private final Slots slots;
+  private final ScheduledExecutorService chores;
+
+  private Worker(
+      WorkerConfig config, MemoryPool memory, Computation computation, Deque<Runnable> closers) {
+    this.computation = computation;
+    this.closers = closers;
+    store = new FileStore(config.dir(), config.credentials().clusterId(), config.fetchBytes());
+    closers.push(store::close);
+    List<Event.Recovered> recovered = store.recover();
+
+    int servingThreads = Math.ceilDiv(config.slots(), SLOTS_PER_SERVING_THREAD);
+    Transport serving = new Transport(config.credentials(), "serve", servingThreads);
+    closers.push(serving::close);
+    address =
+        serving.listen(
+            config.bind(),
+            channel -> PeerServer.attach(channel, host, store, broadcasts, !serving.encrypts()));
+    Peer self = new Peer(config.name(), config.advertisedHost(), address.getPort());
+
+    int connections =
+        Math.clamp(config.poolBytes() / POOL_BYTES_PER_CONNECTION, LEAST_CONNECTIONS, 1024);
+    peers = new PeerClient(self, config.credentials(), store, broadcasts, connections, host::post);
+    closers.push(peers::close);
+    slots = new Slots(config.slots(), memory, store, computation, host::post);
+    closers.push(slots::close);
+    chores =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("chores").daemon().factory());
+    closers.push(chores::close);
+
+    long incarnation = new SecureRandom().nextLong();
+    var identity =
+        new WorkerControl.Identity(
+            self, incarnation, config.slots(), config.poolBytes(), config.diskBytes());
+    host.start(new WorkerControl(identity), this::execute);
+    recovered.forEach(host::post);
+    measureDisk();
+    var _ = chores.scheduleWithFixedDelay(this::measureDisk, 1, 1, TimeUnit.SECONDS);
+
+    Transport links = new Transport(config.credentials(), "leader", 1);
+    closers.push(links::close);
+    closers.push(host::stop);
+    config.coordinators().forEach(at -> links.keepConnected(at, ToWorker.class, leader));
+    LOG.info("Worker {} listens on {}, with {} runs", config.name(), address, recovered.size());
+  }
+
+  /** Returns once the worker listens. It keeps trying to reach the coordinators. */
+  public static Worker start(WorkerConfig config, ObjectStores stores) {
+    MemoryPool memory = new MemoryPool(config.poolBytes(), config.slots());
+    return start(config, memory, new SqlComputation(memory, stores));
+  }
+
+  static Worker start(WorkerConfig config, MemoryPool memory, Computation computation) {
+    Deque<Runnable> closers = new ArrayDeque<>();
+    try {
+      return new Worker(config, memory, computation, closers);
+    } catch (RuntimeException e) {
+      closers.forEach(Runnable::run);
+      throw e;
+    }
+  }
+
+  /** Where it serves runs. */
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  /** Waits until some leader has been told of this worker. */
+  public boolean awaitRegistered(Duration limit) throws InterruptedException {
+    return registered.await(limit.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Waits until it is closed, or throws if it has stopped because of a fault of its own. */
+  public void awaitClosed() {
+    ended.join();
+  }
+
+  /** Stops its tasks. Its runs stay on disk, and are offered again after a restart. */
+  @Override
+  public void close() {
+    synchronized (closers) {
+      while (!closers.isEmpty()) {
+        closers.pop().run();
+      }
+    }
+    ended.complete(true);
+  }
+
+  private void execute(Command command) {
+    switch (command) {
+      case Command.Send send -> {
+        leader.send(send);
+        if (send.message() instanceof ToLeader.Register) {
+          registered.countDown();
+        }
+      }
+      case Command.ListRuns list -> peers.list(list);
+      case Command.Fetch fetch -> peers.fetch(fetch);
+      case Command.Copy copy -> peers.copy(copy);
+      case Command.Disconnect(String peer) -> peers.disconnect(peer);
+      case Command.Prefetch(Command.Work work) -> chore(() -> computation.prefetch(work));
+      case Command.Start start -> slots.start(start);
+      case Command.Cancel(long task) -> slots.cancel(task);
+      case Command.Summarize summarize -> chore(() -> host.post(summarize(summarize)));
+      case Command.Delete(long file) -> store.delete(file);
+      case Command.ReleaseJob(String job) -> {
+        broadcasts.forget(job);
+        chore(() -> computation.release(job));
+      }
+    }
+  }
+
+  private void chore(Runnable chore) {
+    chores.execute(
+        () -> {
+          try {
+            chore.run();
+          } catch (RuntimeException | Error bug) {
+            fail(bug);
+          }
+        });
+  }
+
+  private Event summarize(Command.Summarize order) {
+    List<StageSummary> parts = new ArrayList<>();
+    for (long file : order.files()) {
+      try {
+        parts.add(store.summary(file));
+      } catch (CorruptRunException e) {
+        LOG.warn(e.getMessage());
+        return new Event.SummaryFailed(order.request(), file);
+      }
+    }
+    return new Event.Summarized(order.request(), StageSummary.merge(parts));
+  }
+
+  private void measureDisk() {
+    host.post(new Event.DiskMeasured(store.freeBytes()));
+  }
+
+  private void fail(Throwable bug) {
+    LOG.error("The worker stops after an internal error", bug);
+    ended.completeExceptionally(bug);
+    Thread.ofPlatform().name("stop").start(this::close);
+  }
+}

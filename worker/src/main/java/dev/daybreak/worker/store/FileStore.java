@@ -1,0 +1,243 @@
+package dev.daybreak.worker.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.task.run.CorruptRunException;
+import dev.daybreak.task.run.RunFile;
+import dev.daybreak.task.run.RunWriter;
+import dev.daybreak.wire.Codec;
+import dev.daybreak.worker.control.Event;
+import java.io.IOException;
+import java.lang.ref.SoftReference;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/** The files that the control logic names by number. Thread-safe. */
+public final class FileStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileStore.class);
+  private static final String RUN = ".run";
+  private static final String FETCHED = ".fetched";
+
+  private final Path runs;
+  private final Path spills;
+  private final String cluster;
+  private final FileChannel lock;
+  private final PagePool memory;
+  private final Map<Long, StoredFile> files = new ConcurrentHashMap<>();
+  // Saves reading a run's label back for the one request that most runs get.
+  private final Map<Long, SoftReference<StageSummary>> freshSummaries = new ConcurrentHashMap<>();
+  private final AtomicLong incomingFiles = new AtomicLong();
+  private final ExecutorService deleter =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("delete").daemon().factory());
+
+  /** Takes the folder for this process alone. */
+  public FileStore(Path dir, String cluster, long memoryBytes) {
+    this.cluster = cluster;
+    runs = dir.resolve("runs");
+    spills = dir.resolve("spill");
+    memory = new PagePool(memoryBytes);
+    try {
+      makeFolders();
+      lock = FileChannel.open(dir.resolve("worker.lock"), CREATE, WRITE);
+      if (!tryLock()) {
+        lock.close();
+        throw new JobException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Another worker is using %s. Give each worker its own folder.".formatted(dir));
+      }
+    } catch (IOException e) {
+      throw unusable(dir, e);
+    }
+  }
+
+  /** Keeps the intact runs that an earlier process of this cluster left, and deletes the rest. */
+  public List<Event.Recovered> recover() {
+    List<Event.Recovered> found = new ArrayList<>();
+    try (Stream<Path> spilled = Files.list(spills);
+        Stream<Path> stored = Files.list(runs)) {
+      spilled.forEach(FileStore::deleteNow);
+      for (Path path : stored.toList()) {
+        Event.Recovered run = recover(path);
+        if (run == null) {
+          deleteNow(path);
+        } else {
+          found.add(run);
+        }
+      }
+    } catch (IOException e) {
+      throw unusable(runs, e);
+    }
+    return found;
+  }
+
+  public Path spillFolder() {
+    return spills;
+  }
+
+  public RunWriter newRun(long file) {
+    return new RunWriter(runs.resolve(file + RUN));
+  }
+
+  /** Ends a run, and returns its size. */
+  public long seal(long file, RunWriter writer, RunId run, StageSummary summary) {
+    RunFile sealed = writer.seal(Codec.encode(new RunLabel(cluster, run, summary)));
+    freshSummaries.put(file, new SoftReference<>(summary));
+    add(file, StoredFile.of(run.range(), sealed));
+    return sealed.index().bytes();
+  }
+
+  /** Room for fetched blocks: memory while there is enough, or else the disk. */
+  public IncomingFile newFetch(long file, long bytes) {
+    // A fetch may be tried twice, and the first try's file is deleted in the background.
+    Path path = runs.resolve(incomingFiles.incrementAndGet() + FETCHED);
+    return new IncomingFile(this, file, path, memory.take(bytes));
+  }
+
+  /** Room on disk for the copy of a run, which a restart will find like any other. */
+  public IncomingFile newCopy(long file) {
+    return new IncomingFile(this, file, runs.resolve(file + RUN), null);
+  }
+
+  public @Nullable StoredFile get(long file) {
+    return files.get(file);
+  }
+
+  /** A run's summary, or throws {@link CorruptRunException}. */
+  public StageSummary summary(long file) {
+    SoftReference<StageSummary> fresh = freshSummaries.remove(file);
+    StageSummary summary = fresh == null ? null : fresh.get();
+    if (summary != null) {
+      return summary;
+    }
+    StoredFile stored = files.get(file);
+    if (stored == null) {
+      throw new CorruptRunException(file, "it has been deleted", null);
+    }
+    return RunLabel.decode(stored.label()).summary();
+  }
+
+  /** Never waits for the disk. */
+  public void delete(long file) {
+    freshSummaries.remove(file);
+    StoredFile stored = files.remove(file);
+    if (stored != null) {
+      free(stored);
+    }
+  }
+
+  /** How much more the disk takes. It also restores the folders, if they were removed. */
+  public long freeBytes() {
+    try {
+      makeFolders();
+      return runs.toFile().getUsableSpace();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  /** Whether a failure to write says that the disk is full, or else that it is broken. */
+  public static ErrorCode diskFault(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      // The JDK gives no error number, only the C library's words.
+      String message = String.valueOf(cause.getMessage());
+      if (message.contains("No space left") || message.contains("quota exceeded")) {
+        return ErrorCode.DISK_FULL;
+      }
+    }
+    return ErrorCode.DISK_FAILED;
+  }
+
+  @Override
+  public void close() {
+    deleter.close();
+    try {
+      lock.close();
+    } catch (IOException e) {
+      LOG.warn("Cannot unlock {}", runs.getParent(), e);
+    }
+  }
+
+  void add(long file, StoredFile stored) {
+    files.put(file, stored);
+  }
+
+  void free(StoredFile stored) {
+    if (stored.pages() instanceof Pages pages) {
+      pages.free();
+    } else if (stored.path() instanceof Path path && !deleter.isShutdown()) {
+      deleter.execute(() -> deleteNow(path));
+    }
+  }
+
+  private Event.@Nullable Recovered recover(Path path) {
+    String name = String.valueOf(path.getFileName());
+    if (!name.matches("[0-9]{1,18}\\" + RUN)) {
+      return null;
+    }
+    try {
+      RunFile.Labelled found = RunFile.load(path);
+      RunLabel label = RunLabel.decode(found.label());
+      if (!label.cluster().equals(cluster)) {
+        return null;
+      }
+      long file = Long.parseLong(name, 0, name.length() - RUN.length(), 10);
+      add(file, StoredFile.of(label.run().range(), found.run()));
+      return new Event.Recovered(file, label.run(), found.run().index().bytes());
+    } catch (CorruptRunException | JacksonException e) {
+      LOG.info("Deleting {}: {}", path, e.getMessage());
+      return null;
+    }
+  }
+
+  private void makeFolders() throws IOException {
+    for (Path folder : List.of(runs, spills)) {
+      if (!Files.isDirectory(folder)) {
+        Files.createDirectories(folder);
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      }
+    }
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      return false;
+    }
+  }
+
+  private static void deleteNow(Path path) {
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}: {}", path, e.toString());
+    }
+  }
+
+  private static JobException unusable(Path folder, IOException cause) {
+    return new JobException(
+        ErrorCode.DISK_FAILED,
+        "Cannot use %s (%s). Give the worker a writable folder.".formatted(folder, cause),
+        cause);
+  }
+}

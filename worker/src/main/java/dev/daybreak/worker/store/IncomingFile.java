@@ -1,0 +1,59 @@
+package dev.daybreak.worker.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.daybreak.protocol.Range;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A file that is arriving from a peer. It ends with {@link #keep} or {@link #discard}. */
+public final class IncomingFile {
+  private final FileStore store;
+  private final long file;
+  private final Path path;
+  private final @Nullable Pages pages;
+  private @Nullable FileChannel channel;
+  private long diskBytes;
+
+  IncomingFile(FileStore store, long file, Path path, @Nullable Pages pages) {
+    this.store = store;
+    this.file = file;
+    this.path = path;
+    this.pages = pages;
+  }
+
+  public void append(ByteBuffer bytes) throws IOException {
+    if (pages != null) {
+      pages.append(bytes);
+      return;
+    }
+    if (channel == null) {
+      channel = FileChannel.open(path, CREATE_NEW, WRITE);
+    }
+    while (bytes.hasRemaining()) {
+      diskBytes += channel.write(bytes);
+    }
+  }
+
+  public StoredFile keep(Map<Range, StoredFile.Placed> runs) throws IOException {
+    if (channel != null) {
+      channel.close();
+    }
+    StoredFile stored = new StoredFile(path, pages, runs, diskBytes);
+    store.add(file, stored);
+    return stored;
+  }
+
+  public void discard() {
+    try (FileChannel _ = channel) {
+      store.free(new StoredFile(path, pages, Map.of(), diskBytes));
+    } catch (IOException _) {
+      // Its bytes are unwanted, so a failure to write the last of them is no loss.
+    }
+  }
+}

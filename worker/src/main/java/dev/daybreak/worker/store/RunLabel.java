@@ -1,0 +1,13 @@
+package dev.daybreak.worker.store;
+
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.wire.Codec;
+import java.nio.ByteBuffer;
+
+/** What is stored with a run: its full name, and its summary. */
+record RunLabel(String cluster, RunId run, StageSummary summary) {
+  static RunLabel decode(ByteBuffer bytes) {
+    return Codec.decode(bytes.array(), bytes.arrayOffset(), bytes.remaining(), RunLabel.class);
+  }
+}

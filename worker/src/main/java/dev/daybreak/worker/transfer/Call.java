@@ -1,0 +1,15 @@
+package dev.daybreak.worker.transfer;
+
+import java.util.function.Consumer;
+
+/**
+ * A request, and what to do with its outcome. Exactly one of the three is called.
+ *
+ * @param file where blocks go, if the reply has any
+ */
+record Call(
+    Request request,
+    long file,
+    Consumer<Reply> onReply,
+    Consumer<Incoming> onBlocks,
+    Runnable onFailure) {}

@@ -1,0 +1,97 @@
+package dev.daybreak.worker.transfer;
+
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.wire.Transport;
+import dev.daybreak.worker.store.FileStore;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A bounded set of connections to peers, of which only a few are busy at once: replies from a whole
+ * pool at one time would starve each other until they timed out. Used only on the client's thread.
+ */
+final class Connections {
+  private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
+  private static final int TICK_MILLIS = 250;
+  private static final int SILENCE_TICKS = 16;
+  private static final int IDLE_TICKS = 240;
+
+  private final Transport transport;
+  private final FileStore store;
+  private final int mostBusy;
+  private final int mostOpen;
+  private final Map<Peer, Connection> byPeer = new HashMap<>();
+  private final Set<Connection> busy = new HashSet<>();
+  private final SequencedSet<Connection> waiting = new LinkedHashSet<>();
+
+  Connections(Transport transport, FileStore store, int mostBusy, int mostOpen) {
+    this.transport = transport;
+    this.store = store;
+    this.mostBusy = mostBusy;
+    this.mostOpen = mostOpen;
+    var _ =
+        transport
+            .executor()
+            .scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void call(Peer peer, Call call) {
+    Connection connection =
+        byPeer.computeIfAbsent(
+            peer, _ -> new Connection(peer, transport, store, this::idleOrClosed));
+    connection.add(call);
+    if (busy.contains(connection)) {
+      connection.send();
+    } else {
+      waiting.add(connection);
+      admit();
+    }
+  }
+
+  void disconnect(String name) {
+    List.copyOf(byPeer.values()).stream()
+        .filter(connection -> connection.peer.name().equals(name))
+        .forEach(Connection::close);
+  }
+
+  private void idleOrClosed(Connection connection) {
+    busy.remove(connection);
+    if (connection.isClosed()) {
+      waiting.remove(connection);
+      byPeer.remove(connection.peer, connection);
+    } else if (byPeer.size() - waiting.size() > mostOpen) {
+      // Peers are visited in cycles, so the one just used is the last that will be needed again.
+      connection.close();
+    }
+    admit();
+  }
+
+  private void admit() {
+    while (busy.size() < mostBusy && !waiting.isEmpty()) {
+      Connection next = waiting.removeFirst();
+      busy.add(next);
+      next.send();
+    }
+  }
+
+  private void tick() {
+    for (Connection connection : List.copyOf(byPeer.values())) {
+      connection.quietTicks++;
+      if (busy.contains(connection) && connection.quietTicks > SILENCE_TICKS) {
+        LOG.warn(
+            "{} has sent nothing for {} ms", connection.peer.name(), SILENCE_TICKS * TICK_MILLIS);
+        connection.close();
+      } else if (connection.isIdle() && connection.quietTicks > IDLE_TICKS) {
+        connection.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.daybreak.worker.transfer;
+
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.wire.NodeCredentials;
+import dev.daybreak.wire.Transport;
+import dev.daybreak.worker.control.Command;
+import dev.daybreak.worker.control.Event;
+import dev.daybreak.worker.store.FileStore;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Carries out the commands that ask peers for something. Any thread may call it; none waits. */
+public final class PeerClient implements AutoCloseable {
+  private static final int MOST_BUSY_FOR_TASKS = 24;
+  private static final int MOST_BUSY_IN_BACKGROUND = 4;
+  private static final int FIRST_RELAY_WAIT_MILLIS = 5;
+  private static final int LAST_RELAY_WAIT_MILLIS = 200;
+  private static final int MOST_RELAY_TRIES = 50;
+
+  private final Peer self;
+  private final Consumer<Event> events;
+  private final Broadcasts broadcasts;
+  private final Transport transport;
+  // Replies come in order, so what no task waits for has connections of its own.
+  private final Connections forTasks;
+  private final Connections background;
+
+  /** Keeps up to {@code mostOpen} connections for tasks, and half as many for the background. */
+  public PeerClient(
+      Peer self,
+      NodeCredentials credentials,
+      FileStore store,
+      Broadcasts broadcasts,
+      int mostOpen,
+      Consumer<Event> events) {
+    this.self = self;
+    this.events = events;
+    this.broadcasts = broadcasts;
+    transport = new Transport(credentials, "fetch", 1);
+    forTasks = new Connections(transport, store, MOST_BUSY_FOR_TASKS, mostOpen);
+    background = new Connections(transport, store, MOST_BUSY_IN_BACKGROUND, mostOpen / 2);
+  }
+
+  public void list(Command.ListRuns order) {
+    Event failed = new Event.ListFailed(order.request());
+    Consumer<Reply> onReply =
+        reply ->
+            events.accept(
+                reply instanceof Reply.Runs(List<Range> ranges)
+                    ? new Event.Listed(order.request(), ranges)
+                    : failed);
+    Request request = new Request.ListRuns(order.stage());
+    call(
+        forTasks,
+        order.peer(),
+        new Call(request, -1, onReply, Incoming::discard, () -> events.accept(failed)));
+  }
+
+  public void fetch(Command.Fetch order) {
+    var buckets =
+        new Request.Buckets(order.stage(), order.fromBucket(), order.toBucket(), order.ranges());
+    Call plain = forBlocks(buckets, order.file(), order.ranges(), events);
+    switch (order.purpose()) {
+      case TASK -> call(forTasks, order.peer(), plain);
+      case EARLY -> call(background, order.peer(), plain);
+      case BROADCAST -> fetchBroadcast(order, buckets);
+    }
+  }
+
+  public void copy(Command.Copy order) {
+    List<Range> ranges = List.of(order.run().range());
+    call(
+        background,
+        order.peer(),
+        forBlocks(new Request.Copy(order.run()), order.file(), ranges, events));
+  }
+
+  public void disconnect(String peer) {
+    transport
+        .executor()
+        .execute(
+            () -> {
+              forTasks.disconnect(peer);
+              background.disconnect(peer);
+            });
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private void fetchBroadcast(Command.Fetch order, Request.Buckets buckets) {
+    broadcasts.began(buckets, order.file());
+    Consumer<Event> whenEnded =
+        outcome -> {
+          broadcasts.ended(buckets, order.file());
+          events.accept(outcome);
+        };
+    Call direct = forBlocks(buckets, order.file(), order.ranges(), whenEnded);
+    Runnable askHolder = () -> call(forTasks, order.peer(), direct);
+    Consumer<Incoming> onRelayed =
+        blocks -> {
+          // Whatever goes wrong on the way round is not the holder's fault.
+          if (blocks.hasAll(order.ranges())) {
+            direct.onBlocks().accept(blocks);
+          } else {
+            blocks.discard();
+            askHolder.run();
+          }
+        };
+    Call relayed =
+        new Call(new Request.Relayed(buckets), order.file(), _ -> {}, onRelayed, askHolder);
+    Consumer<Reply> onReply =
+        reply -> {
+          if (reply instanceof Reply.AskPeer(Peer parent)) {
+            askRelay(parent, relayed, 1);
+          } else {
+            askHolder.run();
+          }
+        };
+    Request request = new Request.Broadcast(buckets, self);
+    call(
+        forTasks,
+        order.peer(),
+        new Call(request, order.file(), onReply, direct.onBlocks(), direct.onFailure()));
+  }
+
+  /** Polls, because a reply that waited for the relay's own fetch would hold up those behind it. */
+  private void askRelay(Peer relay, Call relayed, int tries) {
+    Consumer<Reply> onNotYet =
+        _ -> {
+          int wait = Math.min(LAST_RELAY_WAIT_MILLIS, FIRST_RELAY_WAIT_MILLIS * tries);
+          Runnable next =
+              tries < MOST_RELAY_TRIES
+                  ? () -> askRelay(relay, relayed, tries + 1)
+                  : relayed.onFailure();
+          var _ = transport.executor().schedule(next, wait, TimeUnit.MILLISECONDS);
+        };
+    call(
+        forTasks,
+        relay,
+        new Call(
+            relayed.request(), relayed.file(), onNotYet, relayed.onBlocks(), relayed.onFailure()));
+  }
+
+  private static Call forBlocks(
+      Request request, long file, List<Range> ranges, Consumer<Event> outcome) {
+    Runnable fail = () -> outcome.accept(new Event.FetchFailed(file));
+    return new Call(
+        request, file, _ -> fail.run(), blocks -> outcome.accept(blocks.keep(ranges)), fail);
+  }
+
+  private void call(Connections connections, Peer peer, Call call) {
+    transport.executor().execute(() -> connections.call(peer, call));
+  }
+}

@@ -1,0 +1,31 @@
+package dev.daybreak.worker.transfer;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import java.util.List;
+
+/** What one worker asks another. A connection's requests are answered in order. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface Request {
+  /** Answered by {@link Reply.Runs}. */
+  record ListRuns(StageId stage) implements Request {}
+
+  /** Some buckets of some runs. Answered by {@link Reply.Blocks}. */
+  record Buckets(StageId stage, int fromBucket, int toBucket, List<Range> ranges)
+      implements Request {}
+
+  /** The same, by one of many that want them. It may be answered by {@link Reply.AskPeer}. */
+  record Broadcast(Buckets buckets, Peer asker) implements Request {}
+
+  /**
+   * A broadcast that the receiver has itself fetched. It is answered by {@link Reply.NotYet} while
+   * that is under way, and with no runs if it never was.
+   */
+  record Relayed(Buckets buckets) implements Request {}
+
+  /** A whole run. Answered by {@link Reply.Blocks} with its label. */
+  record Copy(RunId run) implements Request {}
+}
