@@ -1,0 +1,199 @@
+package dev.daybreak.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.JobException;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class TransportTest {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  @TempDir Path dir;
+  private final List<Transport> transports = new ArrayList<>();
+  private final Recorder<ToLeader, ToWorker> server = new Recorder<>();
+  private final NodeCredentials ours = NodeCredentials.generate();
+
+  private static final class Recorder<I, O> implements Link.Listener<I, O> {
+    final BlockingQueue<Link<O>> opened = new LinkedBlockingQueue<>();
+    final BlockingQueue<I> received = new LinkedBlockingQueue<>();
+    final BlockingQueue<Link<O>> closed = new LinkedBlockingQueue<>();
+
+    @Override
+    public void opened(Link<O> link) {
+      opened.add(link);
+    }
+
+    @Override
+    public void received(Link<O> link, I message) {
+      received.add(message);
+    }
+
+    @Override
+    public void closed(Link<O> link) {
+      closed.add(link);
+    }
+  }
+
+  @AfterEach
+  void closeTransports() {
+    transports.forEach(Transport::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversInOrderAndReconnects(boolean tls) throws InterruptedException {
+    NodeCredentials credentials = NodeCredentials.create(dir, tls ? List.of("a.test") : List.of());
+    Recorder<ToWorker, ToLeader> client = new Recorder<>();
+    transport(credentials).keepConnected(serve(credentials), ToWorker.class, client);
+
+    for (int round = 0; round < 2; round++) {
+      Link<ToWorker> link = server.opened.take();
+      for (int i = 0; i < 2000; i++) {
+        link.send(new ToWorker.Ping(i, round));
+      }
+      client.opened.take().send(new ToLeader.TaskStarted(round));
+      for (int i = 0; i < 2000; i++) {
+        assertThat(client.received.take()).isEqualTo(new ToWorker.Ping(i, round));
+      }
+      assertThat(server.received.take()).isEqualTo(new ToLeader.TaskStarted(round));
+      link.close();
+      assertThat(server.closed.take()).isSameAs(link);
+    }
+  }
+
+  @Test
+  void neitherEndTrustsAnotherClustersSecret() {
+    assertRefused(ours, NodeCredentials.generate());
+  }
+
+  @Test
+  void theSecretAloneDoesNotPassTls() throws IOException {
+    NodeCredentials real = NodeCredentials.create(dir.resolve("real"), List.of("a.test"));
+    Path other = dir.resolve("other");
+    NodeCredentials.create(other, List.of("a.test"));
+    for (String file : List.of("cluster.secret", "ca.pem")) {
+      Files.copy(
+          dir.resolve("real").resolve(file),
+          other.resolve(file),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    assertRefused(real, NodeCredentials.load(other));
+    assertRefused(NodeCredentials.load(other), real);
+    Files.delete(other.resolve("node.pem"));
+    assertRefused(real, NodeCredentials.load(other));
+  }
+
+  @Test
+  void refusesAnotherVersionBeforeProvingAnything() throws IOException {
+    InetSocketAddress address = serve(ours);
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(Handshake.MAGIC);
+      out.writeInt(Handshake.VERSION + 1);
+      out.write(new byte[16]);
+      assertThat(socket.getInputStream().readAllBytes()).hasSize(4 + 4 + 16);
+    }
+    assertThat(server.opened).isEmpty();
+  }
+
+  @Test
+  void closesOnAMessageOverTheLimit() throws InterruptedException {
+    assertClosedBy(Unpooled.buffer().writeInt(Frames.MAX_MESSAGE_BYTES + 1).writeInt(0));
+  }
+
+  /** SPARK-4105, on the wire. */
+  @Test
+  void deliversNothingFromAFlippedBitOnwards() throws InterruptedException {
+    ByteBuf bad = frame(new ToLeader.TaskStarted(1));
+    int last = bad.writerIndex() - 2;
+    bad.setByte(last, bad.getByte(last) ^ 2);
+    assertClosedBy(Unpooled.wrappedBuffer(bad, frame(new ToLeader.TaskStarted(2))));
+  }
+
+  @Test
+  void closesOnAMessageOfAnotherType() throws InterruptedException {
+    assertClosedBy(frame(new ToWorker.Lead(1)));
+  }
+
+  @Test
+  void listensOffLoopbackOnlyWithTls() {
+    assertThatThrownBy(() -> ours.requireTlsOffLoopback(new InetSocketAddress(0)))
+        .isInstanceOf(JobException.class)
+        .hasMessageContaining("needs TLS");
+    NodeCredentials.create(dir, List.of("a.test")).requireTlsOffLoopback(new InetSocketAddress(0));
+  }
+
+  @Test
+  void credentialsArePrivateAndNeverOverwrittenOrPrinted() throws IOException {
+    NodeCredentials made = NodeCredentials.create(dir, List.of("a.test"));
+    try (Stream<Path> files = Files.list(dir)) {
+      for (Path file : files.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .isEqualTo("rw-------");
+      }
+    }
+    assertThatThrownBy(() -> NodeCredentials.create(dir, List.of()))
+        .hasMessageContaining("Choose a new");
+    assertThat(NodeCredentials.load(dir).clusterId()).isEqualTo(made.clusterId());
+    assertThat(made.toString())
+        .doesNotContain(Files.readString(dir.resolve("cluster.secret")).substring(0, 8));
+  }
+
+  private void assertRefused(NodeCredentials ofServer, NodeCredentials ofClient) {
+    List<Channel> trusted = new ArrayList<>();
+    connect(ofClient, serve(ofServer), trusted::add).closeFuture().awaitUninterruptibly();
+    assertThat(trusted).isEmpty();
+    assertThat(server.opened).isEmpty();
+  }
+
+  private void assertClosedBy(ByteBuf bytes) throws InterruptedException {
+    connect(ours, serve(ours), channel -> channel.writeAndFlush(bytes, channel.voidPromise()));
+    assertThat(server.closed.take()).isSameAs(server.opened.take());
+    assertThat(server.received).isEmpty();
+  }
+
+  private static ByteBuf frame(Object message) {
+    return Frames.encode(Unpooled.buffer().alloc(), message);
+  }
+
+  private Channel connect(NodeCredentials as, InetSocketAddress to, Consumer<Channel> then) {
+    return transport(as).connect(to.getHostString(), to.getPort(), then);
+  }
+
+  private InetSocketAddress serve(NodeCredentials credentials) {
+    return transport(credentials).serve(ANY_PORT, ToLeader.class, server);
+  }
+
+  private Transport transport(NodeCredentials credentials) {
+    transports.add(new Transport(credentials, "test", 1));
+    return transports.getLast();
+  }
+}

@@ -1,0 +1,272 @@
+package dev.daybreak.worker.control;
+
+import static dev.daybreak.worker.Orders.CONSUMER;
+import static dev.daybreak.worker.Orders.PRODUCER;
+import static dev.daybreak.worker.Orders.consume;
+import static dev.daybreak.worker.Orders.consumeBroadcast;
+import static dev.daybreak.worker.Orders.define;
+import static dev.daybreak.worker.Orders.produce;
+import static dev.daybreak.worker.Orders.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Scenes with one worker of one slot and 100 bytes of disk. */
+class WorkerControlTest {
+  private static final Peer A = new Peer("a", "a", 1);
+  private static final Peer B = new Peer("b", "b", 1);
+
+  private final WorkerControl control =
+      new WorkerControl(new WorkerControl.Identity(new Peer("self", "self", 1), 1, 1, 0, 100));
+  private final List<Object> output = new ArrayList<>();
+  private long link = 1;
+
+  @BeforeEach
+  void follow() {
+    order(new ToWorker.Lead(5), define(PRODUCER), define(CONSUMER, PRODUCER));
+    output.clear();
+  }
+
+  /** MAPREDUCE-4832, as a worker sees it. */
+  @Test
+  void obeysOnlyTheNewestLeaderAndTellsItEverything() {
+    make(1, run(0, 1), 0, 10);
+    order(produce(2, 1, 2), produce(3, 2, 3));
+    link = 2;
+    order(new ToWorker.Lead(6));
+    ToLeader.Register register = one(ToLeader.Register.class);
+    assertThat(register.runs().getFirst().runs()).containsExactly(new ToLeader.HeldRun(r(0, 1), 10));
+    assertThat(register.tasks())
+        .containsExactly(
+            new ToLeader.HeldTask(2, run(1, 2), true), new ToLeader.HeldTask(3, run(2, 3), false));
+
+    output.clear();
+    link = 1;
+    order(new ToWorker.DropJob("job"), new ToWorker.Lead(5), new ToWorker.Ping(1, 1));
+    assertThat(output).isEmpty();
+  }
+
+  @Test
+  void startsByPriorityThenAgeAndReturnsOnlyWhatHasNotStarted() {
+    order(
+        produce(1, run(0, 1), 5, false),
+        produce(2, run(1, 2), 5, false),
+        produce(3, run(2, 3), 1, false),
+        produce(4, run(3, 4), 1, false),
+        new ToWorker.TakeBack(1),
+        new ToWorker.TakeBack(2));
+    assertThat(one(ToLeader.TaskReturned.class).task()).isEqualTo(2);
+    step(new Event.TaskSealed(1, 1, 1, 0));
+    step(new Event.TaskSealed(3, 1, 1, 0));
+    assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(1L, 3L, 4L);
+  }
+
+  /** MAPREDUCE-6302 and FLINK-31386: consumers that wait leave the only slot to the repair. */
+  @Test
+  void aWaitingConsumerHoldsNoSlot() {
+    order(consume(100, 0, 4, 1), consume(101, 4, 8, 1));
+    assertThat(all(ToLeader.InputsMissing.class)).hasSize(2);
+    make(1, run(0, 1), 0, 1);
+    assertThat(one(Command.Start.class).work().task()).isEqualTo(100);
+  }
+
+  /** SPARK-57491 and CELEBORN-1496: two attempts at the same splits, cut differently. */
+  @Test
+  void fetchesEachSplitOnceWhateverIsOnOffer() {
+    order(holders(A, B), consume(100, 0, 4, 4));
+    List<Command.ListRuns> asked = all(Command.ListRuns.class);
+    step(new Event.Listed(requestTo(A, asked), List.of(r(0, 1), r(0, 2), r(2, 3))));
+    step(new Event.Listed(requestTo(B, asked), List.of(r(1, 2), r(2, 3), r(3, 4))));
+    List<Command.Fetch> fetches = all(Command.Fetch.class);
+    assertThat(fetches).flatMap(Command.Fetch::ranges).containsExactly(r(0, 2), r(2, 3), r(3, 4));
+    fetches.forEach(this::arrive);
+    assertThat(cover()).containsExactly(r(0, 2), r(2, 3), r(3, 4));
+  }
+
+  @Test
+  void givesUpNarrowRunsForAWideOneOnlyIfItMust() {
+    make(1, run(0, 1), 0, 1);
+    order(holders(A), consume(100, 0, 4, 4));
+    step(new Event.Listed(one(Command.ListRuns.class).request(), List.of(r(0, 4))));
+    arrive(one(Command.Fetch.class));
+    assertThat(cover()).containsExactly(r(0, 4));
+  }
+
+  /** CELEBORN-1496: the blocks of a holder that was given up arrive after their replacement. */
+  @Test
+  void aLateFetchIsDeletedAndNotCounted() {
+    Command.Fetch slow = fetchFromA(consume(100, 0, 4, 2));
+    order(new ToWorker.PeersLost(List.of("a")));
+    assertThat(one(ToLeader.InputsMissing.class).ranges()).containsExactly(r(0, 2));
+    make(1, run(0, 2), 0, 1);
+    arrive(slow);
+    assertThat(one(Command.Delete.class).file()).isEqualTo(slow.file());
+    assertThat(one(Command.Start.class).inputs().getFirst().sources())
+        .noneMatch(source -> source.file() == slow.file());
+  }
+
+  @Test
+  void saysWhatItLacksOncePerPieceOfNews() {
+    step(new Event.FetchFailed(fetchFromA(consume(100, 0, 4, 2)).file()));
+    order(new ToWorker.Ping(1, 1));
+    assertThat(one(ToLeader.InputsMissing.class).unreachable()).containsExactly("a");
+    order(new ToWorker.Lead(6));
+    assertThat(all(ToLeader.InputsMissing.class)).hasSize(1);
+    order(holders(A));
+    assertThat(all(ToLeader.InputsMissing.class)).isEmpty();
+    step(new Event.Listed(one(Command.ListRuns.class).request(), List.of()));
+    assertThat(one(ToLeader.InputsMissing.class).unreachable()).isEmpty();
+  }
+
+  @Test
+  void fetchesABroadcastOnce() {
+    arrive(fetchFromA(consumeBroadcast(100, 2)));
+    step(new Event.TaskSealed(100, 1, 1, 0));
+    order(consumeBroadcast(101, 2));
+    assertThat(all(Command.Fetch.class)).isEmpty();
+    assertThat(all(Command.Start.class)).hasSize(2);
+  }
+
+  @Test
+  void tasksUseAnEarlyPullAndThenItIsDeleted() {
+    order(new ToWorker.PullEarly(PRODUCER, 0, 4, List.of(A)));
+    step(new Event.Listed(one(Command.ListRuns.class).request(), List.of(r(0, 2))));
+    Command.Fetch early = one(Command.Fetch.class);
+    arrive(early);
+    order(consume(100, 0, 2, 2), consume(101, 2, 6, 2));
+    Command.Fetch rest = one(Command.Fetch.class);
+    assertThat(List.of(rest.fromBucket(), rest.toBucket())).containsExactly(4, 6);
+    arrive(rest);
+    step(new Event.TaskSealed(100, 1, 1, 0));
+    assertThat(all(Command.Delete.class)).isEmpty();
+    step(new Event.TaskSealed(101, 1, 1, 0));
+    assertThat(all(Command.Delete.class))
+        .map(Command.Delete::file)
+        .containsExactlyInAnyOrder(early.file(), rest.file());
+  }
+
+  @Test
+  void aFullDiskEvictsTheLowestRankedJobAndNeverAHigherOne() {
+    make(1, runOf("low"), 9, 40);
+    make(2, runOf("middle"), 5, 40);
+    make(3, runOf("high"), 1, 40);
+    assertThat(one(ToLeader.RunsLost.class).runs()).containsExactly(runOf("low"));
+    assertThat(all(ToLeader.TaskFinished.class)).hasSize(3);
+
+    make(4, runOf("low"), 9, 40);
+    assertThat(one(ToLeader.TaskFailed.class).code()).isEqualTo(ErrorCode.DISK_FULL);
+    assertThat(control.fileOf(runOf("low"))).isEmpty();
+
+    order(produce(5, runOf("high"), 1, false));
+    step(new Event.TaskStopped(5, ErrorCode.DISK_FULL, "full", 1));
+    assertThat(one(ToLeader.RunsLost.class).runs()).containsExactly(runOf("middle"));
+    assertThat(one(ToLeader.TaskReturned.class).task()).isEqualTo(5);
+  }
+
+  @Test
+  void aDroppedJobLeavesNothingEvenOfWhatEndsLater() {
+    Command.Fetch fetch = fetchFromA(consumeBroadcast(100, 2));
+    order(produce(1, 4, 5), new ToWorker.CopyRuns(1, A, List.of(run(5, 6))));
+    long output = one(Command.Start.class).file();
+    long copy = one(Command.Copy.class).file();
+    order(new ToWorker.DropJob("job"));
+    assertThat(all(Command.ReleaseJob.class)).isEmpty();
+    arrive(fetch);
+    step(new Event.Fetched(copy, 1, List.of(), List.of()));
+    step(new Event.TaskSealed(1, 1, 1, 0));
+    assertThat(all(Command.Delete.class))
+        .map(Command.Delete::file)
+        .containsExactly(fetch.file(), copy, output);
+    assertThat(one(Command.ReleaseJob.class).job()).isEqualTo("job");
+    assertThat(control.isEmpty()).isTrue();
+  }
+
+  @Test
+  void aRunThatATaskReadsOutlivesItsDeletion() {
+    make(1, run(0, 1), 0, 1);
+    order(consume(100, 0, 4, 1), new ToWorker.DropRuns(List.of(run(0, 1))));
+    assertThat(all(Command.Delete.class)).isEmpty();
+    step(new Event.TaskSealed(100, 1, 1, 0));
+    assertThat(all(Command.Delete.class)).hasSize(1);
+  }
+
+  @Test
+  void anInputThatIsNoExactCoverIsRefused() {
+    for (List<Range> ranges :
+        List.of(List.of(r(0, 2)), List.of(r(0, 1), r(2, 4)), List.of(r(0, 4), r(2, 4)))) {
+      var sources = ranges.stream().map(range -> new Command.Source(1, range)).toList();
+      assertThatThrownBy(() -> new Command.Input(0, 0, 1, r(0, 4), sources))
+          .hasMessageContaining("no exact cover");
+    }
+  }
+
+  private void make(long task, RunId run, int priority, long bytes) {
+    order(define(run.stage()), produce(task, run, priority, false));
+    assertThat(one(Command.Start.class).work().task()).isEqualTo(task);
+    step(new Event.TaskSealed(task, bytes, 1, 0));
+  }
+
+  private Command.Fetch fetchFromA(ToWorker.RunTask task) {
+    order(holders(A), task);
+    step(new Event.Listed(one(Command.ListRuns.class).request(), List.of(r(0, 2))));
+    return one(Command.Fetch.class);
+  }
+
+  private void arrive(Command.Fetch fetch) {
+    step(new Event.Fetched(fetch.file(), 0, List.of(), List.of()));
+  }
+
+  private List<Range> cover() {
+    Command.Input input = one(Command.Start.class).inputs().getFirst();
+    return input.sources().stream().map(Command.Source::range).toList();
+  }
+
+  private void order(ToWorker... messages) {
+    Stream.of(messages).forEach(message -> step(new Event.Received(link, message)));
+  }
+
+  private void step(Event event) {
+    control.step(event).forEach(c -> output.add(c instanceof Command.Send s ? s.message() : c));
+  }
+
+  /** Takes the commands or messages of one type that have come out so far. */
+  private <T> List<T> all(Class<T> type) {
+    List<T> found = output.stream().filter(type::isInstance).map(type::cast).toList();
+    output.removeIf(type::isInstance);
+    return found;
+  }
+
+  private <T> T one(Class<T> type) {
+    List<T> found = all(type);
+    assertThat(found).hasSize(1);
+    return found.getFirst();
+  }
+
+  private static long requestTo(Peer peer, List<Command.ListRuns> asked) {
+    return asked.stream().filter(list -> list.peer().equals(peer)).findAny().orElseThrow().request();
+  }
+
+  private static ToWorker holders(Peer... peers) {
+    return new ToWorker.Holders(PRODUCER, List.of(peers));
+  }
+
+  private static RunId runOf(String job) {
+    return new RunId(new StageId(job, 0, "digest"), r(0, 1));
+  }
+
+  private static Range r(int start, int end) {
+    return new Range(start, end);
+  }
+}
