@@ -78,7 +78,7 @@ final class Slots implements AutoCloseable {
         TaskInputs inputs =
             new TaskInputs(store, start.inputs(), file -> events.accept(new Event.FileLost(file)));
         RunWriter output = store.newRun(start.file())) {
-      StageSummary summary = computation.run(work, context, inputs, output);
+      StageSummary summary = computation.run(work, context, inputs::open, output);
       bytes = store.seal(start.file(), output, work.run(), summary);
     } catch (RuntimeException | Error failure) {
       store.delete(start.file());
@@ -97,7 +97,8 @@ final class Slots implements AutoCloseable {
           case OutOfMemoryError _ -> ErrorCode.OUT_OF_MEMORY;
           default -> ErrorCode.INTERNAL_ERROR;
         };
-    String message = failure instanceof JobException known ? known.getMessage() : failure.toString();
+    String message =
+        failure instanceof JobException known ? known.getMessage() : failure.toString();
     if (code.fault() != ErrorCode.Fault.INTERNAL) {
       LOG.info("Task {} of {} failed: {}", work.task(), work.run(), message);
     } else if (!(failure instanceof CancellationException)) {

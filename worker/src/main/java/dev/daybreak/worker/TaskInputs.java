@@ -3,7 +3,6 @@ package dev.daybreak.worker;
 import dev.daybreak.engine.block.BlockSource;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.protocol.Range;
-import dev.daybreak.task.Inputs;
 import dev.daybreak.task.run.CorruptRunException;
 import dev.daybreak.task.run.RunBlocks;
 import dev.daybreak.task.run.RunBytes;
@@ -21,7 +20,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The gathered blocks of one running task. Used on its slot's thread only. */
-final class TaskInputs implements Inputs, AutoCloseable {
+final class TaskInputs implements AutoCloseable {
   private static final int MOST_OPEN_FILES = 128;
 
   private record Run(Command.Source source, RunIndex index, RunBytes bytes) {}
@@ -57,15 +56,17 @@ final class TaskInputs implements Inputs, AutoCloseable {
     }
   }
 
-  @Override
-  public BlockSource open(Slice slice) {
+  /** The blocks of any of the buckets of one of the task's slices, in order of split. */
+  BlockSource open(Slice slice) {
     Range splits = new Range(slice.fromSplit(), slice.toSplit());
     List<RunBlocks.Part> parts = new ArrayList<>();
     int bucketsFound = 0;
     for (Cover cover : covers) {
       int from = Math.max(slice.fromBucket(), cover.input.fromBucket());
       int to = Math.min(slice.toBucket(), cover.input.toBucket());
-      if (from < to && cover.input.stage() == slice.stage() && cover.input.splits().equals(splits)) {
+      if (from < to
+          && cover.input.stage() == slice.stage()
+          && cover.input.splits().equals(splits)) {
         bucketsFound += to - from;
         cover.runs.forEach(
             run -> parts.add(new RunBlocks.Part(run.source, run.index, run.bytes, from, to)));

@@ -98,7 +98,8 @@ class RunFileTest {
 
   @Test
   void opensASavedRunOfVersion1() throws IOException {
-    assertThat(HexFormat.of().formatHex(Files.readAllBytes(write(sampleBlocks())))).isEqualTo(VERSION_1_SAMPLE);
+    assertThat(HexFormat.of().formatHex(Files.readAllBytes(write(sampleBlocks()))))
+        .isEqualTo(VERSION_1_SAMPLE);
     Path path = Files.write(dir.resolve("saved"), HexFormat.of().parseHex(VERSION_1_SAMPLE));
     assertThat(readAll(path)).isEqualTo(inRange(sampleBlocks(), 0, BUCKETS));
     assertThat(RunFile.load(path).label()).isEqualTo(text("label"));
@@ -131,7 +132,8 @@ class RunFileTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     selection.extents().forEach(e -> out.write(file, (int) e.offset(), (int) e.length()));
     byte[] copy = out.toByteArray();
-    RunBytes bytes = (offset, into, length) -> System.arraycopy(copy, (int) offset, into, 0, length);
+    RunBytes bytes =
+        (offset, into, length) -> System.arraycopy(copy, (int) offset, into, 0, length);
     return new RunBlocks(List.of(new RunBlocks.Part("copy", selection.index(), bytes, 0, BUCKETS)));
   }
 

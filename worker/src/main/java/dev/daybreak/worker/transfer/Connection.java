@@ -68,7 +68,8 @@ final class Connection extends ByteToMessageDecoder {
     } else if (trusted) {
       for (Call call; (call = unsent.poll()) != null; ) {
         sent.add(call);
-        var _ = channel.write(Frames.encode(channel.alloc(), call.request()), channel.voidPromise());
+        var _ =
+            channel.write(Frames.encode(channel.alloc(), call.request()), channel.voidPromise());
       }
       channel.flush();
     }
@@ -102,8 +103,10 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void nowTrusted(Channel connected) {
-    connected.config().setRecvByteBufAllocator(
-        new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, MOST_READ_BYTES));
+    connected
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, MOST_READ_BYTES));
     connected.pipeline().addLast(this);
     trusted = true;
     send();

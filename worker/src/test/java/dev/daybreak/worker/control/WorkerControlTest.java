@@ -47,7 +47,8 @@ class WorkerControlTest {
     link = 2;
     order(new ToWorker.Lead(6));
     ToLeader.Register register = one(ToLeader.Register.class);
-    assertThat(register.runs().getFirst().runs()).containsExactly(new ToLeader.HeldRun(r(0, 1), 10));
+    assertThat(register.runs().getFirst().runs())
+        .containsExactly(new ToLeader.HeldRun(r(0, 1), 10));
     assertThat(register.tasks())
         .containsExactly(
             new ToLeader.HeldTask(2, run(1, 2), true), new ToLeader.HeldTask(3, run(2, 3), false));
@@ -255,7 +256,11 @@ class WorkerControlTest {
   }
 
   private static long requestTo(Peer peer, List<Command.ListRuns> asked) {
-    return asked.stream().filter(list -> list.peer().equals(peer)).findAny().orElseThrow().request();
+    return asked.stream()
+        .filter(list -> list.peer().equals(peer))
+        .findAny()
+        .orElseThrow()
+        .request();
   }
 
   private static ToWorker holders(Peer... peers) {
