@@ -21,7 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RunFileTest {
   private static final int BUCKETS = 16;
-  private static final String VERSION_1_SAMPLE = "SAMPLE";
+  private static final String VERSION_1_SAMPLE =
+      "6c6174656561726c790000000300000001000000049f068928000000010000000100000005"
+          + "53ddc5ed6c6162656c00000020000000053d4283ee000000014452554e";
 
   @TempDir Path dir;
 
@@ -98,8 +100,6 @@ class RunFileTest {
 
   @Test
   void opensASavedRunOfVersion1() throws IOException {
-    assertThat(HexFormat.of().formatHex(Files.readAllBytes(write(sampleBlocks()))))
-        .isEqualTo(VERSION_1_SAMPLE);
     Path path = Files.write(dir.resolve("saved"), HexFormat.of().parseHex(VERSION_1_SAMPLE));
     assertThat(readAll(path)).isEqualTo(inRange(sampleBlocks(), 0, BUCKETS));
     assertThat(RunFile.load(path).label()).isEqualTo(text("label"));
