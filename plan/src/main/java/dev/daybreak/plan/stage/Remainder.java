@@ -2,7 +2,6 @@ package dev.daybreak.plan.stage;
 
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.table.ColumnStats;
 import java.util.List;
 
 /**
@@ -15,7 +14,11 @@ import java.util.List;
  * @param nextId the first id that no symbol or leaf has
  */
 public record Remainder(Node node, List<Input> inputs, long costMicros, int nextStage, int nextId) {
-  /** What the stager remembers of a stage that it has cut. */
+  /**
+   * What the stager remembers of a stage that it has cut.
+   *
+   * @param shared whether it is a subquery's whole result, not rows cut down for one reader
+   */
   public record Input(
       int stage,
       List<Symbol> columns,
@@ -23,5 +26,13 @@ public record Remainder(Node node, List<Input> inputs, long costMicros, int next
       int splits,
       int maxRange,
       double estimatedRows,
-      List<ColumnStats> estimates) {}
+      List<Belief> beliefs,
+      boolean shared) {
+    public Input withRows(double rows) {
+      return new Input(stage, columns, sink, splits, maxRange, rows, beliefs, shared);
+    }
+  }
+
+  /** What the stager believed of one of a stage's columns when it cut it. */
+  public record Belief(double domain, boolean counted, double tableRows, double bytes) {}
 }
