@@ -34,6 +34,9 @@ public sealed interface Event {
   /** A stage, with the digest of the decisions behind it. */
   record LoggedStage(Stage stage, String digest) {}
 
+  /** Gives a live job a deadline, or a new one. */
+  record DeadlineSet(String job, long deadlineMicros) implements Event {}
+
   /** The job's end is logged, however it ended. Everything of it is stopped and deleted. */
   record JobEnded(String job) implements Event {}
 

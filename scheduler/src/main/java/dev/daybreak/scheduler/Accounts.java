@@ -1,0 +1,98 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.ToLeader;
+
+/** Books the slot time that workers report to stages, jobs, teams and the pool. */
+final class Accounts {
+  /** How much one task changes a worker's slowness. */
+  private static final double SLOWNESS_GAIN = 0.25;
+
+  private final State state;
+  private SlotTime slotTime = SlotTime.NONE;
+  private long capacityMicros;
+  private long starvedMicros;
+
+  Accounts(State state) {
+    this.state = state;
+  }
+
+  /** Books the time from the last step to this one, in which nothing was handed out. */
+  void elapse(long micros) {
+    Pool pool = state.pool;
+    capacityMicros += micros * pool.liveSlots;
+    if (!state.jobs.runnable.isEmpty() || !pool.backlogged.isEmpty()) {
+      starvedMicros += micros * Math.max(0, pool.usableSlots - pool.running);
+    }
+  }
+
+  /** Call before the task's run is recorded, while it can still be seen what was new in it. */
+  void finished(Attempt attempt, ToLeader.TaskFinished report) {
+    StageState stage = attempt.stage;
+    long cost = stage.splits.cost(attempt.range);
+    long duplicateCost = 0;
+    long redoneCost = 0;
+    for (int split = attempt.range.start(); split < attempt.range.end(); split++) {
+      if (stage.splits.covered(split)) {
+        duplicateCost += stage.splits.cost(split);
+      } else if (stage.splits.everDone(split) || stage.behindTheFront()) {
+        redoneCost += stage.splits.cost(split);
+        stage.stats.splitsRedone++;
+      }
+    }
+    long busy = report.slotMicros() - report.waitMicros();
+    long discarded = (long) ((double) busy * duplicateCost / cost);
+    long recomputed = (long) ((double) busy * redoneCost / cost);
+    book(
+        stage,
+        new SlotTime(busy - discarded - recomputed, recomputed, discarded, report.waitMicros()));
+    if (duplicateCost + redoneCost < cost) {
+      stage.job.diskFullSince = null;
+    }
+    stage.stats.recordTask(report.slotMicros());
+    learn(attempt, cost, report.slotMicros());
+  }
+
+  private void learn(Attempt attempt, long cost, long micros) {
+    StageState stage = attempt.stage;
+    double expected = stage.micros(cost);
+    if (stage.pace.tasks() >= Stragglers.TASKS_BEFORE_JUDGING && expected > 10 * Micros.MILLI) {
+      Worker worker = attempt.worker;
+      worker.slowness += SLOWNESS_GAIN * (Math.min(8, micros / expected) - worker.slowness);
+    }
+    stage.pace.record(cost, micros);
+    stage.job.pace.record(cost, micros);
+    state.jobs.pace.record(cost, micros);
+  }
+
+  void discarded(Attempt attempt, long micros) {
+    book(attempt.stage, new SlotTime(0, 0, micros, 0));
+  }
+
+  /** For a task that will never report, the leader's own clock has to do. */
+  void abandoned(Attempt attempt) {
+    if (attempt.started) {
+      discarded(attempt, state.now - attempt.sinceMicros);
+    }
+  }
+
+  private void book(StageState stage, SlotTime time) {
+    Job job = stage.job;
+    stage.stats.slotTime = stage.stats.slotTime.plus(time);
+    job.slotTime = job.slotTime.plus(time);
+    job.team.usedMicros += time.total();
+    job.team.unbilledMicros += time.total();
+    slotTime = slotTime.plus(time);
+  }
+
+  SlotTime slotTime() {
+    return slotTime;
+  }
+
+  long idleMicros() {
+    return Math.max(0, capacityMicros - slotTime.total());
+  }
+
+  long starvedMicros() {
+    return starvedMicros;
+  }
+}

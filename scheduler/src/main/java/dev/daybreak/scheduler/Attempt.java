@@ -1,0 +1,54 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.Range;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A task on a worker, from when it is handed out until its last message. */
+final class Attempt {
+  final long id;
+  final StageState stage;
+  final Range range;
+  final Worker worker;
+  final int priority;
+  final boolean alone;
+  final long expectedMicros;
+
+  /** When it was handed out, or took its slot once it has. */
+  long sinceMicros;
+
+  boolean started;
+
+  /** It waits for lost inputs. */
+  boolean blocked;
+
+  /** It has been asked back, which it ignores if it has started by then. */
+  boolean recalled;
+
+  boolean cancelled;
+
+  /** The version of each input at which it was last told to ask the holders again. */
+  final Map<StageState, Integer> askedAgainAt = new HashMap<>();
+
+  /** It is not counted on: its splits may be handed out again while it goes on. */
+  boolean writtenOff;
+
+  Attempt(long id, StageState stage, Range range, Worker worker, int priority, boolean alone) {
+    this.id = id;
+    this.stage = stage;
+    this.range = range;
+    this.worker = worker;
+    this.priority = priority;
+    this.alone = alone;
+    this.expectedMicros = (long) stage.micros(stage.splits.cost(range));
+  }
+
+  /** Whether it needs nothing but its inputs' arrival and a slot. */
+  boolean queued() {
+    return !started && !blocked && !recalled;
+  }
+
+  Job job() {
+    return stage.job;
+  }
+}

@@ -1,0 +1,185 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks that are out on workers. Every change to one goes through here, and its counts. */
+final class Attempts {
+  private final State state;
+  private final Map<Long, Attempt> byId = new LinkedHashMap<>();
+  private int recalls;
+
+  Attempts(State state) {
+    this.state = state;
+  }
+
+  @Nullable Attempt find(Worker worker, long id) {
+    Attempt attempt = byId.get(id);
+    return attempt != null && attempt.worker == worker ? attempt : null;
+  }
+
+  Collection<Attempt> all() {
+    return byId.values();
+  }
+
+  /** How many have been asked back for their splits to be placed again, and have yet to answer. */
+  int recalls() {
+    return recalls;
+  }
+
+  void handOut(Worker worker, StageState stage, Range range, int priority) {
+    if (stage.defined.add(worker)) {
+      state.outbox.send(
+          worker,
+          new ToWorker.DefineStage(
+              stage.id, stage.plan.program(), stage.inputs.stream().map(s -> s.id).toList()));
+    }
+    stage.inputs.forEach(input -> announceHolders(worker, input));
+    boolean alone = stage.suspects.anyIsolated(range);
+    Attempt attempt = new Attempt(state.newId(), stage, range, worker, priority, alone);
+    add(attempt);
+    state.outbox.send(
+        worker,
+        new ToWorker.RunTask(
+            attempt.id,
+            new RunId(stage.id, range),
+            stage.plan.splits().subList(range.start(), range.end()),
+            priority,
+            alone));
+  }
+
+  /** Takes on a task that the worker was given in an earlier session. */
+  void adopt(Worker worker, StageState stage, ToLeader.HeldTask task) {
+    Attempt attempt = new Attempt(task.task(), stage, task.run().range(), worker, 0, false);
+    attempt.started = task.started();
+    add(attempt);
+  }
+
+  private void announceHolders(Worker worker, StageState stage) {
+    Integer told = stage.told.put(worker, stage.version);
+    if (told != null && told == stage.version) {
+      return;
+    }
+    List<Peer> news = new ArrayList<>();
+    stage.holders.forEach(
+        (holder, holding) -> {
+          if (told == null || holding.version > told) {
+            news.add(holder.peer);
+          }
+        });
+    if (!news.isEmpty()) {
+      state.outbox.send(worker, new ToWorker.Holders(stage.id, news));
+    }
+  }
+
+  private void add(Attempt attempt) {
+    StageState stage = attempt.stage;
+    attempt.sinceMicros = state.now;
+    byId.put(attempt.id, attempt);
+    attempt.worker.attempts.add(attempt);
+    stage.attempts.add(attempt);
+    stage.splits.countAttempt(attempt.range, 1);
+    stage.job.keptOn(attempt.worker);
+    if (stage.stats.startedMicros == null) {
+      stage.stats.startedMicros = state.now;
+    }
+    if (stage.job.startedMicros == null) {
+      stage.job.startedMicros = state.now;
+    }
+    count(attempt, 1);
+  }
+
+  void started(Attempt attempt) {
+    count(attempt, -1);
+    attempt.started = true;
+    attempt.blocked = false;
+    attempt.sinceMicros = state.now;
+    count(attempt, 1);
+  }
+
+  void setBlocked(Attempt attempt, boolean blocked) {
+    count(attempt, -1);
+    attempt.blocked = blocked;
+    attempt.sinceMicros = state.now;
+    count(attempt, 1);
+  }
+
+  /** Asks for a task back, if it has not started. */
+  void recall(Attempt attempt) {
+    count(attempt, -1);
+    attempt.recalled = true;
+    count(attempt, 1);
+    state.outbox.send(attempt.worker, new ToWorker.TakeBack(attempt.id));
+  }
+
+  void cancel(Attempt attempt) {
+    if (!attempt.cancelled) {
+      count(attempt, -1);
+      attempt.recalled = true;
+      attempt.cancelled = true;
+      count(attempt, 1);
+      writeOff(attempt);
+      state.outbox.send(attempt.worker, new ToWorker.CancelTask(attempt.id));
+    }
+  }
+
+  /** Stops counting on a task, which goes on. Its run is as good as any if it comes. */
+  void writeOff(Attempt attempt) {
+    if (!attempt.writtenOff) {
+      attempt.writtenOff = true;
+      attempt.stage.writtenOff++;
+      attempt.stage.splits.countAttempt(attempt.range, -1);
+      touchIfLeftUndone(attempt);
+    }
+  }
+
+  /** Forgets a task that has ended. If it made a run, that has been recorded. */
+  void remove(Attempt attempt) {
+    byId.remove(attempt.id);
+    attempt.worker.attempts.remove(attempt);
+    attempt.stage.attempts.remove(attempt);
+    count(attempt, -1);
+    if (attempt.writtenOff) {
+      attempt.stage.writtenOff--;
+    } else {
+      attempt.stage.splits.countAttempt(attempt.range, -1);
+    }
+    touchIfLeftUndone(attempt);
+  }
+
+  /** The inputs of a task that was running were not required, and now they may be again. */
+  private void touchIfLeftUndone(Attempt attempt) {
+    if (attempt.started && attempt.stage.splits.anyMissing(attempt.range)) {
+      state.jobs.touchLineage(attempt.job());
+    } else {
+      state.jobs.touch(attempt.job());
+    }
+  }
+
+  private void count(Attempt attempt, int change) {
+    Worker worker = attempt.worker;
+    if (attempt.started) {
+      worker.running += change;
+      attempt.stage.running += change;
+      attempt.job().team.running += change;
+      state.pool.running += change;
+    } else if (attempt.recalled && !attempt.cancelled) {
+      recalls += change;
+    }
+    if (attempt.started || attempt.queued()) {
+      worker.active += change;
+      worker.activeMicros += change * attempt.expectedMicros;
+      worker.alone += attempt.alone ? change : 0;
+    }
+    state.pool.loadChanged(worker);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.daybreak.scheduler;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps a worker that answers pings but cannot do its work out of use for a while.
+ *
+ * <p>Each return that fails doubles the time, so a lasting fault ends up costing nothing. The last
+ * usable worker is never benched: one is enough to finish any job.
+ */
+final class Bench {
+  private static final long FIRST_MICROS = 2 * Micros.SECOND;
+  private static final int MAX_DOUBLINGS = 10;
+
+  private final State state;
+  private final Attempts attempts;
+  private final Set<Member> benched = new LinkedHashSet<>();
+
+  Bench(State state, Attempts attempts) {
+    this.state = state;
+    this.attempts = attempts;
+  }
+
+  void bench(Worker worker, String reason) {
+    if (!worker.usable() || state.pool.usable.size() == 1) {
+      return;
+    }
+    Member member = worker.member;
+    long last = FIRST_MICROS << member.benchings;
+    boolean relapse = state.now - member.benchedUntil < 10 * Micros.MINUTE + last;
+    member.benchings = relapse ? Math.min(MAX_DOUBLINGS, member.benchings + 1) : 0;
+    long micros = FIRST_MICROS << member.benchings;
+    member.benched = true;
+    member.benchedUntil = state.now + micros;
+    member.accusers.clear();
+    benched.add(member);
+    worker.failuresInRow = 0;
+    state.pool.statusChanged(worker);
+    worker.unstarted().forEach(attempts::recall);
+    String text = "gets no work for %d s: %s".formatted(micros / Micros.SECOND, reason);
+    state.outbox.add(
+        new Command.Notice(Command.Notice.Kind.BENCHED, worker.name(), text, List.of()));
+  }
+
+  /** A worker that has been restarted may have been mended. */
+  void pardon(Member member) {
+    release(member);
+    member.benchedUntil = Long.MIN_VALUE / 2;
+    member.accusers.clear();
+  }
+
+  void releaseDue() {
+    benched.stream()
+        .filter(member -> member.benchedUntil <= state.now)
+        .toList()
+        .forEach(this::release);
+    if (state.pool.usable.isEmpty()) {
+      benched.stream()
+          .filter(member -> member.live() != null && !member.draining)
+          .min(Comparator.comparingLong(member -> member.benchedUntil))
+          .ifPresent(this::release);
+    }
+  }
+
+  private void release(Member member) {
+    benched.remove(member);
+    member.benched = false;
+    Worker worker = member.live();
+    if (worker != null) {
+      state.pool.statusChanged(worker);
+    }
+  }
+}

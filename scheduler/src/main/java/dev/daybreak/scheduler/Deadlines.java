@@ -1,0 +1,40 @@
+package dev.daybreak.scheduler;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Finds the jobs that must go first if their deadlines are to be met. */
+final class Deadlines {
+  /** Estimates err, and other work is in the slots: a job is at risk well before it is late. */
+  private static final double MARGIN = 2;
+
+  private Deadlines() {}
+
+  /**
+   * The jobs at risk, earliest deadline first. If one is, so are all that are due before it, since
+   * they use the same time. A deadline that has passed no longer earns a place.
+   */
+  static List<Job> atRisk(Collection<Job> jobs, long now, int slots) {
+    List<Job> due =
+        jobs.stream()
+            .filter(job -> job.deadlineMicros != null && job.deadlineMicros > now)
+            .sorted(Comparator.comparingLong(Deadlines::deadline))
+            .toList();
+    int count = 0;
+    double work = 0;
+    for (int i = 0; i < due.size(); i++) {
+      Job job = due.get(i);
+      work += job.remainingMicros;
+      if (MARGIN * Math.max(work / slots, job.spanMicros) >= deadline(job) - now) {
+        count = i + 1;
+      }
+    }
+    return due.subList(0, count);
+  }
+
+  static long deadline(Job job) {
+    return Objects.requireNonNull(job.deadlineMicros);
+  }
+}

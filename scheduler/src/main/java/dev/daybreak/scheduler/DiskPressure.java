@@ -1,0 +1,62 @@
+package dev.daybreak.scheduler;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Makes room on a worker whose disk is full.
+ *
+ * <p>Invariant: a job's runs are evicted only for a job that ranks above it, so the highest always
+ * gets on.
+ */
+final class DiskPressure {
+  private static final long KEEP_OFF_MICROS = 5 * Micros.SECOND;
+
+  /** How long a job must find every disk full of nothing but itself before it is given up. */
+  private static final long PATIENCE_MICROS = Micros.MINUTE;
+
+  private final State state;
+  private final Runs runs;
+
+  DiskPressure(State state, Runs runs) {
+    this.state = state;
+    this.runs = runs;
+  }
+
+  /** Acts on a task of the job that found the disk full. Returns false if it can never fit. */
+  boolean relieve(Worker worker, Job job) {
+    List<Run> spare =
+        worker.runs.stream().filter(run -> !run.needed() || run.holders.size() > 1).toList();
+    if (!spare.isEmpty()) {
+      runs.drop(worker, spare);
+      return true;
+    }
+    Optional<Job> lowest = worker.runs.stream().map(run -> run.stage.job).max(Job.BY_RANK);
+    if (lowest.isPresent() && Job.BY_RANK.compare(lowest.get(), job) > 0) {
+      Job victim = lowest.get();
+      runs.drop(worker, worker.runs.stream().filter(run -> run.stage.job == victim).toList());
+      keepOff(worker, victim);
+      return true;
+    }
+    keepOff(worker, job);
+    return !hopeless(job);
+  }
+
+  private void keepOff(Worker worker, Job job) {
+    job.diskFullUntil.put(worker, state.now + KEEP_OFF_MICROS);
+    job.crew.remove(worker);
+  }
+
+  private boolean hopeless(Job job) {
+    if (Collections.min(state.jobs.all(), Job.BY_RANK) != job) {
+      job.diskFullSince = null;
+      return false;
+    }
+    if (job.diskFullSince == null) {
+      job.diskFullSince = state.now;
+    }
+    return state.now - job.diskFullSince >= PATIENCE_MICROS
+        && job.diskFullUntil.keySet().containsAll(state.pool.usable);
+  }
+}

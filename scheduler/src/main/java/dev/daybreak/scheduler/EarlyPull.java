@@ -1,0 +1,36 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.ToWorker;
+import java.util.List;
+
+/** Has a crew fetch the buckets of its lanes while their producers are still at work. */
+final class EarlyPull {
+  /** The parts of a stage that are done when each round of pulls is asked for. */
+  private static final double[] ROUNDS = {0.5, 0.75, 0.9};
+
+  private EarlyPull() {}
+
+  static void pullIfDue(State state, StageState stage) {
+    List<Worker> crew = stage.job.crew.members();
+    if (!state.policy.pullEarly()
+        || stage.behindTheFront()
+        || stage.satisfied()
+        || stage.earlyPulls == ROUNDS.length
+        || stage.splits.coveredCount() < ROUNDS[stage.earlyPulls] * stage.splits.count()
+        || crew.size() < 2
+        || !(stage.plan.program().sink() instanceof Sink.Hash(_, int buckets))) {
+      return;
+    }
+    stage.earlyPulls++;
+    List<Peer> holders = stage.holders.keySet().stream().map(holder -> holder.peer).toList();
+    for (int lane = 0; lane < crew.size(); lane++) {
+      int from = (int) ((long) buckets * lane / crew.size());
+      int to = (int) ((long) buckets * (lane + 1) / crew.size());
+      if (from < to) {
+        state.outbox.send(crew.get(lane), new ToWorker.PullEarly(stage.id, from, to, holders));
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.daybreak.scheduler;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One live job under this leader. */
+final class Job {
+  static final Comparator<Job> BY_RANK =
+      Comparator.<Job>comparingInt(job -> job.rank).thenComparingLong(job -> job.sequence);
+
+  /** The pool's pace counts as this much of the job's own work until the job has shown its own. */
+  private static final long GUESS_WEIGHT = Micros.SECOND;
+
+  final String id;
+  final long sequence;
+  final Team team;
+  @Nullable Long deadlineMicros;
+  final boolean inherited;
+  final NavigableMap<Integer, StageState> stages = new TreeMap<>();
+  final Crew crew = new Crew();
+  final Pace pace = new Pace();
+  private final Pace poolPace;
+  long laterCostMicros;
+  boolean ended;
+
+  /** The workers that may keep something of it. */
+  final Set<Worker> workers = new LinkedHashSet<>();
+
+  /** Whether {@link Lineage} must work out again which splits are required. */
+  boolean lineageStale;
+
+  /**
+   * The stages that had splits to hand out when the job was last settled, in the order to do so.
+   */
+  final List<StageState> runnable = new ArrayList<>();
+
+  /** It gets no tasks before this time, while a fault passes or is judged. */
+  long pausedUntil = Long.MIN_VALUE;
+
+  int failuresInRow;
+
+  /** The workers whose disks it may not add to, and until when. */
+  final Map<Worker, Long> diskFullUntil = new HashMap<>();
+
+  @Nullable Long diskFullSince;
+
+  /** Set by {@link Ranking}. */
+  int rank = Integer.MAX_VALUE;
+
+  Ranking.Tier tier = Ranking.Tier.ORDINARY;
+  int priority = Integer.MAX_VALUE;
+  double remainingMicros;
+  double spanMicros;
+  long forecastMicros;
+
+  SlotTime slotTime = SlotTime.NONE;
+  @Nullable Long startedMicros;
+
+  Job(Event.JobAdded added, long sequence, Team team, Pace poolPace) {
+    this.id = added.job();
+    this.sequence = sequence;
+    this.team = team;
+    this.deadlineMicros = added.deadlineMicros();
+    this.inherited = added.inherited();
+    this.poolPace = poolPace;
+  }
+
+  StageState stage(int number) {
+    return Objects.requireNonNull(stages.get(number), "A stage reads one that was never added");
+  }
+
+  /** Microseconds of slot time for a unit of the planner's cost. */
+  double rate() {
+    return pace.rate(poolPace.rate(1, GUESS_WEIGHT), GUESS_WEIGHT);
+  }
+
+  /** All the slot time that it has had and is expected to need. */
+  double sizeMicros() {
+    return slotTime.useful() + remainingMicros;
+  }
+
+  void keptOn(Worker worker) {
+    if (workers.add(worker)) {
+      worker.jobs.add(this);
+    }
+  }
+
+  boolean mayUse(Worker worker, long now) {
+    return diskFullUntil.isEmpty() || diskFullUntil.getOrDefault(worker, now) <= now;
+  }
+}

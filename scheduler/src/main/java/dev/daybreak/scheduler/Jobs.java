@@ -1,0 +1,112 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.StageId;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The live jobs and their teams, indexed so that a step looks only at those that it changed. */
+final class Jobs {
+  /** Those that have splits to hand out. Ranks change only while this is being rebuilt. */
+  final NavigableSet<Job> runnable = new TreeSet<>(Job.BY_RANK);
+
+  /** Those of the runnable jobs that have lost runs to make again behind their front. */
+  final Set<Job> repairing = new LinkedHashSet<>();
+
+  /** Those that this step has changed, and must settle before it places anything. */
+  final SequencedSet<Job> changed = new LinkedHashSet<>();
+
+  final Pace pace = new Pace();
+
+  private final Map<String, Job> byId = new LinkedHashMap<>();
+  private final Map<String, Team> teams = new TreeMap<>();
+  private long added;
+
+  void add(Event.JobAdded event) {
+    if (!byId.containsKey(event.job())) {
+      Team team = team(event.team());
+      team.jobs++;
+      byId.put(event.job(), new Job(event, added++, team, pace));
+    }
+  }
+
+  void remove(Job job) {
+    job.ended = true;
+    job.team.jobs--;
+    byId.remove(job.id);
+    runnable.remove(job);
+    repairing.remove(job);
+    changed.remove(job);
+  }
+
+  @Nullable Job find(String id) {
+    return byId.get(id);
+  }
+
+  /** Finds nothing if the job has ended, or if the stage was cut by other decisions. */
+  @Nullable StageState find(StageId id) {
+    Job job = byId.get(id.job());
+    StageState stage = job == null ? null : job.stages.get(id.stage());
+    return stage != null && stage.id.equals(id) ? stage : null;
+  }
+
+  Collection<Job> all() {
+    return byId.values();
+  }
+
+  Team team(String name) {
+    return teams.computeIfAbsent(name, Team::new);
+  }
+
+  int countOf(String team) {
+    Team found = teams.get(team);
+    return found == null ? 0 : found.jobs;
+  }
+
+  Collection<Team> teams() {
+    return teams.values();
+  }
+
+  void touch(Job job) {
+    if (!job.ended) {
+      changed.add(job);
+    }
+  }
+
+  /** Like {@link #touch}, for a change that may alter which splits are required. */
+  void touchLineage(Job job) {
+    job.lineageStale = true;
+    touch(job);
+  }
+
+  /** Brings the indexes up to date with the job's stages. Returns whether it has new work. */
+  boolean index(Job job) {
+    int before = job.runnable.size();
+    job.runnable.clear();
+    boolean repairs = false;
+    for (StageState stage : job.stages.values()) {
+      if (stage.runnable()) {
+        job.runnable.add(stage);
+        repairs |= stage.behindTheFront();
+      }
+    }
+    if (repairs) {
+      repairing.add(job);
+    } else {
+      repairing.remove(job);
+    }
+    if (job.runnable.isEmpty()) {
+      runnable.remove(job);
+    } else {
+      runnable.add(job);
+    }
+    return job.runnable.size() > before;
+  }
+}

@@ -1,0 +1,31 @@
+package dev.daybreak.scheduler;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What is remembered of a worker's name from one session to the next. */
+final class Member {
+  final String name;
+  boolean connected;
+  boolean draining;
+  boolean drained;
+
+  /** Its current session, or the last one if that has ended. */
+  @Nullable Worker session;
+
+  boolean benched;
+  long benchedUntil = Long.MIN_VALUE / 2;
+  int benchings;
+
+  /** The live workers that could not fetch from it since it was last benched. */
+  final Set<String> accusers = new LinkedHashSet<>();
+
+  Member(String name) {
+    this.name = name;
+  }
+
+  @Nullable Worker live() {
+    return session != null && session.live ? session : null;
+  }
+}

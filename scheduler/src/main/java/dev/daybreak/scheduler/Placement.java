@@ -1,0 +1,222 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.Range;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Hands pending splits to workers, once a step.
+ *
+ * <p>Repairs go anywhere, first. Then jobs, by rank, fill their crews' idle slots; any slots that
+ * are still idle are lent; and last the crews' queues are filled, a little ahead of need.
+ */
+final class Placement {
+  static final int REPAIR_PRIORITY = 0;
+
+  private final State state;
+  private final Attempts attempts;
+  private final RangeWidth widths;
+
+  Placement(State state, Attempts attempts, RangeWidth widths) {
+    this.state = state;
+    this.attempts = attempts;
+    this.widths = widths;
+  }
+
+  /** Places what it can. Jobs that have just become runnable may overtake what is queued. */
+  void place(Collection<Job> newlyRunnable) {
+    Pool pool = state.pool;
+    if (state.jobs.runnable.isEmpty() || (pool.roomy.isEmpty() && newlyRunnable.isEmpty())) {
+      return;
+    }
+    widths.survey();
+    for (Job job : state.jobs.repairing) {
+      repair(job, newlyRunnable.contains(job));
+    }
+    byRank(pool.idle, job -> fillCrew(job, pool.idle));
+    byRank(pool.idle, this::borrow);
+    byRank(pool.roomy, job -> fillCrew(job, pool.roomy));
+    for (Job job : newlyRunnable) {
+      overtake(job);
+    }
+    while (!state.jobs.changed.isEmpty()) {
+      state.jobs.index(state.jobs.changed.removeFirst());
+    }
+  }
+
+  private void byRank(Set<Worker> open, Consumer<Job> action) {
+    for (Job job : state.jobs.runnable) {
+      if (open.isEmpty()) {
+        return;
+      }
+      if (hasWork(job)) {
+        action.accept(job);
+      }
+    }
+  }
+
+  /** Spreads lost work thin, since the rest of the job waits for the last of it. */
+  private void repair(Job job, boolean fresh) {
+    Pool pool = state.pool;
+    Predicate<StageState> repairs = StageState::behindTheFront;
+    deal(job, pool.idle, pool.idle::contains, repairs);
+    deal(job, pool.roomy, pool.roomy::contains, repairs);
+    if (fresh) {
+      deal(job, pool.usable, worker -> worker.hasRoomAhead(REPAIR_PRIORITY), repairs);
+    }
+  }
+
+  /** Gives the workers one task each in turn. */
+  private void deal(
+      Job job,
+      Collection<Worker> workers,
+      Predicate<Worker> hasRoom,
+      Predicate<StageState> allowed) {
+    List<Worker> turn = new ArrayList<>(workers);
+    while (!turn.isEmpty() && hasWork(job)) {
+      turn.removeIf(worker -> !hasRoom.test(worker) || !handOne(job, worker, allowed));
+    }
+  }
+
+  private void fillCrew(Job job, Set<Worker> open) {
+    Crew crew = job.crew;
+    List<Worker> ready =
+        crew.members().size() < open.size()
+            ? crew.members().stream().filter(open::contains).toList()
+            : open.stream().filter(crew::contains).toList();
+    deal(job, ready, open::contains, _ -> true);
+    if (crew.hasVacancy()) {
+      recruit(job, open);
+    }
+  }
+
+  /** Adds workers one at a time, each filled before the next, so a small job needs only one. */
+  private void recruit(Job job, Set<Worker> open) {
+    for (Worker worker : firstOf(open, job)) {
+      if (!job.crew.hasVacancy() || !hasWork(job)) {
+        return;
+      }
+      while (open.contains(worker) && handOne(job, worker, _ -> true)) {
+        job.crew.add(worker);
+      }
+    }
+  }
+
+  private void borrow(Job job) {
+    Set<Worker> idle = state.pool.idle;
+    for (Worker worker : firstOf(idle, job)) {
+      boolean more = true;
+      while (more && idle.contains(worker)) {
+        more = handOne(job, worker, this::worthMoving);
+      }
+    }
+  }
+
+  /** Enough of the open workers for the job's splits, without copying a large pool for each job. */
+  private List<Worker> firstOf(Set<Worker> open, Job job) {
+    long splits = 0;
+    for (StageState stage : job.runnable) {
+      splits += stage.splits.count() - stage.splits.coveredCount() + stage.writtenOff;
+      splits += stage.suspects.isolated().isEmpty() ? 0 : open.size();
+    }
+    return open.stream().filter(worker -> job.mayUse(worker, state.now)).limit(splits).toList();
+  }
+
+  private void overtake(Job job) {
+    Predicate<Worker> hasRoom = worker -> worker.hasRoomAhead(job.priority);
+    deal(job, job.crew.members(), hasRoom, _ -> true);
+    if (job.tier.compareTo(Ranking.Tier.SHORT) > 0) {
+      return;
+    }
+    for (Worker worker : state.pool.usable) {
+      if (!job.crew.hasVacancy() || !hasWork(job)) {
+        return;
+      }
+      while (hasRoom.test(worker) && handOne(job, worker, _ -> true)) {
+        job.crew.add(worker);
+      }
+    }
+  }
+
+  /** Whether a split would end sooner away from its crew's bytes than by waiting for the crew. */
+  boolean worthMoving(StageState stage) {
+    List<Worker> crew = stage.job.crew.members();
+    if (stage.inputs.isEmpty() || crew.isEmpty()) {
+      return true;
+    }
+    double splitMicros = stage.micros(stage.meanSplitCost());
+    double crewSlots = crew.size() * crew.getFirst().slots;
+    double waitMicros = stage.micros(stage.splits.pendingCost()) / crewSlots + splitMicros / 2;
+    double localBytes = (double) stage.inputBytes / stage.splits.count() / crew.size();
+    // The crew may be busy with longer tasks of other jobs, so no wait is trusted for long.
+    long waited = state.now - stage.lastHandedMicros;
+    return Math.max(waitMicros, waited) >= state.policy.moveMicros(localBytes);
+  }
+
+  private boolean hasWork(Job job) {
+    if (job.pausedUntil <= state.now) {
+      for (StageState stage : job.runnable) {
+        if (stage.splits.pendingCost() > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean handOne(Job job, Worker worker, Predicate<StageState> allowed) {
+    if (job.pausedUntil > state.now || !job.mayUse(worker, state.now)) {
+      return false;
+    }
+    for (StageState stage : job.runnable) {
+      if (stage.splits.pendingCost() == 0 || !allowed.test(stage)) {
+        continue;
+      }
+      int split = chooseSplit(stage, worker);
+      if (split != Lanes.NONE) {
+        Range range = widths.around(stage, split, worker);
+        widths.handedOut(stage, range);
+        stage.lastHandedMicros = state.now;
+        attempts.handOut(
+            worker, stage, range, stage.behindTheFront() ? REPAIR_PRIORITY : job.priority);
+        state.jobs.touch(job);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int chooseSplit(StageState stage, Worker worker) {
+    for (int suspect : stage.suspects.isolated()) {
+      if (stage.splits.pending(suspect) && suits(stage, suspect, worker)) {
+        return suspect;
+      }
+    }
+    if (stage.lanes == null) {
+      stage.lanes = new Lanes(stage);
+    }
+    List<Worker> owners = stage.inputs.isEmpty() ? state.pool.usable : stage.job.crew.members();
+    boolean idle = worker.idleSlots() > 0 || stage.behindTheFront();
+    int split = stage.lanes.next(worker, owners, idle);
+    return split != Lanes.NONE && suits(stage, split, worker) ? split : Lanes.NONE;
+  }
+
+  /** A split goes where it has not failed and is not stuck, as long as there is such a worker. */
+  private boolean suits(StageState stage, int split, Worker worker) {
+    if (stage.writtenOff == 0 && stage.suspects.isolated().isEmpty()) {
+      return true;
+    }
+    return !tried(stage, split, worker)
+        || state.pool.usable.stream().allMatch(other -> tried(stage, split, other));
+  }
+
+  private static boolean tried(StageState stage, int split, Worker worker) {
+    Range range = new Range(split, split + 1);
+    return stage.suspects.failedAloneOn(split).contains(worker.name())
+        || worker.attempts.stream().anyMatch(a -> a.stage == stage && a.range.contains(range));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.daybreak.scheduler;
+
+/**
+ * The choices that trade one cost for another. None of them can change an answer.
+ *
+ * @param crewSpread how many times its proportional part of the pool a job's crew may be; infinity
+ *     puts every job on all workers
+ * @param maxTaskMicros the most work that is put at risk in one run, unless one split is more
+ * @param protection which runs get a second copy
+ * @param pullEarly whether buckets are fetched to their consumers' homes before a stage is complete
+ * @param lossesPerWorkerHour what is assumed until more losses than that have been seen
+ * @param networkBytesPerSecond what moving data is assumed to achieve for one slot's time
+ */
+public record Policy(
+    double crewSpread,
+    long maxTaskMicros,
+    Protection protection,
+    boolean pullEarly,
+    double lossesPerWorkerHour,
+    double networkBytesPerSecond) {
+  public static final Policy DEFAULT =
+      new Policy(2, 60_000_000, Protection.BY_EXPECTED_COST, false, 0.01, 400e6);
+
+  /** Which runs get a second copy. */
+  public enum Protection {
+    NONE,
+    BY_EXPECTED_COST,
+    ALL
+  }
+
+  public Policy withCrewSpread(double spread) {
+    return new Policy(
+        spread, maxTaskMicros, protection, pullEarly, lossesPerWorkerHour, networkBytesPerSecond);
+  }
+
+  public Policy withMaxTaskMicros(long micros) {
+    return new Policy(
+        crewSpread, micros, protection, pullEarly, lossesPerWorkerHour, networkBytesPerSecond);
+  }
+
+  public Policy withProtection(Protection runs) {
+    return new Policy(
+        crewSpread, maxTaskMicros, runs, pullEarly, lossesPerWorkerHour, networkBytesPerSecond);
+  }
+
+  public Policy withPullEarly(boolean pull) {
+    return new Policy(
+        crewSpread, maxTaskMicros, protection, pull, lossesPerWorkerHour, networkBytesPerSecond);
+  }
+
+  double moveMicros(double bytes) {
+    return bytes / networkBytesPerSecond * Micros.SECOND;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.plan.stage.PoolShape;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The workers, indexed by how full they are, so that placement never looks at all of them. */
+final class Pool {
+  final Set<Worker> live = new LinkedHashSet<>();
+
+  /** In order of name, so that a replaced worker keeps its lane. */
+  final List<Worker> usable = new ArrayList<>();
+
+  final SequencedSet<Worker> idle = new LinkedHashSet<>();
+  final SequencedSet<Worker> roomy = new LinkedHashSet<>();
+
+  /** Those with more tasks than slots. */
+  final Set<Worker> backlogged = new LinkedHashSet<>();
+
+  int liveSlots;
+  int usableSlots;
+  int running;
+
+  private final Map<String, Member> members = new TreeMap<>();
+
+  Member member(String name) {
+    return members.computeIfAbsent(name, Member::new);
+  }
+
+  Collection<Member> members() {
+    return members.values();
+  }
+
+  /** Call after a change to whether the worker is live, draining or benched. */
+  void statusChanged(Worker worker) {
+    if (worker.live ? live.add(worker) : live.remove(worker)) {
+      liveSlots += worker.live ? worker.slots : -worker.slots;
+    }
+    int index = Collections.binarySearch(usable, worker, Worker.BY_NAME);
+    if (worker.usable() && index < 0) {
+      usable.add(-index - 1, worker);
+      usableSlots += worker.slots;
+    } else if (!worker.usable() && index >= 0) {
+      usable.remove(index);
+      usableSlots -= worker.slots;
+    }
+    loadChanged(worker);
+  }
+
+  /** Call after a change to the worker's attempts. */
+  void loadChanged(Worker worker) {
+    include(idle, worker, worker.idleSlots() > 0);
+    include(roomy, worker, worker.hasRoom());
+    include(backlogged, worker, worker.live && worker.active > worker.slots);
+  }
+
+  /** At least one, so that it can be divided by. */
+  int slots() {
+    return Math.max(1, usableSlots);
+  }
+
+  int slotsPerWorker() {
+    return Math.max(1, usableSlots / Math.max(1, usable.size()));
+  }
+
+  PoolShape shape() {
+    long slotMemory = live.stream().mapToLong(w -> w.memoryBytes / w.slots).min().orElse(0);
+    return new PoolShape(live.size(), liveSlots, slotMemory);
+  }
+
+  private static void include(Set<Worker> set, Worker worker, boolean member) {
+    if (member) {
+      set.add(worker);
+    } else {
+      set.remove(worker);
+    }
+  }
+}

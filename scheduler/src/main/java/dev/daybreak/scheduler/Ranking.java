@@ -1,0 +1,192 @@
+package dev.daybreak.scheduler;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Orders the jobs, and from that order sizes their crews and forecasts their ends. */
+final class Ranking {
+  /** Why a job goes before others. Within a tier the job with the least left goes first. */
+  enum Tier {
+    /** Its deadline is at risk. The earliest goes first. */
+    DEADLINE,
+    /** It is too small to delay anyone. */
+    SHORT,
+    /** Its team is behind its fair share. */
+    OWED,
+    /** Its deadline is at risk, but its team has used up its credit. */
+    OVERDRAWN_DEADLINE,
+    /** It will decide when the night ends. The longest goes first. */
+    PACING,
+    ORDINARY
+  }
+
+  private static final double SHORT_FRACTION = 0.01;
+
+  /** A job sets the night's pace if, alone, it would need this part of the time that is left. */
+  private static final double PACING_FRACTION = 1.0 / 3;
+
+  /** The stager does not say how many barriers are still to come. */
+  private static final int LATER_STAGES = 3;
+
+  /** Jobs up to this many times a job's size are the ones that it shares the pool with. */
+  private static final double PEER_FACTOR = 4;
+
+  /** A worker joins a crew only for at least this much work for each of its slots. */
+  private static final long MIN_CREW_MICROS = 20 * Micros.MILLI;
+
+  private static final long PERIOD_MICROS = 100 * Micros.MILLI;
+
+  /** Bounds the share of the leader's time that ranking takes when there are very many jobs. */
+  private static final long MICROS_PER_JOB = 10;
+
+  private final State state;
+  private final Attempts attempts;
+  private final Shares shares;
+  private long rankedAt;
+  private boolean stale;
+  private double backlogMicros;
+
+  Ranking(State state, Attempts attempts) {
+    this.state = state;
+    this.attempts = attempts;
+    this.shares = new Shares(state.jobs);
+    this.rankedAt = state.now;
+  }
+
+  /** The slot time that the live jobs are expected to need. */
+  double backlogMicros() {
+    return backlogMicros;
+  }
+
+  /** The slot time of the whole night, past and expected. */
+  double nightMicros() {
+    return shares.usedMicros() + backlogMicros;
+  }
+
+  void invalidate() {
+    stale = true;
+  }
+
+  void rankIfDue() {
+    int jobs = state.jobs.all().size();
+    long affordable = jobs < 200 ? 0 : jobs * MICROS_PER_JOB;
+    if (state.now - rankedAt >= Math.max(affordable, stale ? 0 : PERIOD_MICROS)) {
+      rankedAt = state.now;
+      stale = false;
+      rank();
+    }
+  }
+
+  private void rank() {
+    shares.update();
+    state.jobs.teams().forEach(team -> team.remainingMicros = 0);
+    backlogMicros = 0;
+    List<Job> jobs = new ArrayList<>(state.jobs.all());
+    jobs.forEach(this::estimate);
+    jobs.sort(Comparator.comparingDouble(job -> job.remainingMicros));
+    List<Job> atRisk = Deadlines.atRisk(jobs, state.now, state.pool.slots());
+    Set<Job> urgent = new HashSet<>(atRisk);
+    jobs.forEach(job -> setTier(job, tier(job, urgent.contains(job))));
+    sizeCrews(jobs);
+    forecast(atRisk, jobs.stream().filter(job -> !urgent.contains(job)).toList());
+
+    jobs.sort(Comparator.<Job, Tier>comparing(job -> job.tier).thenComparingDouble(Ranking::key));
+    List<Job> runnable = List.copyOf(state.jobs.runnable);
+    state.jobs.runnable.clear();
+    for (int rank = 0; rank < jobs.size(); rank++) {
+      jobs.get(rank).rank = rank;
+    }
+    state.jobs.runnable.addAll(runnable);
+  }
+
+  private void estimate(Job job) {
+    double remaining = job.laterCostMicros * job.rate();
+    double longestSplit = 0;
+    for (StageState stage : job.stages.values()) {
+      if (!stage.satisfied()) {
+        remaining += stage.micros(stage.splits.missingCost());
+        longestSplit = Math.max(longestSplit, stage.micros(stage.maxSplitCost));
+      }
+    }
+    int barriers = job.laterCostMicros > 0 ? 1 + LATER_STAGES : 1;
+    job.remainingMicros = remaining;
+    job.spanMicros = remaining / state.pool.slots() + barriers * longestSplit;
+    job.team.remainingMicros += remaining;
+    backlogMicros += remaining;
+  }
+
+  private Tier tier(Job job, boolean atRisk) {
+    boolean overdrawn = Shares.overdrawn(job.team, nightMicros());
+    if (atRisk) {
+      return overdrawn ? Tier.OVERDRAWN_DEADLINE : Tier.DEADLINE;
+    }
+    if (!overdrawn && job.sizeMicros() <= SHORT_FRACTION * nightMicros()) {
+      return Tier.SHORT;
+    }
+    if (Shares.owed(job.team)) {
+      return Tier.OWED;
+    }
+    boolean pacing = job.spanMicros >= PACING_FRACTION * backlogMicros / state.pool.slots();
+    return pacing ? Tier.PACING : Tier.ORDINARY;
+  }
+
+  private static double key(Job job) {
+    return switch (job.tier) {
+      case DEADLINE, OVERDRAWN_DEADLINE -> (double) Deadlines.deadline(job);
+      case PACING -> -job.spanMicros;
+      case SHORT, OWED, ORDINARY -> job.remainingMicros;
+    };
+  }
+
+  /** Priorities are coarser than ranks, so that they stay true while a task waits in a queue. */
+  private void setTier(Job job, Tier tier) {
+    boolean bySize = tier == Tier.SHORT || tier == Tier.ORDINARY;
+    int sizeClass =
+        bySize ? (Long.SIZE - Long.numberOfLeadingZeros((long) job.sizeMicros())) / 2 : 0;
+    job.priority = Placement.REPAIR_PRIORITY + 1 + tier.ordinal() * Long.SIZE + sizeClass;
+    if (tier.compareTo(job.tier) < 0 && tier == Tier.DEADLINE) {
+      // Its queued tasks would go on being overtaken.
+      job.stages.values().stream()
+          .flatMap(stage -> stage.attempts.stream())
+          .filter(attempt -> attempt.queued() && attempt.priority > job.priority)
+          .forEach(attempts::recall);
+    }
+    job.tier = tier;
+  }
+
+  /** A job gets its part of the pool among its peers: all of it alone, one worker in a crowd. */
+  private void sizeCrews(List<Job> smallestFirst) {
+    Pool pool = state.pool;
+    int workers = Math.max(1, pool.usable.size());
+    double peersMicros = 0;
+    int peers = 0;
+    for (Job job : smallestFirst) {
+      while (peers < smallestFirst.size()
+          && smallestFirst.get(peers).remainingMicros <= PEER_FACTOR * job.remainingMicros) {
+        peersMicros += smallestFirst.get(peers++).remainingMicros;
+      }
+      boolean pressed =
+          job.tier != Tier.SHORT && job.tier != Tier.ORDINARY && job.tier != Tier.OWED;
+      double part = pressed ? 1 : (job.remainingMicros + 1) / (peersMicros + 1);
+      double useful = job.remainingMicros / (MIN_CREW_MICROS * pool.slotsPerWorker());
+      double width = Math.min(state.policy.crewSpread() * workers * part, useful);
+      job.crew.dropUnusable();
+      job.crew.setWidth(Math.clamp((long) Math.ceil(width), 1, workers));
+    }
+  }
+
+  /** Other tiers lift a job only for a while: it ends about when it would by size. */
+  private void forecast(List<Job> atRisk, List<Job> othersSmallestFirst) {
+    double before = 0;
+    for (List<Job> jobs : List.of(atRisk, othersSmallestFirst)) {
+      for (Job job : jobs) {
+        before += job.remainingMicros;
+        job.forecastMicros =
+            state.now + (long) Math.max(before / state.pool.slots(), job.spanMicros);
+      }
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A sealed run. It exists for as long as a live worker holds it. */
+final class Run {
+  final StageState stage;
+  final Range range;
+  final long bytes;
+  final List<Worker> holders = new ArrayList<>(1);
+
+  /** Whether a copy of it is queued or under way. */
+  boolean copying;
+
+  Run(StageState stage, Range range, long bytes) {
+    this.stage = stage;
+    this.range = range;
+    this.bytes = bytes;
+  }
+
+  RunId id() {
+    return new RunId(stage.id, range);
+  }
+
+  /** Whether it would have to be made again at once if it were lost. */
+  boolean needed() {
+    return !holders.isEmpty() && stage.splits.anyRequired(range);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.ToWorker;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The record of which worker holds which run. */
+final class Runs {
+  private final State state;
+
+  Runs(State state) {
+    this.state = state;
+  }
+
+  /** Records that the worker holds the run, which other workers may hold too. */
+  Run add(Worker worker, StageState stage, Range range, long bytes) {
+    Run run = stage.runs.get(range);
+    if (run == null) {
+      run = new Run(stage, range, bytes);
+      stage.runs.put(range, run);
+      stage.splits.countRun(range, 1);
+    }
+    if (worker.runs.add(run)) {
+      run.holders.add(worker);
+      StageState.Holding holding =
+          stage.holders.computeIfAbsent(worker, _ -> new StageState.Holding());
+      holding.runs++;
+      holding.bytes += run.bytes;
+      holding.version = ++stage.version;
+      stage.job.keptOn(worker);
+      state.jobs.touch(stage.job);
+    }
+    return run;
+  }
+
+  /** Records that the worker no longer holds the run. */
+  void lose(Worker worker, Run run) {
+    if (!worker.runs.remove(run)) {
+      return;
+    }
+    StageState stage = run.stage;
+    run.holders.remove(worker);
+    StageState.Holding holding = Objects.requireNonNull(stage.holders.get(worker));
+    holding.bytes -= run.bytes;
+    if (--holding.runs == 0) {
+      stage.holders.remove(worker);
+    }
+    stage.version++;
+    // The worker may have been asked for this run's summary, and then no answer will come.
+    stage.summaryRound = null;
+    if (run.holders.isEmpty()) {
+      stage.runs.remove(run.range);
+      stage.splits.countRun(run.range, -1);
+    }
+    state.jobs.touchLineage(stage.job);
+  }
+
+  /** Has the worker delete runs that it holds. */
+  void drop(Worker worker, List<Run> runs) {
+    if (!runs.isEmpty()) {
+      runs.forEach(run -> lose(worker, run));
+      state.outbox.send(worker, new ToWorker.DropRuns(runs.stream().map(Run::id).toList()));
+    }
+  }
+
+  @Nullable Run find(RunId id) {
+    StageState stage = state.jobs.find(id.stage());
+    return stage == null ? null : stage.runs.get(id.range());
+  }
+
+  /** Forgets every run of a job that has ended. */
+  void forget(Job job) {
+    for (StageState stage : job.stages.values()) {
+      for (Run run : stage.runs.values()) {
+        run.holders.forEach(holder -> holder.runs.remove(run));
+        run.holders.clear();
+      }
+    }
+  }
+}

@@ -1,0 +1,314 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * One leader's scheduler. It has no thread, clock or I/O, and the same events always give the same
+ * commands. This class only routes events: each decision has a class of its own.
+ */
+public final class Scheduler {
+  private static final long TICK_MICROS = 100 * Micros.MILLI;
+
+  private final State state;
+  private final Runs runs;
+  private final Attempts attempts;
+  private final Accounts accounts;
+  private final Summaries summaries;
+  private final Adoption adoption;
+  private final Liveness liveness;
+  private final Bench bench;
+  private final Blame blame;
+  private final MissingInputs missingInputs;
+  private final Ranking ranking;
+  private final Placement placement;
+  private final Stealing stealing;
+  private final Stragglers stragglers;
+  private final Copies copies;
+  private final Protection protection;
+  private final Draining draining;
+  private final Sessions sessions;
+  private final Views views;
+  private long nextTick;
+
+  /**
+   * @param term the leader's, which workers use to turn away those before it
+   */
+  public Scheduler(long term, Policy policy, long nowMicros) {
+    state = new State(term, policy, nowMicros);
+    runs = new Runs(state);
+    attempts = new Attempts(state);
+    accounts = new Accounts(state);
+    summaries = new Summaries(state);
+    adoption = new Adoption(state, runs, attempts);
+    liveness = new Liveness(state);
+    bench = new Bench(state, attempts);
+    blame = new Blame(state, bench, new DiskPressure(state, runs));
+    missingInputs = new MissingInputs(state, runs, attempts, bench);
+    ranking = new Ranking(state, attempts);
+    placement = new Placement(state, attempts, new RangeWidth(state, ranking));
+    stealing = new Stealing(state, attempts, placement);
+    stragglers = new Stragglers(state, attempts);
+    copies = new Copies(state, runs);
+    protection = new Protection(state, ranking, copies);
+    draining = new Draining(state, attempts, copies);
+    sessions = new Sessions(state, term, runs, attempts, accounts, blame, protection);
+    views = new Views(state, accounts, adoption);
+    nextTick = nowMicros;
+  }
+
+  /**
+   * Takes in the events, then places work once. Call it at least every 100 ms, with none if need
+   * be.
+   *
+   * @param nowMicros from a clock that never goes back
+   */
+  public List<Command> step(long nowMicros, List<Event> events) {
+    accounts.elapse(Math.max(0, nowMicros - state.now));
+    state.now = Math.max(state.now, nowMicros);
+    events.forEach(this::handle);
+    if (state.now >= nextTick) {
+      nextTick = state.now + TICK_MICROS;
+      tick();
+    }
+    sessions.announceLosses();
+    adoption.closeIfHeard();
+    Set<Job> newlyRunnable = settle();
+    ranking.rankIfDue();
+    newlyRunnable.forEach(Scheduler::gatherCrew);
+    placement.place(newlyRunnable);
+    stealing.steal();
+    copies.send();
+    return state.outbox.drain();
+  }
+
+  /** Whether a new leader is still waiting to hear what the workers hold. */
+  public boolean adopting() {
+    return adoption.waiting();
+  }
+
+  public PoolShape shape() {
+    return state.pool.shape();
+  }
+
+  public PoolView pool() {
+    return views.pool();
+  }
+
+  public Optional<JobView> job(String id) {
+    return Optional.ofNullable(state.jobs.find(id)).map(views::job);
+  }
+
+  /** Why a new job of this team cannot be taken now, if it cannot. */
+  public Optional<String> refusal(String team) {
+    return Admission.refusal(state, team);
+  }
+
+  private void handle(Event event) {
+    switch (event) {
+      case Event.Received(String name, ToLeader message) ->
+          receive(state.pool.member(name), message);
+      case Event.JobAdded added -> {
+        state.jobs.add(added);
+        adoption.added(added);
+      }
+      case Event.StagesAdded added -> withJob(added.job(), job -> addStages(job, added));
+      case Event.DeadlineSet(String id, long deadline) ->
+          withJob(id, job -> job.deadlineMicros = deadline);
+      case Event.JobEnded(String id) -> withJob(id, this::end);
+      case Event.TeamWeighted(String team, double weight) -> state.jobs.team(team).weight = weight;
+      case Event.WorkerConnected(String name) ->
+          sessions.invite(state.pool.member(name), "connected anew");
+      case Event.WorkerDisconnected(String name) -> disconnected(state.pool.member(name));
+      case Event.Drain(String name, boolean on) -> draining.set(state.pool.member(name), on);
+    }
+  }
+
+  private void withJob(String id, Consumer<Job> action) {
+    Job job = state.jobs.find(id);
+    if (job != null) {
+      action.accept(job);
+    }
+  }
+
+  private void addStages(Job job, Event.StagesAdded added) {
+    for (Event.LoggedStage logged : added.stages()) {
+      if (!job.stages.containsKey(logged.stage().id())) {
+        StageState stage = new StageState(job, logged.stage(), logged.digest());
+        stage.lastHandedMicros = state.now;
+        job.stages.put(logged.stage().id(), stage);
+      }
+    }
+    job.stages.forEach((id, stage) -> stage.wanted = !stage.failed && added.wanted().contains(id));
+    job.laterCostMicros = added.laterCostMicros();
+    state.jobs.touchLineage(job);
+    ranking.invalidate();
+  }
+
+  private void end(Job job) {
+    state.jobs.remove(job);
+    for (StageState stage : job.stages.values()) {
+      for (Attempt attempt : List.copyOf(stage.attempts)) {
+        accounts.abandoned(attempt);
+        attempts.remove(attempt);
+      }
+    }
+    runs.forget(job);
+    for (Worker worker : job.workers) {
+      worker.jobs.remove(job);
+      state.outbox.send(worker, new ToWorker.DropJob(job.id));
+    }
+  }
+
+  private void disconnected(Member member) {
+    Worker worker = member.live();
+    if (worker != null) {
+      liveness.left(worker);
+    }
+    sessions.end(member, "disconnected");
+    member.connected = false;
+    ranking.invalidate();
+  }
+
+  private void receive(Member member, ToLeader message) {
+    Worker worker = member.live();
+    if (worker != null) {
+      receiveInSession(worker, message);
+    } else if (member.connected && message instanceof ToLeader.Register register) {
+      if (member.session != null && member.session.incarnation != register.incarnation()) {
+        bench.pardon(member);
+      }
+      adoption.adopt(sessions.begin(member, register), register);
+      ranking.invalidate();
+    }
+  }
+
+  private void receiveInSession(Worker worker, ToLeader message) {
+    switch (message) {
+      case ToLeader.TaskStarted(long task) -> withAttempt(worker, task, attempts::started);
+      case ToLeader.TaskFinished report ->
+          withAttempt(worker, report.task(), attempt -> finished(attempt, report));
+      case ToLeader.TaskReturned(long task, long slotMicros) ->
+          withAttempt(worker, task, attempt -> leftNoRun(attempt, slotMicros));
+      case ToLeader.TaskFailed report ->
+          withAttempt(
+              worker,
+              report.task(),
+              attempt -> {
+                leftNoRun(attempt, report.slotMicros());
+                blame.failed(attempt, report);
+              });
+      case ToLeader.InputsMissing report ->
+          withAttempt(worker, report.task(), attempt -> missingInputs.complain(attempt, report));
+      case ToLeader.Heartbeat(long ping, ToLeader.Disk disk) -> {
+        worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
+        worker.disk = disk;
+      }
+      case ToLeader.RunsLost report -> runsLost(report);
+      case ToLeader.Summarized answer -> summaries.answered(answer);
+      case ToLeader.RunsCopied answer -> copies.copied(worker, answer);
+      case ToLeader.Register register -> {
+        // It answers an invitation that crossed with another, and is the newer inventory.
+        sessions.end(worker.member, "registered anew");
+        receive(worker.member, register);
+      }
+    }
+  }
+
+  private void withAttempt(Worker worker, long task, Consumer<Attempt> action) {
+    Attempt attempt = attempts.find(worker, task);
+    if (attempt != null) {
+      action.accept(attempt);
+    }
+  }
+
+  private void finished(Attempt attempt, ToLeader.TaskFinished report) {
+    StageState stage = attempt.stage;
+    accounts.finished(attempt, report);
+    Run run = runs.add(attempt.worker, stage, attempt.range, report.bytes());
+    attempts.remove(attempt);
+    blame.succeeded(attempt);
+    protection.consider(run);
+    if (stage.writtenOff > 0 || stage.splits.anyAttempted(attempt.range)) {
+      // It may have made another attempt useless.
+      state.jobs.touchLineage(stage.job);
+    }
+  }
+
+  private void leftNoRun(Attempt attempt, long slotMicros) {
+    accounts.discarded(attempt, slotMicros);
+    attempts.remove(attempt);
+  }
+
+  private void runsLost(ToLeader.RunsLost report) {
+    Worker holder = state.pool.member(report.holder()).live();
+    if (holder == null) {
+      return;
+    }
+    List<Run> lost =
+        report.runs().stream()
+            .flatMap(id -> Stream.ofNullable(runs.find(id)))
+            .filter(holder.runs::contains)
+            .toList();
+    runs.drop(holder, lost);
+    if (!lost.isEmpty()) {
+      bench.bench(holder, "its disk lost or damaged runs");
+    }
+  }
+
+  private void tick() {
+    for (Worker silent : liveness.ping(adoption.expectedWorkers())) {
+      sessions.invite(silent.member, "went silent");
+    }
+    bench.releaseDue();
+    blame.judgeDue();
+    stragglers.duplicateLate();
+    copies.forgetUnanswerable();
+    draining.advance();
+    summaries.forgetDroppedRounds();
+    for (Attempt attempt : attempts.all()) {
+      if (attempt.blocked) {
+        state.jobs.touch(attempt.job());
+      }
+    }
+  }
+
+  /** Follows this step's changes through each job, and returns those that have new work. */
+  private Set<Job> settle() {
+    Set<Job> newlyRunnable = new LinkedHashSet<>();
+    while (!state.jobs.changed.isEmpty()) {
+      Job job = state.jobs.changed.removeFirst();
+      if (adoption.holdsBack(job)) {
+        continue;
+      }
+      if (job.lineageStale) {
+        job.lineageStale = false;
+        Lineage.replan(job).forEach(attempts::cancel);
+      }
+      for (StageState stage : job.stages.values()) {
+        summaries.askIfComplete(stage);
+        EarlyPull.pullIfDue(state, stage);
+      }
+      job.stages.values().forEach(missingInputs::answer);
+      if (state.jobs.index(job)) {
+        newlyRunnable.add(job);
+      }
+    }
+    return newlyRunnable;
+  }
+
+  private static void gatherCrew(Job job) {
+    for (StageState stage : job.runnable) {
+      if (stage.stats.startedMicros == null && !stage.behindTheFront()) {
+        job.crew.gatherRound(stage);
+      }
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.daybreak.scheduler;
+
+/**
+ * Keeps each team's account against its weighted share of the night's slot time.
+ *
+ * <p>The time that was used is shared out among the teams that had jobs, so share that nobody
+ * wanted is lent without debt. The night starts afresh whenever the pool has no jobs.
+ */
+final class Shares {
+  /** A team's work starts to go first when it is owed this part of what it has left. */
+  private static final double OWED_FRACTION = 0.5;
+
+  /** The part of the night's slot time by which a team may run ahead of its share. */
+  private static final double CREDIT_FRACTION = 0.02;
+
+  private final Jobs jobs;
+  private double usedMicros;
+
+  Shares(Jobs jobs) {
+    this.jobs = jobs;
+  }
+
+  void update() {
+    double used = 0;
+    double weights = 0;
+    for (Team team : jobs.teams()) {
+      used += team.unbilledMicros;
+      weights += competing(team) ? team.weight : 0;
+    }
+    usedMicros = jobs.all().isEmpty() ? 0 : usedMicros + used;
+    for (Team team : jobs.teams()) {
+      double share = competing(team) ? used * team.weight / weights : 0;
+      team.lagMicros = jobs.all().isEmpty() ? 0 : team.lagMicros + share - team.unbilledMicros;
+      team.unbilledMicros = 0;
+      if (team.jobs == 0) {
+        // Share cannot be saved up for later, but a debt stands.
+        team.lagMicros = Math.min(0, team.lagMicros);
+      }
+    }
+  }
+
+  private static boolean competing(Team team) {
+    return team.jobs > 0 || team.unbilledMicros > 0;
+  }
+
+  /** The slot time of the night so far. */
+  double usedMicros() {
+    return usedMicros;
+  }
+
+  /** The allowance shrinks with the work left, so a team ends no later than its share would. */
+  static boolean owed(Team team) {
+    return team.lagMicros > OWED_FRACTION * team.remainingMicros;
+  }
+
+  static boolean overdrawn(Team team, double nightMicros) {
+    return -team.lagMicros > CREDIT_FRACTION * nightMicros;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.daybreak.scheduler;
+
+import java.util.List;
+
+/** Takes queued tasks back from busy workers while other slots are idle, so that no tail forms. */
+final class Stealing {
+  /** A queue that is expected to be this short empties before a task could be moved. */
+  private static final long BRIEF_MICROS = 10 * Micros.MILLI;
+
+  private final State state;
+  private final Attempts attempts;
+  private final Placement placement;
+
+  Stealing(State state, Attempts attempts, Placement placement) {
+    this.state = state;
+    this.attempts = attempts;
+    this.placement = placement;
+  }
+
+  void steal() {
+    Pool pool = state.pool;
+    if (pool.idle.isEmpty() || pool.backlogged.isEmpty()) {
+      return;
+    }
+    int wanted = pool.idle.stream().mapToInt(Worker::idleSlots).sum() - attempts.recalls();
+    for (Worker worker : List.copyOf(pool.backlogged)) {
+      if (wanted <= 0) {
+        return;
+      }
+      for (Attempt attempt : worker.unstarted().reversed()) {
+        if (wanted > 0 && worker.active > worker.slots && movable(attempt)) {
+          attempts.recall(attempt);
+          wanted--;
+        }
+      }
+    }
+  }
+
+  /** Whether an idle slot would take its splits. If not, they would only come back here. */
+  private boolean movable(Attempt attempt) {
+    StageState stage = attempt.stage;
+    Worker worker = attempt.worker;
+    boolean soon =
+        worker.activeMicros < worker.slots * BRIEF_MICROS
+            && state.now - attempt.sinceMicros < BRIEF_MICROS;
+    return attempt.queued()
+        && !soon
+        && !attempt.alone
+        && stage.splits.pendingCost() == 0
+        && stage.inputsReady()
+        && stage.job.pausedUntil <= state.now
+        && stage.job.mayUse(state.pool.idle.getFirst(), state.now)
+        && placement.worthMoving(stage);
+  }
+}

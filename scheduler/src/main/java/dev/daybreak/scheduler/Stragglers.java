@@ -1,0 +1,59 @@
+package dev.daybreak.scheduler;
+
+/**
+ * Finds tasks that are far behind the rate of their stage, and has their splits done elsewhere too.
+ * Whichever run comes first is used.
+ */
+final class Stragglers {
+  /** A stage's pace is trusted once this many of its tasks have ended. */
+  static final int TASKS_BEFORE_JUDGING = 3;
+
+  /** With slots to spare a duplicate is nearly free, so it is tried sooner. */
+  private static final double LATE_WHEN_IDLE = 2.5;
+
+  private static final double LATE_WHEN_BUSY = 10;
+
+  /** Pauses and cold code make any task this much late now and then. */
+  private static final long GRACE_MICROS = Micros.SECOND;
+
+  private final State state;
+  private final Attempts attempts;
+
+  Stragglers(State state, Attempts attempts) {
+    this.state = state;
+    this.attempts = attempts;
+  }
+
+  void duplicateLate() {
+    Pool pool = state.pool;
+    if (pool.usable.size() < 2) {
+      return;
+    }
+    int spare = pool.idle.stream().mapToInt(Worker::idleSlots).sum();
+    for (Attempt attempt : attempts.all()) {
+      if (!attempt.writtenOff && !attempt.alone && late(attempt, spare > 0)) {
+        attempts.writeOff(attempt);
+        spare--;
+      }
+    }
+  }
+
+  private boolean late(Attempt attempt, boolean spare) {
+    StageState stage = attempt.stage;
+    Worker worker = attempt.worker;
+    // A task that has no slot though one is free is held up by a slow holder of its input.
+    boolean underWay = attempt.started || (attempt.queued() && worker.active <= worker.slots);
+    long elapsed = state.now - attempt.sinceMicros;
+    if (!underWay || elapsed < GRACE_MICROS || !stage.inputsReady()) {
+      return false;
+    }
+    double expected = stage.micros(stage.splits.cost(attempt.range)) + GRACE_MICROS / 2.0;
+    boolean trusted = stage.pace.tasks() >= TASKS_BEFORE_JUDGING && attempt.started;
+    if (elapsed < expected * (spare && trusted ? LATE_WHEN_IDLE : LATE_WHEN_BUSY)) {
+      return false;
+    }
+    // If a duplicate is late too, the work is bigger than was thought, and a third would not help.
+    return stage.writtenOff == 0
+        || stage.attempts.stream().noneMatch(o -> o.writtenOff && o.range.overlaps(attempt.range));
+  }
+}

@@ -1,0 +1,100 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Collects the summary of a complete stage from the holders of one exact cover of it. */
+final class Summaries {
+  /** Bounds the memory of a round, whatever the number of holders. */
+  private static final int MAX_UNMERGED = 16;
+
+  /** One try at collecting. It is dropped if any holder loses a run of the stage. */
+  static final class Round {
+    private final StageState stage;
+    private final List<StageSummary> parts = new ArrayList<>();
+    private int awaited;
+
+    private Round(StageState stage) {
+      this.stage = stage;
+    }
+
+    private boolean current() {
+      return stage.summaryRound == this && !stage.job.ended;
+    }
+  }
+
+  private final State state;
+  private final Map<Long, Round> requests = new HashMap<>();
+
+  Summaries(State state) {
+    this.state = state;
+  }
+
+  void askIfComplete(StageState stage) {
+    if (!stage.wanted || stage.reported || stage.summaryRound != null || !stage.satisfied()) {
+      return;
+    }
+    Round round = new Round(stage);
+    stage.summaryRound = round;
+    exactCover(stage)
+        .forEach(
+            (holder, ranges) -> {
+              long request = state.newId();
+              requests.put(request, round);
+              round.awaited++;
+              state.outbox.send(holder, new ToWorker.Summarize(request, stage.id, ranges));
+            });
+  }
+
+  /** Invariant: each split counts once. Runs nest, so the outermost ones are an exact cover. */
+  private static Map<Worker, List<Range>> exactCover(StageState stage) {
+    Map<Worker, List<Range>> cover = new LinkedHashMap<>();
+    int next = 0;
+    for (Run run : stage.runs.values()) {
+      if (run.range.start() == next) {
+        cover.computeIfAbsent(run.holders.getFirst(), _ -> new ArrayList<>()).add(run.range);
+        next = run.range.end();
+      }
+    }
+    if (next != stage.splits.count()) {
+      throw new IllegalStateException("The runs of " + stage.id + " stop at split " + next);
+    }
+    return cover;
+  }
+
+  void answered(ToLeader.Summarized answer) {
+    Round round = requests.remove(answer.request());
+    if (round == null || !round.current()) {
+      return;
+    }
+    round.parts.add(answer.summary());
+    if (--round.awaited > 0 && round.parts.size() < MAX_UNMERGED) {
+      return;
+    }
+    StageSummary merged = StageSummary.merge(round.parts);
+    round.parts.clear();
+    if (round.awaited > 0) {
+      round.parts.add(merged);
+      return;
+    }
+    StageState stage = round.stage;
+    stage.summaryRound = null;
+    if (stage.wanted) {
+      stage.reported = true;
+      stage.stats.finishedMicros = state.now;
+      state.jobs.touchLineage(stage.job);
+      state.outbox.add(new Command.StageComplete(stage.job.id, stage.plan.id(), merged));
+    }
+  }
+
+  void forgetDroppedRounds() {
+    requests.values().removeIf(round -> !round.current());
+  }
+}

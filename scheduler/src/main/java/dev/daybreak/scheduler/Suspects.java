@@ -1,0 +1,68 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.Range;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The splits of one stage that were present when a task or a worker crashed. */
+final class Suspects {
+  /** One crash may be anyone's fault. After this many, a split runs alone. */
+  private static final int CRASHES_BEFORE_ALONE = 2;
+
+  private final NavigableMap<Integer, Integer> crashes = new TreeMap<>();
+  private final NavigableSet<Integer> isolated = new TreeSet<>();
+  private final NavigableMap<Integer, List<String>> failedAloneOn = new TreeMap<>();
+
+  void presentAtCrash(Range range) {
+    for (int split = range.start(); split < range.end(); split++) {
+      int count = crashes.getOrDefault(split, 0) + 1;
+      crashes.put(split, count);
+      if (count >= CRASHES_BEFORE_ALONE) {
+        isolated.add(split);
+      }
+    }
+  }
+
+  /** Takes back {@link #presentAtCrash}, because the worker had not crashed after all. */
+  void absolve(Range range) {
+    for (int split = range.start(); split < range.end(); split++) {
+      Integer left = crashes.computeIfPresent(split, (_, count) -> count > 1 ? count - 1 : null);
+      if (left == null || left < CRASHES_BEFORE_ALONE) {
+        isolated.remove(split);
+      }
+    }
+  }
+
+  /** Returns how often the split has now failed alone. */
+  int failedAlone(int split, String worker) {
+    List<String> workers = failedAloneOn.computeIfAbsent(split, _ -> new ArrayList<>());
+    workers.add(worker);
+    return workers.size();
+  }
+
+  void succeeded(Range range) {
+    if (!crashes.isEmpty()) {
+      crashes.subMap(range.start(), range.end()).clear();
+      isolated.subSet(range.start(), range.end()).clear();
+      failedAloneOn.subMap(range.start(), range.end()).clear();
+    }
+  }
+
+  /** The splits that must run alone. */
+  NavigableSet<Integer> isolated() {
+    return isolated;
+  }
+
+  boolean anyIsolated(Range range) {
+    Integer next = isolated.ceiling(range.start());
+    return next != null && next < range.end();
+  }
+
+  List<String> failedAloneOn(int split) {
+    return failedAloneOn.getOrDefault(split, List.of());
+  }
+}

@@ -1,0 +1,23 @@
+package dev.daybreak.scheduler;
+
+/** A team's account. Times are slot time. */
+final class Team {
+  final String name;
+  double weight = 1;
+  int jobs;
+  int running;
+  long usedMicros;
+
+  /** Used since the shares were last brought up to date. */
+  long unbilledMicros;
+
+  /** Its fair share of the night so far, less what it has used. */
+  double lagMicros;
+
+  /** What its live jobs are expected to need still. */
+  double remainingMicros;
+
+  Team(String name) {
+    this.name = name;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.daybreak.scheduler;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the scheduler's state for people. */
+final class Views {
+  private final State state;
+  private final Accounts accounts;
+  private final Adoption adoption;
+
+  Views(State state, Accounts accounts, Adoption adoption) {
+    this.state = state;
+    this.accounts = accounts;
+    this.adoption = adoption;
+  }
+
+  JobView job(Job job) {
+    List<JobView.StageView> stages = job.stages.values().stream().map(this::stage).toList();
+    boolean running = stages.stream().anyMatch(stage -> stage.tasksRunning() > 0);
+    String waitingFor =
+        running
+            ? null
+            : stages.stream()
+                .flatMap(stage -> Stream.ofNullable(stage.waitingFor()))
+                .findFirst()
+                .orElse(null);
+    Long forecast = hasForecast(job) ? job.forecastMicros : null;
+    double done = 0;
+    for (StageState stage : job.stages.values()) {
+      done += stage.micros(stage.splits.totalCost() - stage.splits.missingCost());
+    }
+    return new JobView(
+        waitingFor,
+        job.startedMicros,
+        forecast,
+        forecast != null && job.deadlineMicros != null && forecast > job.deadlineMicros,
+        adoption.holdsBack(job) ? 0 : done / Math.max(1, done + job.remainingMicros),
+        job.crew.members().size(),
+        job.slotTime,
+        stages);
+  }
+
+  private boolean hasForecast(Job job) {
+    return !state.pool.usable.isEmpty()
+        && !job.stages.isEmpty()
+        && job.rank != Integer.MAX_VALUE
+        && !adoption.holdsBack(job);
+  }
+
+  private JobView.StageView stage(StageState stage) {
+    StageStats stats = stage.stats;
+    return new JobView.StageView(
+        stage.plan.id(),
+        stage.splits.count(),
+        stage.splits.coveredCount(),
+        stats.splitsRedone,
+        stage.running,
+        waitingFor(stage),
+        stats.startedMicros,
+        stats.finishedMicros,
+        stats.slotTime,
+        stats.medianTaskMicros(),
+        stats.maxTaskMicros);
+  }
+
+  private @Nullable String waitingFor(StageState stage) {
+    Job job = stage.job;
+    if (adoption.holdsBack(job)) {
+      return "workers to report to the new leader";
+    }
+    if (stage.satisfied() || stage.running > 0) {
+      return null;
+    }
+    if (state.pool.usable.isEmpty()) {
+      return "a worker";
+    }
+    for (StageState input : stage.inputs) {
+      if (!input.satisfied()) {
+        return "lost runs of stage %d to be made again".formatted(input.plan.id());
+      }
+    }
+    if (job.pausedUntil > state.now) {
+      return "a retry after a fault";
+    }
+    if (state.pool.usable.stream().noneMatch(worker -> job.mayUse(worker, state.now))) {
+      return "disk space";
+    }
+    if (stage.attempts.stream().anyMatch(a -> a.worker.running < a.worker.slots)) {
+      return "its input to arrive";
+    }
+    return job.rank == 0 || job.rank == Integer.MAX_VALUE
+        ? "a slot"
+        : "a slot, behind %d other jobs".formatted(job.rank);
+  }
+
+  PoolView pool() {
+    List<PoolView.WorkerView> workers = new ArrayList<>();
+    for (Member member : state.pool.members()) {
+      Worker last = member.session;
+      if (last != null) {
+        workers.add(
+            new PoolView.WorkerView(
+                last.peer, stateOf(member), last.slots, last.running, last.disk.usedBytes()));
+      }
+    }
+    return new PoolView(
+        accounts.slotTime(),
+        accounts.idleMicros(),
+        accounts.starvedMicros(),
+        state.jobs.all().stream()
+            .filter(this::hasForecast)
+            .map(job -> job.forecastMicros)
+            .max(Long::compare)
+            .orElse(null),
+        workers,
+        state.jobs.teams().stream()
+            .map(t -> new PoolView.TeamView(t.name, t.weight, t.jobs, t.running, t.usedMicros))
+            .toList());
+  }
+
+  private static PoolView.State stateOf(Member member) {
+    if (member.live() == null) {
+      return member.connected ? PoolView.State.SUSPECT : PoolView.State.DOWN;
+    }
+    if (member.draining) {
+      return member.drained ? PoolView.State.DRAINED : PoolView.State.DRAINING;
+    }
+    return member.benched ? PoolView.State.SUSPECT : PoolView.State.UP;
+  }
+}

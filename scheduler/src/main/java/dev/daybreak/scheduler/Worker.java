@@ -1,0 +1,102 @@
+package dev.daybreak.scheduler;
+
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.ToLeader;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One session of a worker. A worker that registers again is a new object that knows nothing. */
+final class Worker {
+  static final Comparator<Worker> BY_NAME = Comparator.comparing(Worker::name);
+
+  /** Tasks this short would end before the leader could send the next, so more are queued. */
+  private static final long ROUND_TRIP_MICROS = 5 * Micros.MILLI;
+
+  final Member member;
+  final Peer peer;
+  final long incarnation;
+  final int slots;
+  final long memoryBytes;
+  ToLeader.Disk disk;
+  boolean live = true;
+  long lastPingAnswered;
+
+  final Set<Attempt> attempts = new LinkedHashSet<>();
+  final Set<Run> runs = new LinkedHashSet<>();
+
+  /** The jobs of which it may keep something. */
+  final Set<Job> jobs = new LinkedHashSet<>();
+
+  /** Its runs that wait to be copied elsewhere. */
+  final Deque<Run> toCopy = new ArrayDeque<>();
+
+  int copiesInFlight;
+  int failuresInRow;
+
+  /** How much longer than other workers it has lately taken over the same work. */
+  double slowness = 1;
+
+  /** Counts of {@link #attempts}. An active one holds a slot, or will as soon as one is free. */
+  int active;
+
+  int running;
+  int alone;
+  long activeMicros;
+
+  Worker(Member member, ToLeader.Register register) {
+    this.member = member;
+    this.peer = register.peer();
+    this.incarnation = register.incarnation();
+    this.slots = register.slots();
+    this.memoryBytes = register.memoryBytes();
+    this.disk = register.disk();
+  }
+
+  String name() {
+    return member.name;
+  }
+
+  /** Whether it may be given tasks. Its runs count as long as it is live. */
+  boolean usable() {
+    return live && !member.draining && !member.benched;
+  }
+
+  int idleSlots() {
+    return usable() && alone == 0 ? Math.max(0, slots - active) : 0;
+  }
+
+  /** Whether one more task should wait here, so that no slot has to wait for the leader. */
+  boolean hasRoom() {
+    return usable()
+        && alone == 0
+        && (active < slots + ahead()
+            || (active < 4 * slots && activeMicros < slots * ROUND_TRIP_MICROS));
+  }
+
+  /** Whether a task of this priority would overtake enough of the queue to be worth adding. */
+  boolean hasRoomAhead(int priority) {
+    if (!usable() || alone > 0 || active >= 2 * (slots + ahead())) {
+      return false;
+    }
+    int before = 0;
+    for (Attempt attempt : attempts) {
+      if (attempt.queued() && attempt.priority <= priority) {
+        before++;
+      }
+    }
+    return running + before < slots + ahead();
+  }
+
+  /** Its tasks that have no slot and have not been asked back, oldest first. */
+  List<Attempt> unstarted() {
+    return attempts.stream().filter(attempt -> !attempt.started && !attempt.recalled).toList();
+  }
+
+  private int ahead() {
+    return slowness > 2 ? 0 : Math.ceilDiv(slots, 2);
+  }
+}
