@@ -27,6 +27,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   final Arithmetic arithmetic = new Arithmetic();
+  Computation computation = arithmetic;
   long fetchBytes = 64 << 20;
 
   private final Path dir;
@@ -105,7 +106,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
             1 << 20,
             fetchBytes,
             Long.MAX_VALUE);
-    workers.add(Worker.start(config, new MemoryPool(1 << 20, 2), arithmetic));
+    workers.add(Worker.start(config, new MemoryPool(1 << 20, 2), computation));
     return new Node(workers.getLast());
   }
 
