@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler;
 
+import dev.daybreak.protocol.ToWorker;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,10 +18,19 @@ final class Draining {
     this.copies = copies;
   }
 
-  void set(Member member, boolean draining) {
-    member.draining = draining;
+  void order(Member member, boolean draining) {
+    member.drainOrdered = draining;
+    changed(member);
+  }
+
+  void setStopping(Member member, boolean stopping) {
+    member.stopping = stopping;
+    changed(member);
+  }
+
+  private void changed(Member member) {
     member.drained = false;
-    if (draining) {
+    if (member.draining()) {
       members.add(member);
     } else {
       members.remove(member);
@@ -42,6 +52,9 @@ final class Draining {
       stranded.forEach(copies::enqueue);
       boolean drained = stranded.isEmpty() && worker.attempts.isEmpty();
       if (drained && !member.drained) {
+        if (member.stopping) {
+          state.outbox.send(worker, new ToWorker.Drained());
+        }
         state.outbox.add(
             new Command.Notice(
                 Command.Notice.Kind.DRAINED, member.name, "can be stopped", List.of()));
@@ -51,6 +64,6 @@ final class Draining {
   }
 
   private static boolean stranded(Run run) {
-    return run.needed() && run.holders.stream().allMatch(holder -> holder.member.draining);
+    return run.needed() && run.holders.stream().allMatch(holder -> holder.member.draining());
   }
 }

@@ -8,7 +8,13 @@ import org.jspecify.annotations.Nullable;
 final class Member {
   final String name;
   boolean connected;
-  boolean draining;
+
+  /** Whether an operator has asked for it to be drained. */
+  boolean drainOrdered;
+
+  /** Whether its own process has, which holds for one session. */
+  boolean stopping;
+
   boolean drained;
 
   /** Its current session, or the last one if that has ended. */
@@ -23,6 +29,10 @@ final class Member {
 
   Member(String name) {
     this.name = name;
+  }
+
+  boolean draining() {
+    return drainOrdered || stopping;
   }
 
   @Nullable Worker live() {
