@@ -101,24 +101,13 @@ final class Holdings {
   }
 
   /**
-   * Frees some disk for a job: what no task waits for, or else the runs of the lowest-ranked job.
-   * Invariant: a job never evicts one of its own rank or higher, so the highest always progresses.
-   *
-   * @return false if there was nothing to free
+   * Deletes the fetched blocks that no task waits for, and returns whether that freed any disk.
+   * Which runs to evict is for the leader to say: only it knows how jobs rank.
    */
-  boolean makeRoomFor(JobState job) {
+  boolean makeRoom() {
     long usedBytes = blobs.disk().usedBytes();
     stages().forEach(needs::discardUnused);
-    if (blobs.disk().usedBytes() < usedBytes) {
-      return true;
-    }
-    Optional<JobState> victim =
-        jobs.values().stream()
-            .filter(other -> other.priority > job.priority)
-            .filter(other -> other.stages.values().stream().anyMatch(s -> !s.runs.isEmpty()))
-            .max(Comparator.comparingInt(other -> other.priority));
-    victim.ifPresent(this::evict);
-    return victim.isPresent();
+    return blobs.disk().usedBytes() < usedBytes;
   }
 
   List<ToLeader.HeldRuns> inventory() {
@@ -133,14 +122,6 @@ final class Holdings {
     return inventory;
   }
 
-  private void evict(JobState job) {
-    List<RunId> runs = new ArrayList<>();
-    for (StageState stage : job.stages.values()) {
-      stage.runs.keySet().forEach(range -> runs.add(new RunId(stage.id, range)));
-    }
-    runs.forEach(this::drop);
-    tellLost(runs);
-  }
 
   private void letGo(Blob run) {
     for (Need need : run.stage.needs) {

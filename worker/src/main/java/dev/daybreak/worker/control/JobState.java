@@ -9,8 +9,6 @@ final class JobState {
   final String name;
   final Map<StageId, StageState> stages = new LinkedHashMap<>();
 
-  /** That of its latest task. A higher number is a lower rank. */
-  int priority = Integer.MAX_VALUE;
 
   boolean dropped;
 

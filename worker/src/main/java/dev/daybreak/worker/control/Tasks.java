@@ -73,7 +73,6 @@ final class Tasks {
       String message = "A task came before the definition of stage " + stage.id;
       out.tell(new ToLeader.TaskFailed(order.task(), ErrorCode.INTERNAL_ERROR, message, 0));
     } else if (!waiting.containsKey(order.task()) && !running.containsKey(order.task())) {
-      stage.job.priority = order.priority();
       var work = new Command.Work(order.task(), order.run(), definition.program(), order.splits());
       List<Need> wanted = needs.open(stage.job, definition.inputs(), order.splits());
       waiting.put(order.task(), new Waiting(order, work, stage, wanted));
@@ -127,9 +126,9 @@ final class Tasks {
     JobState job = run.task.stage.job;
     blobs.arrived(run.output, sealed.bytes());
     closeInputs(run, true);
-    while (!run.cancelled && blobs.overLimit() && holdings.makeRoomFor(job)) {
-      // Each round evicts one more job.
-    }
+    if (blobs.overLimit()) {
+ holdings.makeRoom();
+}
     if (run.cancelled) {
       report(job, new ToLeader.TaskReturned(id, sealed.slotMicros()));
     } else if (blobs.overLimit()) {
@@ -157,7 +156,7 @@ final class Tasks {
     closeInputs(run, false);
     blobs.release(run.output);
     // Once room has been made, the failure says nothing about whether the job fits.
-    if (run.cancelled || (stopped.code() == ErrorCode.DISK_FULL && holdings.makeRoomFor(job))) {
+    if (run.cancelled || (stopped.code() == ErrorCode.DISK_FULL && holdings.makeRoom())) {
       report(job, new ToLeader.TaskReturned(id, stopped.slotMicros()));
     } else {
       report(

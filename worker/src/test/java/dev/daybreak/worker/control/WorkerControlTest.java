@@ -42,7 +42,7 @@ class WorkerControlTest {
   /** MAPREDUCE-4832, as a worker sees it. */
   @Test
   void obeysOnlyTheNewestLeaderAndTellsItEverything() {
-    make(1, run(0, 1), 0, 10);
+    make(1, run(0, 1), 10);
     order(produce(2, 1, 2), produce(3, 2, 3));
     link = 2;
     order(new ToWorker.Lead(6));
@@ -79,7 +79,7 @@ class WorkerControlTest {
   void aWaitingConsumerHoldsNoSlot() {
     order(consume(100, 0, 4, 1), consume(101, 4, 8, 1));
     assertThat(all(ToLeader.InputsMissing.class)).hasSize(2);
-    make(1, run(0, 1), 0, 1);
+    make(1, run(0, 1), 1);
     assertThat(one(Command.Start.class).work().task()).isEqualTo(100);
   }
 
@@ -98,7 +98,7 @@ class WorkerControlTest {
 
   @Test
   void givesUpNarrowRunsForAWideOneOnlyIfItMust() {
-    make(1, run(0, 1), 0, 1);
+    make(1, run(0, 1), 1);
     order(holders(A), consume(100, 0, 4, 4));
     step(new Event.Listed(one(Command.ListRuns.class).request(), List.of(r(0, 4))));
     arrive(one(Command.Fetch.class));
@@ -111,7 +111,7 @@ class WorkerControlTest {
     Command.Fetch slow = fetchFromA(consume(100, 0, 4, 2));
     order(new ToWorker.PeersLost(List.of("a")));
     assertThat(one(ToLeader.InputsMissing.class).ranges()).containsExactly(r(0, 2));
-    make(1, run(0, 2), 0, 1);
+    make(1, run(0, 2), 1);
     arrive(slow);
     assertThat(one(Command.Delete.class).file()).isEqualTo(slow.file());
     assertThat(one(Command.Start.class).inputs().getFirst().sources())
@@ -159,21 +159,17 @@ class WorkerControlTest {
   }
 
   @Test
-  void aFullDiskEvictsTheLowestRankedJobAndNeverAHigherOne() {
-    make(1, runOf("low"), 9, 40);
-    make(2, runOf("middle"), 5, 40);
-    make(3, runOf("high"), 1, 40);
-    assertThat(one(ToLeader.RunsLost.class).runs()).containsExactly(runOf("low"));
-    assertThat(all(ToLeader.TaskFinished.class)).hasSize(3);
+  void aFullDiskCostsFetchedBlocksFirstAndThenFailsTheTask() {
+    Command.Fetch cached = fetchFromA(consumeBroadcast(100, 2));
+    step(new Event.Fetched(cached.file(), 50, List.of(), List.of()));
+    step(new Event.TaskSealed(one(Command.Start.class).work().task(), 20, 1, 0));
+    make(1, run(2, 3), 40);
+    assertThat(one(Command.Delete.class).file()).isEqualTo(cached.file());
+    assertThat(all(ToLeader.TaskFinished.class)).hasSize(2);
 
-    make(4, runOf("low"), 9, 40);
+    make(2, run(3, 4), 41);
     assertThat(one(ToLeader.TaskFailed.class).code()).isEqualTo(ErrorCode.DISK_FULL);
-    assertThat(control.fileOf(runOf("low"))).isEmpty();
-
-    order(produce(5, runOf("high"), 1, false));
-    step(new Event.TaskStopped(5, ErrorCode.DISK_FULL, "full", 1));
-    assertThat(one(ToLeader.RunsLost.class).runs()).containsExactly(runOf("middle"));
-    assertThat(one(ToLeader.TaskReturned.class).task()).isEqualTo(5);
+    assertThat(control.heldRuns(PRODUCER)).containsExactly(r(2, 3));
   }
 
   @Test
@@ -196,7 +192,7 @@ class WorkerControlTest {
 
   @Test
   void aRunThatATaskReadsOutlivesItsDeletion() {
-    make(1, run(0, 1), 0, 1);
+    make(1, run(0, 1), 1);
     order(consume(100, 0, 4, 1), new ToWorker.DropRuns(List.of(run(0, 1))));
     assertThat(all(Command.Delete.class)).isEmpty();
     step(new Event.TaskSealed(100, 1, 1, 0));
@@ -213,8 +209,8 @@ class WorkerControlTest {
     }
   }
 
-  private void make(long task, RunId run, int priority, long bytes) {
-    order(define(run.stage()), produce(task, run, priority, false));
+  private void make(long task, RunId run, long bytes) {
+    order(define(run.stage()), produce(task, run, 0, false));
     assertThat(one(Command.Start.class).work().task()).isEqualTo(task);
     step(new Event.TaskSealed(task, bytes, 1, 0));
   }
@@ -267,9 +263,6 @@ class WorkerControlTest {
     return new ToWorker.Holders(PRODUCER, List.of(peers));
   }
 
-  private static RunId runOf(String job) {
-    return new RunId(new StageId(job, 0, "digest"), r(0, 1));
-  }
 
   private static Range r(int start, int end) {
     return new Range(start, end);
