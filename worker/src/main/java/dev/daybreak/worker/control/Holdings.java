@@ -5,11 +5,9 @@ import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs of which the worker keeps anything, and the runs that it offers. */
@@ -121,7 +119,6 @@ final class Holdings {
     }
     return inventory;
   }
-
 
   private void letGo(Blob run) {
     for (Need need : run.stage.needs) {

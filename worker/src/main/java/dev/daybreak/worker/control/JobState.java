@@ -9,7 +9,6 @@ final class JobState {
   final String name;
   final Map<StageId, StageState> stages = new LinkedHashMap<>();
 
-
   boolean dropped;
 
   JobState(String name) {

@@ -127,8 +127,8 @@ final class Tasks {
     blobs.arrived(run.output, sealed.bytes());
     closeInputs(run, true);
     if (blobs.overLimit()) {
- holdings.makeRoom();
-}
+      holdings.makeRoom();
+    }
     if (run.cancelled) {
       report(job, new ToLeader.TaskReturned(id, sealed.slotMicros()));
     } else if (blobs.overLimit()) {

@@ -194,8 +194,7 @@ public final class WorkerControl {
     }
     boolean awaitedByTask = blob.stage.needs.stream().anyMatch(n -> n.tasks > 0 && n.awaits(blob));
     needs.discardUnused(blob.stage);
-    if (awaitedByTask
-        && !(failed.code() == ErrorCode.DISK_FULL && holdings.makeRoom())) {
+    if (awaitedByTask && !(failed.code() == ErrorCode.DISK_FULL && holdings.makeRoom())) {
       tasks.failThoseAwaiting(blob, failed.code(), failed.message());
     }
     gathering.remove(blob);

@@ -14,7 +14,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
-import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import java.util.ArrayList;
@@ -262,7 +261,6 @@ class WorkerControlTest {
   private static ToWorker holders(Peer... peers) {
     return new ToWorker.Holders(PRODUCER, List.of(peers));
   }
-
 
   private static Range r(int start, int end) {
     return new Range(start, end);
