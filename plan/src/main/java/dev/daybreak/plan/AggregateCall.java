@@ -48,6 +48,7 @@ public record AggregateCall(
     return switch (function) {
       case COUNT -> Type.BIGINT;
       case MIN, MAX -> argTypes.getFirst();
+      case CO_MOMENT, STRING_AGG -> Type.BINARY;
       case SUM -> {
         Type arg = argTypes.getFirst();
         yield arg.floating() || arg.wide()

@@ -65,6 +65,13 @@ public final class StringHeap {
     return lengths[position] == length && Bytes.equal(bytes, starts[position], other, from, length);
   }
 
+  /** Compares a held string with another, by unsigned bytes. */
+  public int compareTo(int position, byte[] other, int from, int length) {
+    int start = starts[position];
+    return Arrays.compareUnsigned(
+        bytes, start, start + lengths[position], other, from, from + length);
+  }
+
   public StringColumn view(boolean @Nullable [] nulls) {
     return new StringColumn(bytes, starts, lengths, nulls);
   }

@@ -52,6 +52,11 @@ public final class KeyTable {
     return index.size();
   }
 
+  /** How many keys fit before the table grows. An insert makes room for all its rows. */
+  public int capacity() {
+    return index.capacity();
+  }
+
   public long retainedBytes() {
     long bytes = index.retainedBytes();
     for (StringTable table : strings) {

@@ -41,6 +41,10 @@ final class PackedKeyIndex {
     return size;
   }
 
+  int capacity() {
+    return capacity;
+  }
+
   /** The keys; that with id {@code i} is row {@code i + 1}. */
   long[] keys() {
     return keys;
@@ -55,7 +59,7 @@ final class PackedKeyIndex {
     if (wanted <= capacity) {
       return;
     }
-    capacity = Math.max(wanted, capacity * (capacity < 1 << 17 ? 4 : 2));
+    capacity = Math.max(wanted, capacity * (capacity < 1 << 15 ? 4 : 2));
     if (bits < Integer.SIZE - 2) {
       capacity = Math.min(capacity, Math.max(wanted, (1 << bits) + Batch.MAX_ROWS));
     }

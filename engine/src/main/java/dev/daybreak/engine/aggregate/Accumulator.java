@@ -1,0 +1,59 @@
+package dev.daybreak.engine.aggregate;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.Type;
+import java.util.List;
+
+/**
+ * The running state of one aggregate function for many groups, which are numbered from zero and
+ * start empty. No result depends on the order of rows, or on how states were merged.
+ *
+ * <p>Reading changes no state. A column that is returned lasts until the next call.
+ */
+public interface Accumulator {
+  static Accumulator of(AggregateFunction function, List<Type> argTypes) {
+    return switch (function) {
+      case COUNT -> new Count();
+      case SUM ->
+          argTypes.getFirst().floating()
+              ? new DoubleSum()
+              : new IntegerSum(argTypes.getFirst().wide());
+      case MIN, MAX ->
+          argTypes.getFirst().bytes()
+              ? new ExtremeString(function == AggregateFunction.MAX)
+              : new ExtremeNumber(function == AggregateFunction.MAX, argTypes.getFirst());
+      case CO_MOMENT -> new CoMoment();
+      case STRING_AGG -> new JoinedStrings();
+    };
+  }
+
+  /** Makes room for exactly this many groups, unless there is room already. */
+  void ensureCapacity(int groups);
+
+  /** Adds row {@code i} of the arguments to group {@code groups[i]}. */
+  void addValues(int[] groups, Column[] args, int count);
+
+  /** Adds states, of the type that {@link AggregateCall#stateType} gives. */
+  void addStates(int[] groups, Column states, int count);
+
+  /** Adds group {@code sources[i]} to another group, {@code targets[i]}, in order of {@code i}. */
+  void combine(int[] targets, int[] sources, int count);
+
+  /** Makes groups empty again. The end is exclusive. */
+  void clear(int fromGroup, int toGroup);
+
+  Column states(int fromGroup, int count);
+
+  Column results(int fromGroup, int count);
+
+  long retainedBytes();
+
+  /** Each row's state as a group of its own. It may overwrite any group. */
+  default Column statesOfRows(Column[] args, int count) {
+    ensureCapacity(count);
+    clear(0, count);
+    addValues(Scratch.IDENTITY, args, count);
+    return states(0, count);
+  }
+}

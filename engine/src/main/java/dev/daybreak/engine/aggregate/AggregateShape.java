@@ -1,0 +1,62 @@
+package dev.daybreak.engine.aggregate;
+
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Where an aggregation finds its keys and arguments in its input, and what it writes. */
+final class AggregateShape {
+  final List<AggregateCall> calls;
+  final List<Type> keyTypes;
+  final int[] keyPositions;
+  final int[][] argPositions;
+  private final boolean inputIsStates;
+
+  AggregateShape(Node.Aggregate node) {
+    List<Symbol> layout = node.input().outputs();
+    calls = node.calls();
+    keyTypes = Columns.types(node.keys());
+    keyPositions = Columns.positions(node.keys(), layout);
+    argPositions = new int[calls.size()][];
+    Arrays.setAll(argPositions, i -> Columns.positions(calls.get(i).args(), layout));
+    inputIsStates = false;
+    if (calls.stream().anyMatch(AggregateCall::distinct)) {
+      throw new IllegalArgumentException("DISTINCT must be rewritten before it reaches the engine");
+    }
+  }
+
+  private AggregateShape(AggregateShape original) {
+    calls = original.calls;
+    keyTypes = original.keyTypes;
+    keyPositions = IntStream.range(0, keyTypes.size()).toArray();
+    argPositions = new int[calls.size()][];
+    Arrays.setAll(argPositions, i -> new int[] {keyPositions.length + i});
+    inputIsStates = true;
+  }
+
+  /** The same aggregation, reading spilled rows: the keys, and then each call's state. */
+  AggregateShape ofSpilledRows() {
+    return new AggregateShape(this);
+  }
+
+  List<Type> spilledTypes() {
+    return Stream.concat(keyTypes.stream(), calls.stream().map(AggregateCall::stateType)).toList();
+  }
+
+  boolean readsStates(int call) {
+    return inputIsStates || calls.get(call).step().readsStates();
+  }
+
+  Accumulator[] newAccumulators() {
+    Accumulator[] accumulators = new Accumulator[calls.size()];
+    Arrays.setAll(
+        accumulators, i -> Accumulator.of(calls.get(i).function(), calls.get(i).argTypes()));
+    return accumulators;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.daybreak.engine.aggregate;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.hash.KeyTable;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Groups in memory: their keys, and each call's state. */
+final class GroupTable {
+  /** While an array doubles, the old and the new one take three times the old one's size. */
+  private static final int GROWING_FACTOR = 3;
+
+  private final AggregateShape shape;
+  private final KeyTable keys;
+  private final Accumulator[] accumulators;
+  private final int[] groups = new int[Batch.MAX_ROWS];
+  private int emitted;
+
+  GroupTable(AggregateShape shape) {
+    this.shape = shape;
+    this.keys = new KeyTable(shape.keyTypes);
+    this.accumulators = shape.newAccumulators();
+  }
+
+  int size() {
+    return keys.size();
+  }
+
+  long retainedBytes() {
+    long bytes = keys.retainedBytes();
+    for (Accumulator accumulator : accumulators) {
+      bytes += accumulator.retainedBytes();
+    }
+    return bytes;
+  }
+
+  /** The most that the table may take while it adds another batch. */
+  long peakBytesOfNextBatch() {
+    return retainedBytes() * (keys.size() + Batch.MAX_ROWS > keys.capacity() ? GROWING_FACTOR : 1);
+  }
+
+  void add(Batch batch) {
+    if (shape.keyPositions.length > 0) {
+      addKeys(Columns.pick(batch.columns(), shape.keyPositions), batch.rows());
+    } else if (keys.size() == 0) {
+      addOnlyGroup();
+    }
+    addToGroups(batch, groups);
+  }
+
+  /** Makes the one group of an aggregation without keys. */
+  void addOnlyGroup() {
+    addKeys(new Column[0], 1);
+  }
+
+  /** Makes empty groups for those of the keys that are new. */
+  void addKeys(Column[] keyColumns, int count) {
+    keys.insert(keyColumns, count, groups);
+    for (Accumulator accumulator : accumulators) {
+      accumulator.ensureCapacity(keys.capacity());
+    }
+  }
+
+  /** Adds rows whose groups are known. */
+  void addToGroups(Batch batch, int[] groupOfRow) {
+    for (int call = 0; call < accumulators.length; call++) {
+      Column[] args = Columns.pick(batch.columns(), shape.argPositions[call]);
+      if (shape.readsStates(call)) {
+        accumulators[call].addStates(groupOfRow, args[0], batch.rows());
+      } else {
+        accumulators[call].addValues(groupOfRow, args, batch.rows());
+      }
+    }
+  }
+
+  KeyTable.Finder newFinder() {
+    return keys.newFinder();
+  }
+
+  /** The next groups as the aggregation's output, or null when all have been given. */
+  @Nullable Batch nextOutput() {
+    return next(false);
+  }
+
+  /** As {@link #nextOutput}, but with the state of every call. */
+  @Nullable Batch nextStates() {
+    return next(true);
+  }
+
+  private @Nullable Batch next(boolean allStates) {
+    int count = Math.min(Batch.MAX_ROWS, keys.size() - emitted);
+    if (count == 0) {
+      return null;
+    }
+    int keyCount = shape.keyPositions.length;
+    Column[] columns = Arrays.copyOf(keys.keys(emitted, count), keyCount + accumulators.length);
+    for (int call = 0; call < accumulators.length; call++) {
+      columns[keyCount + call] =
+          allStates || shape.calls.get(call).step().writesStates()
+              ? accumulators[call].states(emitted, count)
+              : accumulators[call].results(emitted, count);
+    }
+    emitted += count;
+    return new Batch(count, columns);
+  }
+}

@@ -1,0 +1,194 @@
+package dev.daybreak.engine.aggregate;
+
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * SUM of integers and decimals, in 192 bits, so that only the final total can overflow.
+ *
+ * <p>A total is {@code low + middle * 2^64 + top * 2^128}, with each word signed. The upper words
+ * exist only once some group has carried. The state of a sum of wide decimals is BINARY: all three
+ * words, or as few bytes of the low one as hold the total.
+ */
+final class IntegerSum implements Accumulator {
+  private static final BigInteger LIMIT = BigInteger.TEN.pow(Type.MAX_PRECISION);
+  private static final int FULL_STATE_BYTES = 3 * Long.BYTES;
+
+  private final boolean binaryStates;
+  private final Scratch scratch = new Scratch();
+  private final StateWriter writer = new StateWriter();
+  private final Gatherer gatherer = new Gatherer();
+  private long[] low = {};
+  private boolean[] seen = {};
+
+  // Middle and top of group g are at 2g and 2g + 1.
+  private long @Nullable [] upper;
+
+  IntegerSum(boolean binaryStates) {
+    this.binaryStates = binaryStates;
+  }
+
+  @Override
+  public void ensureCapacity(int groups) {
+    if (low.length < groups) {
+      low = Arrays.copyOf(low, groups);
+      seen = Arrays.copyOf(seen, groups);
+      upper = upper == null ? null : Arrays.copyOf(upper, 2 * groups);
+    }
+  }
+
+  @Override
+  public void addValues(int[] groups, Column[] args, int count) {
+    addNumbers(groups, args[0], count);
+  }
+
+  @Override
+  public void addStates(int[] groups, Column states, int count) {
+    if (!binaryStates) {
+      addNumbers(groups, states, count);
+      return;
+    }
+    StringColumn column = gatherer.flatten(states, count);
+    byte[] bytes = column.bytes();
+    for (int row = 0; row < count; row++) {
+      int at = column.starts()[row];
+      int length = column.lengths()[row];
+      addLow(groups[row], StateWriter.signed(bytes, at, Math.min(length, Long.BYTES)));
+      if (length == FULL_STATE_BYTES) {
+        addUpper(groups[row], Bytes.getLong(bytes, at + 8), Bytes.getLong(bytes, at + 16));
+      }
+    }
+    Scratch.markSeen(seen, groups, states.nulls(), count);
+  }
+
+  private void addNumbers(int[] groups, Column column, int count) {
+    if (column instanceof WideColumn wide) {
+      for (int row = 0; row < count; row++) {
+        addLow(groups[row], wide.low()[row]);
+        addUpper(groups[row], wide.high()[row] - (wide.low()[row] >> 63), 0);
+      }
+    } else {
+      long[] values = ((LongColumn) column).values();
+      for (int row = 0; row < count; row++) {
+        addLow(groups[row], values[row]);
+      }
+    }
+    Scratch.markSeen(seen, groups, column.nulls(), count);
+  }
+
+  private void addLow(int group, long value) {
+    long old = low[group];
+    long sum = old + value;
+    low[group] = sum;
+    if (((old ^ sum) & (value ^ sum)) < 0) {
+      addUpper(group, Long.signum(value), 0);
+    }
+  }
+
+  private void addUpper(int group, long middle, long top) {
+    if (upper == null) {
+      upper = new long[2 * low.length];
+    }
+    long old = upper[2 * group];
+    long sum = old + middle;
+    upper[2 * group] = sum;
+    upper[2 * group + 1] += top + (((old ^ sum) & (middle ^ sum)) < 0 ? Long.signum(middle) : 0);
+  }
+
+  @Override
+  public void combine(int[] targets, int[] sources, int count) {
+    for (int i = 0; i < count; i++) {
+      int source = sources[i];
+      addLow(targets[i], low[source]);
+      if (upper != null) {
+        addUpper(targets[i], upper[2 * source], upper[2 * source + 1]);
+      }
+      seen[targets[i]] |= seen[source];
+    }
+  }
+
+  @Override
+  public void clear(int fromGroup, int toGroup) {
+    Arrays.fill(low, fromGroup, toGroup, 0);
+    Arrays.fill(seen, fromGroup, toGroup, false);
+    if (upper != null) {
+      Arrays.fill(upper, 2 * fromGroup, 2 * toGroup, 0);
+    }
+  }
+
+  @Override
+  public Column states(int fromGroup, int count) {
+    if (!binaryStates) {
+      return results(fromGroup, count);
+    }
+    writer.begin(count);
+    for (int group = fromGroup; group < fromGroup + count; group++) {
+      if (upper != null && (upper[2 * group] | upper[2 * group + 1]) != 0) {
+        writer.put(low[group], Long.BYTES);
+        writer.put(upper[2 * group], Long.BYTES);
+        writer.put(upper[2 * group + 1], Long.BYTES);
+      } else if (seen[group]) {
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(low[group] ^ (low[group] >> 63));
+        writer.put(low[group], bits / Byte.SIZE + 1);
+      }
+      writer.endRow();
+    }
+    return writer.column(scratch.unseen(seen, fromGroup, count));
+  }
+
+  @Override
+  public Column results(int fromGroup, int count) {
+    long[] values = scratch.values(count);
+    System.arraycopy(low, fromGroup, values, 0, count);
+    boolean[] nulls = scratch.unseen(seen, fromGroup, count);
+    if (upper == null) {
+      return new LongColumn(values, nulls);
+    }
+    long[] high = scratch.high(count);
+    long anyMiddle = 0;
+    for (int i = 0; i < count; i++) {
+      long middle = upper[2 * (fromGroup + i)];
+      long top = upper[2 * (fromGroup + i) + 1];
+      if (top != 0 || middle > 1L << 62 || middle < -(1L << 62)) {
+        checkFits(values[i], middle, top);
+      }
+      high[i] = middle + (values[i] >> 63);
+      anyMiddle |= middle;
+    }
+    return anyMiddle == 0 ? new LongColumn(values, nulls) : new WideColumn(high, values, nulls);
+  }
+
+  private static void checkFits(long lowWord, long middle, long top) {
+    BigInteger total =
+        BigInteger.valueOf(top)
+            .shiftLeft(Long.SIZE)
+            .add(BigInteger.valueOf(middle))
+            .shiftLeft(Long.SIZE)
+            .add(BigInteger.valueOf(lowWord));
+    if (total.abs().compareTo(LIMIT) >= 0) {
+      throw new JobException(
+          ErrorCode.OVERFLOW,
+          "A SUM has more than 38 digits. Sum the values as DOUBLE, or with a smaller scale.");
+    }
+  }
+
+  @Override
+  public Column statesOfRows(Column[] args, int count) {
+    return binaryStates ? Accumulator.super.statesOfRows(args, count) : args[0];
+  }
+
+  @Override
+  public long retainedBytes() {
+    return (upper == null ? 9L : 25L) * low.length;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.daybreak.engine.aggregate;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.StringHeap;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * STRING_AGG. Each group has a list of its values, which is sorted when it is read. A state is the
+ * separator and then the values, each after its length.
+ */
+final class JoinedStrings implements Accumulator {
+  private static final int MAX_GROUP_BYTES = 16 << 20;
+
+  private final ExtremeString separators = new ExtremeString(false);
+  private final Scratch scratch = new Scratch();
+  private final StateWriter writer = new StateWriter();
+  private final Gatherer gatherer = new Gatherer();
+  private final StringHeap values = new StringHeap();
+
+  // Lists are linked by position in the heap, plus one; zero ends a list.
+  private int[] heads = {};
+  private int[] links = {};
+  private int[] groupBytes = {};
+  private int groupsInUse;
+
+  @Override
+  public void ensureCapacity(int groups) {
+    separators.ensureCapacity(groups);
+    if (heads.length < groups) {
+      heads = Arrays.copyOf(heads, groups);
+      groupBytes = Arrays.copyOf(groupBytes, groups);
+    }
+  }
+
+  @Override
+  public void addValues(int[] groups, Column[] args, int count) {
+    separators.addStates(groups, args[1], count);
+    StringColumn column = gatherer.flatten(args[0], count);
+    for (int row = 0; row < count; row++) {
+      if (!column.isNull(row)) {
+        add(groups[row], column.bytes(), column.starts()[row], column.lengths()[row]);
+      }
+    }
+  }
+
+  @Override
+  public void addStates(int[] groups, Column states, int count) {
+    StringColumn column = gatherer.flatten(states, count);
+    for (int row = 0; row < count; row++) {
+      int start = column.starts()[row];
+      for (int at = start; at < start + column.lengths()[row]; ) {
+        int length = (int) StateWriter.signed(column.bytes(), at, Integer.BYTES);
+        if (at == start) {
+          separators.offer(groups[row], column.bytes(), at + Integer.BYTES, length);
+        } else {
+          add(groups[row], column.bytes(), at + Integer.BYTES, length);
+        }
+        at += Integer.BYTES + length;
+      }
+    }
+  }
+
+  private void add(int group, byte[] bytes, int start, int length) {
+    if (length >= MAX_GROUP_BYTES - groupBytes[group]) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The values of one STRING_AGG group pass %d MiB. Group more finely, or filter the rows."
+              .formatted(MAX_GROUP_BYTES >> 20));
+    }
+    groupBytes[group] += length + 1;
+    groupsInUse += heads[group] == 0 ? 1 : 0;
+    int position = values.add(bytes, start, length);
+    links = position < links.length ? links : Arrays.copyOf(links, 2 * position + 16);
+    links[position] = heads[group];
+    heads[group] = position + 1;
+  }
+
+  @Override
+  public void combine(int[] targets, int[] sources, int count) {
+    separators.combine(targets, sources, count);
+    for (int i = 0; i < count; i++) {
+      StringColumn held = values.view(null);
+      for (int link = heads[sources[i]]; link != 0; link = links[link - 1]) {
+        add(targets[i], held.bytes(), held.starts()[link - 1], held.lengths()[link - 1]);
+      }
+    }
+  }
+
+  @Override
+  public void clear(int fromGroup, int toGroup) {
+    separators.clear(fromGroup, toGroup);
+    for (int group = fromGroup; group < toGroup; group++) {
+      groupsInUse -= heads[group] == 0 ? 0 : 1;
+      heads[group] = 0;
+      groupBytes[group] = 0;
+    }
+    if (groupsInUse == 0) {
+      values.clear();
+    }
+  }
+
+  @Override
+  public Column states(int fromGroup, int count) {
+    StringColumn separator = separators.results(fromGroup, count);
+    StringColumn held = values.view(null);
+    writer.begin(count);
+    for (int i = 0; i < count; i++) {
+      if (heads[fromGroup + i] != 0) {
+        putWithLength(separator, i);
+      }
+      for (int link = heads[fromGroup + i]; link != 0; link = links[link - 1]) {
+        putWithLength(held, link - 1);
+      }
+      writer.endRow();
+    }
+    return writer.column(null);
+  }
+
+  private void putWithLength(StringColumn source, int row) {
+    writer.put(source.lengths()[row], Integer.BYTES);
+    writer.put(source, row);
+  }
+
+  @Override
+  public Column results(int fromGroup, int count) {
+    StringColumn separator = separators.results(fromGroup, count);
+    StringColumn held = values.view(null);
+    Comparator<Integer> ascending =
+        (a, b) -> values.compareTo(a, held.bytes(), held.starts()[b], held.lengths()[b]);
+    boolean[] nulls = scratch.nulls(count);
+    List<Integer> positions = new ArrayList<>();
+    writer.begin(count);
+    for (int i = 0; i < count; i++) {
+      positions.clear();
+      for (int link = heads[fromGroup + i]; link != 0; link = links[link - 1]) {
+        positions.add(link - 1);
+      }
+      positions.sort(ascending);
+      for (int k = 0; k < positions.size(); k++) {
+        if (k > 0) {
+          writer.put(separator, i);
+        }
+        writer.put(held, positions.get(k));
+      }
+      nulls[i] = positions.isEmpty();
+      writer.endRow();
+    }
+    return writer.column(nulls);
+  }
+
+  @Override
+  public long retainedBytes() {
+    return values.retainedBytes()
+        + separators.retainedBytes()
+        + writer.retainedBytes()
+        + 8L * heads.length
+        + 4L * links.length;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.daybreak.engine.aggregate;
+
+import dev.daybreak.engine.column.Batch;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The arrays in which an accumulator lends its columns, made when first needed. */
+final class Scratch {
+  /** Row numbers, for a batch. */
+  static final int[] IDENTITY = IntStream.range(0, Batch.MAX_ROWS).toArray();
+
+  private long[] values = {};
+  private long[] high = {};
+  private boolean[] nulls = {};
+
+  long[] values(int count) {
+    values = values.length < count ? new long[Math.max(count, Batch.MAX_ROWS)] : values;
+    return values;
+  }
+
+  long[] high(int count) {
+    high = high.length < count ? new long[Math.max(count, Batch.MAX_ROWS)] : high;
+    return high;
+  }
+
+  boolean[] nulls(int count) {
+    nulls = nulls.length < count ? new boolean[Math.max(count, Batch.MAX_ROWS)] : nulls;
+    return nulls;
+  }
+
+  /** The groups that have seen no value, or null if all have. */
+  boolean @Nullable [] unseen(boolean[] seen, int from, int count) {
+    boolean[] unseen = nulls(count);
+    boolean any = false;
+    for (int i = 0; i < count; i++) {
+      unseen[i] = !seen[from + i];
+      any |= unseen[i];
+    }
+    return any ? unseen : null;
+  }
+
+  /** Notes which groups a column gives a value. */
+  static void markSeen(boolean[] seen, int[] groups, boolean @Nullable [] nulls, int count) {
+    if (nulls == null) {
+      for (int row = 0; row < count; row++) {
+        seen[groups[row]] = true;
+      }
+    } else {
+      for (int row = 0; row < count; row++) {
+        seen[groups[row]] |= !nulls[row];
+      }
+    }
+  }
+}

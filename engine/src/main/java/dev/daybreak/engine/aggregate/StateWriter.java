@@ -1,0 +1,61 @@
+package dev.daybreak.engine.aggregate;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.StringColumn;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a column of byte strings, one after another. */
+final class StateWriter {
+  private byte[] bytes = {};
+  private int[] starts = {};
+  private int[] lengths = {};
+  private int used;
+  private int rows;
+
+  /** Forgets the last column, and gets ready for one of {@code count} rows. */
+  void begin(int count) {
+    if (starts.length <= count) {
+      starts = new int[Math.max(count, Batch.MAX_ROWS) + 1];
+      lengths = new int[starts.length];
+    }
+    used = 0;
+    rows = 0;
+  }
+
+  /** Writes the low {@code width} bytes of a value. */
+  void put(long value, int width) {
+    bytes = Bytes.withRoom(bytes, used);
+    Bytes.putLong(bytes, used, value);
+    used += width;
+  }
+
+  void put(StringColumn source, int row) {
+    int length = source.lengths()[row];
+    bytes = Bytes.withRoom(bytes, (long) used + length);
+    Bytes.copy(source.bytes(), source.starts()[row], bytes, used, length);
+    used += length;
+  }
+
+  void endRow() {
+    lengths[rows] = used - starts[rows];
+    starts[++rows] = used;
+  }
+
+  StringColumn column(boolean @Nullable [] nulls) {
+    return new StringColumn(bytes, starts, lengths, nulls);
+  }
+
+  long retainedBytes() {
+    return bytes.length;
+  }
+
+  /** Reads back what {@link #put(long, int)} wrote, as a signed number. */
+  static long signed(byte[] source, int at, int width) {
+    if (width == Long.BYTES) {
+      return Bytes.getLong(source, at);
+    }
+    int spare = Long.SIZE - Byte.SIZE * width;
+    return Bytes.getShortWord(source, at, width) << spare >> spare;
+  }
+}
