@@ -1,4 +1,4 @@
-/** The commands of {@code daybreak}. */
+/** The entry point of {@code daybreak}, and its exit codes. */
 @NullMarked
 package dev.daybreak.cli;
 

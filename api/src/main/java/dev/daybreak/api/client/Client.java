@@ -1,0 +1,148 @@
+package dev.daybreak.api.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.api.Api;
+import dev.daybreak.api.Explanation;
+import dev.daybreak.api.Identity;
+import dev.daybreak.api.JobDetail;
+import dev.daybreak.api.JobList;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.NodeStatus;
+import dev.daybreak.api.PoolStatus;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.TeamSettings;
+import dev.daybreak.api.Token;
+import dev.daybreak.api.Watch;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.type.TypeReference;
+
+/**
+ * A cluster's API, for any number of threads. Each call finds the leader by itself, and throws
+ * {@link RefusedException} or {@link UnreachableException}.
+ */
+public final class Client {
+  /** How long calls keep trying while no leader answers, unless told otherwise. */
+  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
+
+  private final LeaderConnection leader;
+
+  /**
+   * Connects to nothing until the first call.
+   *
+   * @param coordinators their URLs
+   * @param authority the PEM certificate that signed theirs, for a cluster with TLS
+   */
+  public Client(
+      List<String> coordinators, String token, @Nullable Path authority, Duration patience) {
+    this.leader = new LeaderConnection(coordinators, token, authority, patience);
+  }
+
+  /** Returns once the job is durable. However often the request is repeated, it makes one job. */
+  public JobStatus submit(Submission submission) {
+    Submission keyed =
+        submission.key() == null ? submission.withKey(UUID.randomUUID().toString()) : submission;
+    return call("POST", Api.JOBS, keyed, JobStatus.class);
+  }
+
+  public JobStatus status(String id) {
+    return call("GET", route(Api.JOB, id), null, JobStatus.class);
+  }
+
+  /** The jobs' statuses, as soon as one of them has ended or {@code wait} is over. */
+  public List<JobStatus> watch(List<String> ids, Duration wait) {
+    byte[] reply = leader.send("POST", Api.WATCH, new Watch(ids, wait.toMillis()), wait);
+    return Api.JSON.readValue(reply, JobList.class).jobs();
+  }
+
+  public JobDetail detail(String id) {
+    return call("GET", route(Api.JOB_DETAIL, id), null, JobDetail.class);
+  }
+
+  public JobStatus cancel(String id) {
+    return call("POST", route(Api.JOB_CANCEL, id), Map.of(), JobStatus.class);
+  }
+
+  /** One page of jobs. {@link JobList} names the filters. */
+  public JobList jobs(Map<String, String> filters) {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    filters.forEach((name, value) -> query.add(name + "=" + encode(value)));
+    return call("GET", Api.JOBS + query, null, JobList.class);
+  }
+
+  public Explanation explain(Explanation.Request request) {
+    return call("POST", Api.EXPLAIN, request, Explanation.class);
+  }
+
+  public List<NodeStatus> nodes() {
+    return List.of(call("GET", Api.NODES, null, NodeStatus[].class));
+  }
+
+  public Identity identity() {
+    return call("GET", Api.ME, null, Identity.class);
+  }
+
+  public PoolStatus pool() {
+    return call("GET", Api.POOL, null, PoolStatus.class);
+  }
+
+  public void setDraining(String worker, boolean draining) {
+    send(draining ? "PUT" : "DELETE", route(Api.NODE_DRAIN, worker), draining ? Map.of() : null);
+  }
+
+  public void setTeam(String team, TeamSettings settings) {
+    send("PUT", route(Api.TEAM, team), settings);
+  }
+
+  public Map<String, TableDefinition> tables(String team) {
+    return Api.JSON.readValue(send("GET", route(Api.TABLES, team), null), new TypeReference<>() {});
+  }
+
+  public void declareTable(String team, String name, TableDefinition table) {
+    send("PUT", route(Api.TABLE, team, name), table);
+  }
+
+  public void dropTable(String team, String name) {
+    send("DELETE", route(Api.TABLE, team, name), null);
+  }
+
+  public Token createToken(String team) {
+    return call("POST", Api.TOKENS, new Token.Request(team), Token.class);
+  }
+
+  public List<Token> tokens() {
+    return List.of(call("GET", Api.TOKENS, null, Token[].class));
+  }
+
+  public void revokeToken(String id) {
+    send("DELETE", route(Api.TOKEN, id), null);
+  }
+
+  private <T> T call(String method, String path, @Nullable Object body, Class<T> reply) {
+    return Api.JSON.readValue(send(method, path, body), reply);
+  }
+
+  private byte[] send(String method, String path, @Nullable Object body) {
+    return leader.send(method, path, body, Duration.ZERO);
+  }
+
+  private static String route(String template, String... values) {
+    String path = template;
+    for (String value : values) {
+      path = path.replaceFirst("\\{\\w+}", encode(value));
+    }
+    return path;
+  }
+
+  private static String encode(String value) {
+    return URLEncoder.encode(value, UTF_8).replace("+", "%20");
+  }
+}

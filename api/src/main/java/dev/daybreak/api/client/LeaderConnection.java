@@ -1,0 +1,181 @@
+package dev.daybreak.api.client;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import dev.daybreak.api.Api;
+import dev.daybreak.api.ApiError;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** Repeats a request, from coordinator to coordinator, until the leader answers it. */
+final class LeaderConnection {
+  private static final int CONNECT_TIMEOUT_MS = 1000;
+  private static final Duration FIRST_REPLY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
+
+  private record Reply(int status, byte[] body) {}
+
+  private final List<String> coordinators;
+  private final String token;
+  private final @Nullable SSLSocketFactory tls;
+  private final Duration patience;
+  private volatile String lastLeader;
+
+  LeaderConnection(
+      List<String> coordinators, String token, @Nullable Path authority, Duration patience) {
+    this.coordinators = List.copyOf(coordinators);
+    this.token = token;
+    this.tls = authority == null ? null : trusting(authority);
+    this.patience = patience;
+    this.lastLeader = coordinators.getFirst();
+  }
+
+  /**
+   * The body of the leader's successful reply.
+   *
+   * @param held how long the request asks the leader to hold its reply
+   */
+  byte[] send(String method, String path, @Nullable Object body, Duration held) {
+    byte[] request = body == null ? null : encode(body);
+    long giveUpNanos = System.nanoTime() + patience.toNanos();
+    Map<String, String> troubles = new LinkedHashMap<>();
+    Duration timeout = FIRST_REPLY_TIMEOUT;
+    String target = lastLeader;
+    int turn = coordinators.indexOf(target);
+    for (int attempt = 1; ; attempt++) {
+      String hint = null;
+      try {
+        Reply reply = exchange(method, target + path, request, timeout.plus(held));
+        if (reply.status() < HTTP_BAD_REQUEST) {
+          lastLeader = target;
+          return reply.body();
+        }
+        ApiError error = Api.JSON.readValue(reply.body(), ApiError.class);
+        if (reply.status() != HTTP_UNAVAILABLE) {
+          throw new RefusedException(reply.status(), error);
+        }
+        troubles.put(target, error.message());
+        hint = target.equals(error.leader()) ? null : error.leader();
+      } catch (SocketTimeoutException e) {
+        // A paused leader should be left quickly, yet a slow request must get its time in the end.
+        timeout = timeout.plus(timeout.dividedBy(2));
+        troubles.put(target, "no reply");
+      } catch (IOException | JacksonException e) {
+        if (e.getCause() instanceof CertificateException untrusted) {
+          throw new JobException(
+              ErrorCode.ACCESS_DENIED,
+              "%s has a certificate that is not this cluster's: %s"
+                  .formatted(target, untrusted.getMessage()));
+        }
+        troubles.put(target, String.valueOf(e.getMessage()));
+      }
+      if (attempt >= coordinators.size() && System.nanoTime() - giveUpNanos > 0) {
+        throw unreachable(troubles);
+      }
+      if (attempt % (coordinators.size() + 1) == 0) {
+        LockSupport.parkNanos(PAUSE_BETWEEN_ROUNDS.toNanos());
+      }
+      // Hints do not use up a turn, so stale ones cannot keep any coordinator from being asked.
+      if (hint != null && turn >= 0 && target.equals(coordinators.get(turn))) {
+        target = hint;
+      } else {
+        turn = (turn + 1) % coordinators.size();
+        target = coordinators.get(turn);
+      }
+    }
+  }
+
+  private static byte[] encode(Object body) {
+    byte[] request = Api.JSON.writeValueAsBytes(body);
+    if (request.length > Api.MAX_REQUEST_BYTES) {
+      String message =
+          "The request has %d bytes, and the limit is %d. Shorten it."
+              .formatted(request.length, Api.MAX_REQUEST_BYTES);
+      throw new RefusedException(
+          HTTP_ENTITY_TOO_LARGE, new ApiError(ErrorCode.LIMIT_EXCEEDED.name(), message, null));
+    }
+    return request;
+  }
+
+  // HttpURLConnection, because java.net.http.HttpClient would double a command's start-up time.
+  private Reply exchange(String method, String url, byte @Nullable [] request, Duration timeout)
+      throws IOException {
+    var http = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    if (tls != null && http instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(tls);
+    }
+    http.setRequestMethod(method);
+    http.setInstanceFollowRedirects(false);
+    http.setConnectTimeout(CONNECT_TIMEOUT_MS);
+    http.setReadTimeout(Math.toIntExact(timeout.toMillis()));
+    http.setRequestProperty("Authorization", "Bearer " + token);
+    if (request != null) {
+      http.setRequestProperty("Content-Type", "application/json");
+      http.setDoOutput(true);
+      try (OutputStream out = http.getOutputStream()) {
+        out.write(request);
+      }
+    }
+    int status = http.getResponseCode();
+    try (InputStream in =
+        status < HTTP_BAD_REQUEST ? http.getInputStream() : http.getErrorStream()) {
+      byte[] body = in == null ? new byte[0] : in.readAllBytes();
+      if (body.length < http.getContentLengthLong()) {
+        throw new IOException("the reply was cut short");
+      }
+      return new Reply(status, body);
+    }
+  }
+
+  private UnreachableException unreachable(Map<String, String> troubles) {
+    StringBuilder message =
+        new StringBuilder("No leader answered for %d s.".formatted(patience.toSeconds()));
+    troubles.forEach((url, trouble) -> message.append("\n  " + url + ": " + trouble));
+    return new UnreachableException(
+        message + "\nCheck that most of the coordinators are running and can reach the store.");
+  }
+
+  private static SSLSocketFactory trusting(Path authority) {
+    try (InputStream pem = Files.newInputStream(authority)) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      trusted.setCertificateEntry(
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot read the cluster's certificate from %s: %s".formatted(authority, e));
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.daybreak.api.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.daybreak.api.Api;
+import dev.daybreak.api.ApiError;
+import dev.daybreak.api.Submission;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ClientTest {
+  private static final String JOB = "{\"id\": \"j1\", \"state\": \"running\"}";
+  private static final Submission SUBMISSION = Submission.of("SELECT 1", Map.of(), "/o.csv");
+
+  private final List<HttpServer> servers = new ArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void aSubmissionWhoseReplyIsLostIsRepeatedWithTheSameKey() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    String dying =
+        serve(
+            exchange -> {
+              keys.add(Api.JSON.readValue(exchange.getRequestBody(), Submission.class).key());
+              exchange.close();
+            });
+    String next =
+        serve(
+            exchange -> {
+              keys.add(Api.JSON.readValue(exchange.getRequestBody(), Submission.class).key());
+              reply(exchange, 200, JOB);
+            });
+
+    assertThat(client(dying, next).submit(SUBMISSION).id()).isEqualTo("j1");
+    assertThat(keys).hasSizeGreaterThan(1).doesNotContainNull().containsOnly(keys.getFirst());
+  }
+
+  @Test
+  void followersThatPointAtEachOtherDoNotHideTheLeader() throws IOException {
+    AtomicReference<String> second = new AtomicReference<>();
+    String first = serve(exchange -> redirect(exchange, second.get()));
+    second.set(serve(exchange -> redirect(exchange, first)));
+    String leader = serve(exchange -> reply(exchange, 200, JOB));
+
+    assertThat(client(first, second.get(), leader).status("j1").id()).isEqualTo("j1");
+  }
+
+  @Test
+  void aPausedLeaderIsLeftForTheNextOne() throws IOException {
+    String paused = serve(_ -> {});
+    String leader = serve(exchange -> reply(exchange, 200, JOB));
+
+    assertThat(client(paused, leader).status("j1").id()).isEqualTo("j1");
+  }
+
+  @Test
+  void aRefusalIsFinal() throws IOException {
+    String leader = serve(e -> reply(e, 400, "{\"code\": \"SYNTAX_ERROR\", \"message\": \"No.\"}"));
+    String other = serve(exchange -> reply(exchange, 200, JOB));
+
+    assertThatThrownBy(() -> client(leader, other).submit(SUBMISSION))
+        .isInstanceOf(RefusedException.class)
+        .hasMessage("No.");
+  }
+
+  @Test
+  void givingUpNamesWhatEachCoordinatorSaid() throws IOException {
+    String alone = serve(e -> reply(e, 503, "{\"code\": \"X\", \"message\": \"No majority.\"}"));
+
+    assertThatThrownBy(() -> new Client(List.of(alone), "t", null, Duration.ZERO).nodes())
+        .isInstanceOf(UnreachableException.class)
+        .hasMessageContaining(alone + ": No majority.");
+  }
+
+  @Test
+  void anIdStaysOnePathSegment() throws IOException {
+    AtomicReference<String> path = new AtomicReference<>();
+    String leader =
+        serve(
+            exchange -> {
+              path.set(exchange.getRequestURI().getRawPath());
+              reply(exchange, 200, JOB);
+            });
+
+    client(leader).status("a/b c?$1");
+    assertThat(path).hasValue("/v1/jobs/a%2Fb%20c%3F%241");
+  }
+
+  private static Client client(String... coordinators) {
+    return new Client(List.of(coordinators), "token", null, Client.DEFAULT_PATIENCE);
+  }
+
+  private String serve(HttpHandler handler) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", handler);
+    server.start();
+    servers.add(server);
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private static void redirect(HttpExchange exchange, String leader) throws IOException {
+    reply(exchange, 503, Api.JSON.writeValueAsString(new ApiError("X", "Not me.", leader)));
+  }
+
+  private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}

@@ -1,0 +1,1 @@
+"""Measures Daybreak, Spark, Comet and DuckDB on the same night, cores and store."""

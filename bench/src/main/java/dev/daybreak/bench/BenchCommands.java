@@ -1,0 +1,90 @@
+package dev.daybreak.bench;
+
+import dev.daybreak.bench.oracle.Checker;
+import dev.daybreak.bench.oracle.Oracle;
+import dev.daybreak.bench.workload.Night;
+import dev.daybreak.bench.workload.Tpch;
+import dev.daybreak.bench.workload.Workload;
+import dev.daybreak.cli.io.Terminal;
+import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The steps of a benchmark that need DuckDB. */
+@Command(
+    name = "bench",
+    description = "Prepare a benchmark's data and answers, and check outputs.",
+    subcommands = SlowStore.class)
+final class BenchCommands {
+  private static final int DUCKDB_JOBS_AT_ONCE = 4;
+
+  enum Kind {
+    NIGHT,
+    DEMO,
+    WARM_UP,
+    TPCH
+  }
+
+  @Command(name = "prepare", description = "Write a night's jobs, data and right answers.")
+  void prepare(
+      @Parameters(paramLabel = "FOLDER") Path folder,
+      @Option(
+              names = "--workload",
+              defaultValue = "NIGHT",
+              description = "night, demo, warm_up or tpch.")
+          Kind kind,
+      @Option(names = "--scale", defaultValue = "1.25") double scale,
+      @Option(names = "--seed", defaultValue = "1", description = "0 to 99999.") int seed)
+      throws IOException {
+    try (DuckDb duckDb = Oracle.open(folder)) {
+      Workload workload =
+          switch (kind) {
+            case NIGHT -> Night.create(folder, Night.Jobs.ALL, scale, seed, duckDb);
+            case DEMO -> Night.create(folder, Night.Jobs.DEMO, scale, seed, duckDb);
+            case WARM_UP -> Night.create(folder, Night.Jobs.WARM_UP, scale, seed, duckDb);
+            case TPCH -> Tpch.create(folder, scale, duckDb);
+          };
+      Oracle.answer(workload, workload.expected(), false, DUCKDB_JOBS_AT_ONCE, duckDb);
+    }
+  }
+
+  @Command(name = "check", description = "Compare a folder of outputs with the right answers.")
+  int check(
+      @Parameters(paramLabel = "FOLDER") Path folder,
+      @Parameters(paramLabel = "OUTPUTS") Path outputs,
+      @Option(names = "--match", defaultValue = "EXACT", description = "exact or rounded.")
+          Checker.Match match)
+      throws IOException {
+    Workload workload = new Workload(folder);
+    try (DuckDb duckDb = Oracle.open(folder)) {
+      Map<String, String> problems = new Checker(duckDb, match).problems(workload, outputs);
+      problems.forEach((job, problem) -> System.out.println(job + ": " + problem));
+      int passed = workload.night().jobs().size() - problems.size();
+      System.out.printf("%d passed, %d failed%n", passed, problems.size());
+      return problems.isEmpty() ? 0 : 1;
+    }
+  }
+
+  @Command(name = "duckdb", description = "Time a night on DuckDB, with sorted outputs.")
+  void duckDb(
+      @Parameters(paramLabel = "FOLDER") Path folder,
+      @Parameters(paramLabel = "OUTPUTS") Path outputs)
+      throws IOException {
+    try (DuckDb duckDb = Oracle.open(folder)) {
+      long beganNanos = System.nanoTime();
+      Map<String, Double> jobS = new LinkedHashMap<>();
+      Oracle.answer(new Workload(folder), outputs, true, DUCKDB_JOBS_AT_ONCE, duckDb)
+          .forEach((job, took) -> jobS.put(job, took.toMillis() / 1e3));
+      double makespanS = (System.nanoTime() - beganNanos) / 1e9;
+      Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+      Terminal.printJson(
+          Map.of("makespan_s", makespanS, "cpu_s", cpu.toMillis() / 1e3, "job_s", jobS));
+    }
+  }
+}

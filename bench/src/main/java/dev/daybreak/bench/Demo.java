@@ -1,0 +1,136 @@
+package dev.daybreak.bench;
+
+import dev.daybreak.api.NodeStatus;
+import dev.daybreak.api.client.Client;
+import dev.daybreak.bench.cluster.RealCluster;
+import dev.daybreak.bench.oracle.Checker;
+import dev.daybreak.bench.oracle.Oracle;
+import dev.daybreak.bench.workload.Night;
+import dev.daybreak.bench.workload.Workload;
+import dev.daybreak.cli.Exit;
+import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.cli.io.Terminal;
+import dev.daybreak.cli.io.Words;
+import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.EmbeddedS3;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** A first look: real processes, a real store, a real loss, and every answer checked. */
+@Command(name = "demo", description = "Run a small night on a local cluster, and lose a worker.")
+final class Demo implements Callable<Integer> {
+  private static final int WORKERS = 3;
+  private static final String BUCKET = "s3://demo";
+
+  @Option(names = "--stay", description = "Keep the cluster and its web UI up until Ctrl-C.")
+  boolean stay;
+
+  @Option(names = "--scale", description = "Of the data; 1 is 100 million rows (default: 0.02).")
+  double scale = 0.02;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory("daybreak-demo");
+    EmbeddedS3 store = EmbeddedS3.start(folder.resolve("store"));
+    RealCluster cluster = new RealCluster(folder.resolve("cluster"), store.environment());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, store, folder)));
+    try (DuckDb duckDb = Oracle.open(folder)) {
+      Terminal.note("1. Generating a small night in an S3 store, and its right answers by DuckDB.");
+      Workload night = Night.create(store.fileOf(BUCKET), Night.Jobs.DEMO, scale, 1, duckDb);
+      Oracle.answer(night, night.expected(), false, 2, duckDb);
+
+      Terminal.note(
+          "2. Starting 3 coordinators and %d workers, each a process.".formatted(WORKERS));
+      cluster.up(
+          "--workers", WORKERS, "--slots", 2, "--memory", "1g", "--state", BUCKET + "/state");
+      ClusterFile access = ClusterFile.read(cluster.clusterFile());
+      Terminal.note("   The web UI is at " + access.coordinators().getFirst());
+
+      Terminal.note("3. Running the night. One worker will be killed, and its disk wiped.");
+      boolean succeeded = runNight(cluster, night);
+
+      Terminal.note("4. Checking every output against DuckDB's answer.");
+      Map<String, String> problems =
+          new Checker(duckDb, Checker.Match.EXACT).problems(night, store.fileOf(BUCKET + "/out"));
+      var jobs = night.night().jobs();
+      jobs.forEach(
+          job ->
+              Terminal.print(
+                  "   " + job.name() + ": " + problems.getOrDefault(job.name(), "right")));
+      Terminal.print(
+          "%d of %d answers are right.".formatted(jobs.size() - problems.size(), jobs.size()));
+      if (stay) {
+        stayUp(cluster, access);
+      }
+      return succeeded && problems.isEmpty() ? Exit.SUCCESS : Exit.FAILED;
+    }
+  }
+
+  private static boolean runNight(RealCluster cluster, Workload night)
+      throws IOException, InterruptedException {
+    Process process =
+        cluster
+            .command(
+                "night", night.nightFile(), "--data", BUCKET + "/data", "--output", BUCKET + "/out")
+            .inheritIO()
+            .start();
+    Client client = cluster.client();
+    Optional<NodeStatus> victim = Optional.empty();
+    while (victim.isEmpty() && process.isAlive()) {
+      Thread.sleep(50);
+      victim =
+          client.nodes().stream()
+              .filter(node -> node.storedBytes() > 0 && node.tasksRunning() > 0)
+              .max(Comparator.comparing(NodeStatus::storedBytes));
+    }
+    if (victim.isEmpty()) {
+      Terminal.note("The night ended before any worker had work to lose. Try a larger --scale.");
+      return false;
+    }
+    NodeStatus lost = victim.get();
+    for (ClusterFile.Node node : cluster.nodes(NodeStatus.Role.WORKER)) {
+      if (node.name().equals(lost.name())) {
+        cluster.lose(node);
+      }
+    }
+    boolean succeeded = process.waitFor() == Exit.SUCCESS;
+    Terminal.print(
+        "On the way, %s was killed and wiped, with %d tasks running and %s of finished work."
+            .formatted(lost.name(), lost.tasksRunning(), Words.bytes(lost.storedBytes())));
+    return succeeded;
+  }
+
+  private static void stayUp(RealCluster cluster, ClusterFile access) throws InterruptedException {
+    Terminal.print(
+        """
+
+        Web UI:  %s
+        Token:   the "token" in %s
+        Shell:   export %s=%s
+        Press Ctrl-C to stop the cluster and delete everything."""
+            .formatted(
+                access.coordinators().getFirst(),
+                cluster.clusterFile(),
+                ClusterFile.VARIABLE,
+                cluster.clusterFile()));
+    Thread.currentThread().join();
+  }
+
+  private static void cleanUp(RealCluster cluster, EmbeddedS3 store, Path folder) {
+    try {
+      ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+      cluster.close();
+      store.close();
+      RealCluster.delete(folder);
+    } catch (IOException | InterruptedException e) {
+      Terminal.note("Could not clean up %s: %s".formatted(folder, e));
+    }
+  }
+}

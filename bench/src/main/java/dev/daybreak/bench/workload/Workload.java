@@ -1,0 +1,57 @@
+package dev.daybreak.bench.workload;
+
+import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.cli.night.NightFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
+
+/**
+ * A folder that holds a night: {@code night.json}, {@code sql/}, its data and its right answers.
+ */
+public record Workload(Path folder) {
+  /** One job, before it is written out. */
+  record Job(String name, String team, String sql, double submitAtS) {}
+
+  public Path nightFile() {
+    return folder.resolve("night.json");
+  }
+
+  /** Holds one folder of Parquet files for each table. */
+  public Path data() {
+    return folder.resolve("data");
+  }
+
+  /** Holds {@code JOB.parquet} for each job. */
+  public Path expected() {
+    return folder.resolve("expected");
+  }
+
+  public NightFile night() {
+    return NightFile.read(nightFile());
+  }
+
+  public String sql(NightFile.Job job) throws IOException {
+    return Files.readString(folder.resolve(job.sql()));
+  }
+
+  void write(List<String> tables, List<Job> jobs) throws IOException {
+    Files.createDirectories(folder.resolve("sql"));
+    Files.createDirectories(data());
+    Map<String, JsonNode> declarations = new LinkedHashMap<>();
+    tables.forEach(table -> declarations.put(table, StringNode.valueOf(table)));
+    List<NightFile.Job> entries = new ArrayList<>();
+    for (Job job : jobs) {
+      String sqlFile = "sql/" + job.name() + ".sql";
+      Files.writeString(folder.resolve(sqlFile), job.sql());
+      entries.add(new NightFile.Job(job.name(), job.team(), sqlFile, job.submitAtS(), null));
+    }
+    Files.writeString(nightFile(), UserFiles.json(new NightFile(declarations, entries)));
+  }
+}

@@ -1,0 +1,78 @@
+package dev.daybreak.cli.command;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.cli.Exit;
+import dev.daybreak.cli.io.Terminal;
+import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.cli.io.Words;
+import dev.daybreak.cli.night.NightReport;
+import dev.daybreak.cli.night.NightRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "night", description = "Submit a night's jobs on time, and wait for them all.")
+public final class NightCommand implements Callable<Integer> {
+  enum Format {
+    PARQUET,
+    CSV
+  }
+
+  @Parameters(paramLabel = "NIGHT.json")
+  Path nightFile;
+
+  @Option(names = "--data", required = true, paramLabel = "URL", description = "Holds the tables.")
+  String data;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "URL",
+      description = "Each job writes <output>/<name>.<format>.")
+  String output;
+
+  @Option(names = "--format", description = "parquet (the default) or csv.")
+  Format format = Format.PARQUET;
+
+  @Option(names = "--overwrite", description = "Replace outputs that exist.")
+  boolean overwrite;
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Write the report here, as JSON.")
+  @Nullable Path reportFile;
+
+  @Mixin ClusterOption cluster;
+  @Mixin JsonOption json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (reportFile != null && !Files.isDirectory(UserFiles.folderOf(reportFile))) {
+      throw UserFiles.invalid("The folder of --report %s does not exist.".formatted(reportFile));
+    }
+    var places =
+        new NightRun.Places(
+            nightFile, data, UserFiles.absolute(output), Words.lowerCase(format), overwrite);
+    NightRun night = new NightRun(cluster.connect(), places);
+    NightReport report = night.run();
+    if (reportFile != null) {
+      Files.writeString(reportFile, UserFiles.json(report));
+    }
+    long succeeded = report.jobs().stream().filter(j -> j.state() == JobState.SUCCEEDED).count();
+    json.print(
+        report,
+        () ->
+            Terminal.print(
+                "%d of %d jobs succeeded in %s."
+                    .formatted(
+                        succeeded, report.jobs().size(), Words.seconds(report.makespanS()))));
+    if (succeeded == report.jobs().size()) {
+      return Exit.SUCCESS;
+    }
+    return night.anyRefused() ? Exit.REFUSED : Exit.FAILED;
+  }
+}

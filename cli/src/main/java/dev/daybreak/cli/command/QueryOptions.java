@@ -1,0 +1,66 @@
+package dev.daybreak.cli.command;
+
+import dev.daybreak.api.Parameter;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.cli.io.UserFiles;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** The options that give a query its tables and parameters. */
+final class QueryOptions {
+  @Option(
+      names = "--table",
+      paramLabel = "NAME=URL",
+      description = "A file, folder or glob, as s3://... or a local path. Repeat for each table.")
+  private List<String> tables = new ArrayList<>();
+
+  @Option(
+      names = "--column",
+      paramLabel = "TABLE.COLUMN=TYPE",
+      description = "Declare a column of a table, in place of inferring it. Repeat, in order.")
+  private Map<String, String> columns = new LinkedHashMap<>();
+
+  @Option(
+      names = "--param",
+      paramLabel = "NAME[:TYPE]=VALUE",
+      description = "The value of the SQL's :NAME, such as day:DATE=2026-01-31.")
+  private Map<String, String> parameters = new LinkedHashMap<>();
+
+  Map<String, TableDefinition> tables() {
+    Map<String, TableDefinition> definitions = new LinkedHashMap<>();
+    for (String table : tables) {
+      String[] parts = table.split("=", 2);
+      if (parts.length < 2 || parts[0].isEmpty() || parts[1].isEmpty()) {
+        throw UserFiles.invalid("Write --table NAME=URL, not --table %s.".formatted(table));
+      }
+      String url = UserFiles.absolute(parts[1]);
+      var definition = new TableDefinition(url, null, new LinkedHashMap<>(), Map.of());
+      if (definitions.put(parts[0], definition) != null) {
+        throw UserFiles.invalid("--table gives %s twice.".formatted(parts[0]));
+      }
+    }
+    columns.forEach(
+        (column, type) -> {
+          String[] parts = column.split("\\.", 2);
+          TableDefinition table = definitions.get(parts[0]);
+          if (table == null || parts.length < 2) {
+            throw UserFiles.invalid("%s is not TABLE.COLUMN of any --table.".formatted(column));
+          }
+          table.columns().put(parts[1], type);
+        });
+    return definitions;
+  }
+
+  Map<String, Parameter> parameters() {
+    Map<String, Parameter> bound = new LinkedHashMap<>();
+    parameters.forEach(
+        (declaration, value) -> {
+          String[] parts = declaration.split(":", 2);
+          bound.put(parts[0], new Parameter(parts.length < 2 ? null : parts[1], value));
+        });
+    return bound;
+  }
+}

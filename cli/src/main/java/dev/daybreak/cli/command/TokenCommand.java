@@ -1,0 +1,57 @@
+package dev.daybreak.cli.command;
+
+import dev.daybreak.api.Token;
+import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.cli.io.Terminal;
+import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.cli.io.Words;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "token", description = "Make, list and revoke teams' tokens.")
+public final class TokenCommand {
+  @Command(name = "create", description = "Write a cluster.json that acts for one team only.")
+  void create(
+      @Parameters(paramLabel = "TEAM") String team,
+      @Option(names = "--output", required = true, paramLabel = "FILE") Path output,
+      @Mixin ClusterOption cluster)
+      throws IOException {
+    ClusterFile own = ClusterFile.read(cluster.file());
+    if (Files.exists(output) || !Files.isDirectory(UserFiles.folderOf(output))) {
+      throw UserFiles.invalid("--output must be a new file in a folder that exists.");
+    }
+    String authority = null;
+    if (own.authority() != null) {
+      authority = output.getFileName() + ".pem";
+      Files.copy(cluster.file().resolveSibling(own.authority()), output.resolveSibling(authority));
+    }
+    Token token = cluster.connect().createToken(team);
+    String secret = Objects.requireNonNull(token.secret());
+    UserFiles.writePrivateJson(
+        output,
+        new ClusterFile(ClusterFile.VERSION, own.coordinators(), secret, authority, List.of()));
+    Terminal.print(token.id());
+  }
+
+  @Command(name = "list", description = "List the tokens, without their secrets.")
+  void list(@Mixin ClusterOption cluster, @Mixin JsonOption json) {
+    List<Token> tokens = cluster.connect().tokens();
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("ID", "TEAM", "CREATED"));
+    tokens.forEach(t -> rows.add(List.of(t.id(), t.team(), Words.time(t.createdAt()))));
+    json.print(tokens, () -> Terminal.printTable(rows));
+  }
+
+  @Command(name = "revoke", description = "Stop a token from working.")
+  void revoke(@Parameters(paramLabel = "ID") String id, @Mixin ClusterOption cluster) {
+    cluster.connect().revokeToken(id);
+  }
+}

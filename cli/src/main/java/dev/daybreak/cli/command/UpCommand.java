@@ -1,0 +1,59 @@
+package dev.daybreak.cli.command;
+
+import dev.daybreak.cli.Exit;
+import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.cli.io.Terminal;
+import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "up", description = "Start a local cluster, or restart its nodes that are down.")
+public final class UpCommand implements Callable<Integer> {
+  @Option(names = "--dir", required = true, description = "Holds the nodes' state and logs.")
+  Path dir;
+
+  @Option(names = "--workers", description = "Worker processes; needed the first time.")
+  @Nullable Integer workers;
+
+  @Mixin WorkerOptions worker;
+
+  @Option(names = "--coordinators", description = "1, 3 (the default), 5 or 7.")
+  @Nullable Integer coordinators;
+
+  @Option(
+      names = "--state",
+      paramLabel = "URL",
+      description = "Where the cluster keeps its own records; by default a folder in --dir.")
+  @Nullable String state;
+
+  @Mixin JsonOption json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalCluster cluster = new LocalCluster(dir);
+    String stateUrl = state == null ? null : UserFiles.absolute(state);
+    List<ClusterFile.Node> started =
+        cluster.up(
+            new LocalCluster.Shape(
+                workers, worker.slots(), worker.memory(), coordinators, stateUrl));
+    String ui = ClusterFile.read(cluster.clusterFile()).coordinators().getFirst();
+    Terminal.note("Started %d nodes. The web UI is at %s".formatted(started.size(), ui));
+    json.print(
+        Map.of("cluster", cluster.clusterFile().toString(), "ui", ui, "started", started),
+        () ->
+            Terminal.print(
+                "export %s='%s'"
+                    .formatted(
+                        ClusterFile.VARIABLE,
+                        cluster.clusterFile().toString().replace("'", "'\\''"))));
+    return Exit.SUCCESS;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.daybreak.cli.command;
+
+import dev.daybreak.cli.node.NodeJvm;
+import dev.daybreak.cli.node.PoolConfig;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "worker", description = "Run one worker in the foreground.")
+public final class WorkerCommand implements Callable<Integer> {
+  @Mixin NodeOptions node;
+
+  @Option(
+      names = "--host",
+      description = "The name or address at which other workers reach it; by default loopback.")
+  String host = "127.0.0.1";
+
+  @Mixin WorkerOptions worker;
+
+  @Override
+  public Integer call() throws IOException {
+    var settings = PoolConfig.read(node.config()).workers().with(worker.slots(), worker.memory());
+    return NodeOptions.become(
+        NodeJvm.worker(node.config(), node.name(), node.dir(), host, settings));
+  }
+}

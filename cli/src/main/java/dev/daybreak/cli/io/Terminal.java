@@ -1,0 +1,46 @@
+package dev.daybreak.cli.io;
+
+import dev.daybreak.api.Api;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Results go to standard output, and everything else to standard error. */
+public final class Terminal {
+  /** Control characters in a job's name or a data value must not drive the reader's terminal. */
+  private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}&&[^\n\t]]");
+
+  private Terminal() {}
+
+  public static void print(String result) {
+    System.out.println(harmless(result));
+  }
+
+  public static void printJson(Object result) {
+    System.out.println(Api.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(result));
+  }
+
+  /** Prints rows of cells in aligned columns. */
+  public static void printTable(List<List<String>> rows) {
+    int[] widths = new int[rows.getFirst().size()];
+    for (List<String> row : rows) {
+      for (int i = 0; i < widths.length; i++) {
+        widths[i] = Math.max(widths[i], row.get(i).length());
+      }
+    }
+    for (List<String> row : rows) {
+      StringBuilder line = new StringBuilder();
+      for (int i = 0; i < widths.length; i++) {
+        line.append(row.get(i)).repeat(' ', widths[i] - row.get(i).length() + 2);
+      }
+      print(line.toString().stripTrailing());
+    }
+  }
+
+  public static void note(String message) {
+    System.err.println(harmless(message));
+  }
+
+  static String harmless(String text) {
+    return CONTROLS.matcher(text).replaceAll("?");
+  }
+}

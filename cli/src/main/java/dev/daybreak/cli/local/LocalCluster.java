@@ -1,0 +1,195 @@
+package dev.daybreak.cli.local;
+
+import static dev.daybreak.cli.io.UserFiles.invalid;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.daybreak.api.NodeStatus.Role;
+import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.cli.io.ClusterFile.Node;
+import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.cli.node.NodeJvm;
+import dev.daybreak.cli.node.PoolConfig;
+import dev.daybreak.cli.node.Size;
+import dev.daybreak.coordinator.CoordinatorConfig.Member;
+import dev.daybreak.wire.NodeCredentials;
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster in one folder: {@code pool.json}, {@code cluster.json}, a folder a node, and logs. */
+public final class LocalCluster {
+  private static final String HOST = "127.0.0.1";
+  private static final int DEFAULT_COORDINATORS = 3;
+  private static final PoolConfig.Workers DEFAULT_WORKERS =
+      new PoolConfig.Workers(2, Size.parse("4g"), null, 0);
+  private static final int MAX_WORKERS = 1000;
+  private static final Duration RESTART_WAIT = Duration.ofSeconds(28);
+  private static final Duration FIRST_START_WAIT = Duration.ofSeconds(90);
+  private static final Duration STOP_WAIT = Duration.ofSeconds(3);
+
+  /** What {@code up} was asked for. What is null stays as it is, or takes its default. */
+  public record Shape(
+      @Nullable Integer workers,
+      @Nullable Integer slots,
+      @Nullable Size memory,
+      @Nullable Integer coordinators,
+      @Nullable String state) {}
+
+  private final Path dir;
+
+  public LocalCluster(Path dir) {
+    this.dir = dir.toAbsolutePath().normalize();
+  }
+
+  public Path clusterFile() {
+    return dir.resolve(ClusterFile.NAME);
+  }
+
+  /** Starts the nodes that are not running, waits for them, and returns them. */
+  public List<Node> up(Shape shape) throws IOException, InterruptedException {
+    boolean first = !Files.exists(clusterFile());
+    if (first && shape.workers() == null) {
+      throw invalid("%s holds no cluster. To make one, add --workers N --slots S.".formatted(dir));
+    }
+    Files.createDirectories(dir.resolve("logs"));
+    List<Node> started;
+    try (FileChannel lock = FileChannel.open(dir.resolve("lock"), CREATE, WRITE)) {
+      lock.lock(); // Two restarts at once must not both start the same node.
+      started = startMissing(shape);
+    }
+    Readiness readiness = new Readiness(this, started);
+    if (!first) {
+      readiness.await(RESTART_WAIT, false);
+      return started;
+    }
+    try {
+      readiness.await(FIRST_START_WAIT.plusSeconds(started.size()), true);
+    } catch (RuntimeException e) {
+      down();
+      throw e;
+    }
+    return started;
+  }
+
+  /** Stops every node. Their folders stay, so {@link #up} brings the same cluster back. */
+  public void down() throws InterruptedException {
+    if (!Files.exists(clusterFile())) {
+      throw invalid("%s holds no cluster.".formatted(dir));
+    }
+    List<Node> nodes = nodes();
+    nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
+    long killAtNanos = System.nanoTime() + STOP_WAIT.toNanos();
+    while (nodes.stream().anyMatch(node -> node.process().isPresent())) {
+      Thread.sleep(20);
+      if (System.nanoTime() - killAtNanos > 0) {
+        nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+      }
+    }
+  }
+
+  Path log(String node) {
+    return dir.resolve("logs").resolve(node + ".log");
+  }
+
+  private List<Node> nodes() {
+    return Files.exists(clusterFile()) ? ClusterFile.read(clusterFile()).nodes() : List.of();
+  }
+
+  private List<Node> startMissing(Shape shape) throws IOException {
+    List<Node> before = nodes();
+    int had = (int) before.stream().filter(node -> node.role() == Role.WORKER).count();
+    int workers = shape.workers() == null ? had : shape.workers();
+    if (workers < Math.max(1, had) || workers > MAX_WORKERS) {
+      throw invalid(
+          "--workers must be from %d to %d here.".formatted(Math.max(1, had), MAX_WORKERS));
+    }
+    PoolConfig pool = configure(shape);
+    List<Node> wanted = new ArrayList<>();
+    pool.coordinators().forEach(member -> wanted.add(unstarted(member.name(), Role.COORDINATOR)));
+    for (int i = 1; i <= workers; i++) {
+      wanted.add(unstarted("worker-" + i, Role.WORKER));
+    }
+    List<Node> after = new ArrayList<>();
+    for (Node node : wanted) {
+      Optional<Node> running =
+          before.stream()
+              .filter(old -> old.name().equals(node.name()) && old.process().isPresent())
+              .findAny();
+      after.add(running.isPresent() ? running.get() : start(node, pool));
+    }
+    UserFiles.writePrivateJson(clusterFile(), pool.clusterFile(null, after));
+    return after.stream().filter(node -> !before.contains(node)).toList();
+  }
+
+  private Node unstarted(String name, Role role) {
+    return new Node(name, role, 0, dir.resolve("nodes").resolve(name).toString());
+  }
+
+  private Node start(Node node, PoolConfig pool) throws IOException {
+    Path home = Files.createDirectories(Path.of(node.dir()));
+    List<String> java =
+        switch (node.role()) {
+          case COORDINATOR -> NodeJvm.coordinator(poolFile(), node.name(), home);
+          case WORKER -> NodeJvm.worker(poolFile(), node.name(), home, HOST, pool.workers());
+        };
+    // nohup becomes the JVM, under the same pid, and lets it outlive this terminal.
+    Process process =
+        new ProcessBuilder(Stream.concat(Stream.of("nohup"), java.stream()).toList())
+            .directory(dir.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node.name()).toFile()))
+            .start();
+    return new Node(node.name(), node.role(), process.pid(), node.dir());
+  }
+
+  private Path poolFile() {
+    return dir.resolve("pool.json");
+  }
+
+  private PoolConfig configure(Shape shape) throws IOException {
+    PoolConfig pool = Files.exists(poolFile()) ? PoolConfig.read(poolFile()) : create(shape);
+    if ((shape.state() != null && !shape.state().equals(pool.state()))
+        || (shape.coordinators() != null && shape.coordinators() != pool.coordinators().size())) {
+      throw invalid(
+          "The cluster in %s has %d coordinators and its state in %s. Use a new --dir for others."
+              .formatted(dir, pool.coordinators().size(), pool.state()));
+    }
+    PoolConfig changed = pool.with(pool.workers().with(shape.slots(), shape.memory()));
+    UserFiles.writePrivateJson(poolFile(), changed);
+    return changed;
+  }
+
+  private PoolConfig create(Shape shape) throws IOException {
+    int count = shape.coordinators() == null ? DEFAULT_COORDINATORS : shape.coordinators();
+    PoolConfig.checkCoordinatorCount(count);
+    PoolConfig.Workers workers = DEFAULT_WORKERS.with(shape.slots(), shape.memory());
+    Iterator<Integer> ports = FreePorts.find(3 * count).iterator();
+    List<Member> members = new ArrayList<>();
+    for (int i = 1; i <= count; i++) {
+      members.add(new Member("coordinator-" + i, HOST, ports.next(), ports.next(), ports.next()));
+    }
+    Path credentials = dir.resolve("credentials");
+    NodeCredentials.create(credentials, List.of());
+    return new PoolConfig(
+        PoolConfig.VERSION,
+        credentials.toString(),
+        shape.state() == null ? dir.resolve("state").toString() : shape.state(),
+        members,
+        workers,
+        List.of("/"),
+        Stream.of("nodes", "logs", "pool.json", ClusterFile.NAME)
+            .map(name -> dir.resolve(name).toString())
+            .toList());
+  }
+}

@@ -1,0 +1,31 @@
+package dev.daybreak.cli.night;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.SlotSeconds;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a night went. Times count from the first submission, by the client's clock.
+ *
+ * @param slotS of the whole pool during the night; null if the leader could not be asked
+ */
+public record NightReport(
+    @JsonProperty("makespan_s") double makespanS,
+    List<Job> jobs,
+    @JsonProperty("slot_s") @Nullable SlotSeconds slotS) {
+  /**
+   * One job's end.
+   *
+   * @param id null if the job was never acknowledged
+   * @param finishedS when the client learnt of the end
+   */
+  public record Job(
+      String name,
+      @Nullable String id,
+      JobState state,
+      @Nullable String reason,
+      @JsonProperty("submitted_s") double submittedS,
+      @JsonProperty("finished_s") double finishedS) {}
+}

@@ -1,0 +1,229 @@
+package dev.daybreak.cli.night;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.SlotSeconds;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.RefusedException;
+import dev.daybreak.api.client.UnreachableException;
+import dev.daybreak.cli.io.Progress;
+import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.cli.io.Words;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Submits each job of a night at its time, and follows them all to their ends. */
+public final class NightRun {
+  private static final int SUBMITTERS = 64;
+  private static final int MAX_WATCHED = 500;
+  private static final int MAX_SHOWN = 10;
+  private static final Duration BETWEEN_WATCHES = Duration.ofMillis(10);
+
+  /** Where the night reads and writes. {@code extension} gives the outputs' format. */
+  public record Places(
+      Path nightFile, String dataUrl, String outputUrl, String extension, boolean overwrite) {}
+
+  private record Live(NightFile.Job job, double submittedS, JobStatus status) {}
+
+  private final Client client;
+  private final Places places;
+  private final NightFile night;
+  private final Map<String, TableDefinition> tables;
+  private final Map<String, String> sqlByFile = new HashMap<>();
+  private final Progress progress = new Progress();
+
+  // Guarded by this. A job is in neither until it has been acknowledged or refused.
+  private final Map<String, Live> liveById = new LinkedHashMap<>();
+  private final Map<String, NightReport.Job> endedByName = new HashMap<>();
+  private boolean anyRefused;
+
+  private long beganNanos;
+
+  /** Reads every file now, so that a mistake in one stops the night before it begins. */
+  public NightRun(Client client, Places places) {
+    this.client = client;
+    this.places = places;
+    this.night = NightFile.read(places.nightFile());
+    this.tables = night.tablesBelow(places.dataUrl());
+    for (NightFile.Job job : night.jobs()) {
+      sqlByFile.computeIfAbsent(
+          job.sql(), file -> UserFiles.readText(places.nightFile().resolveSibling(file)));
+    }
+  }
+
+  public NightReport run() throws InterruptedException {
+    SlotSeconds before = client.pool().slotS();
+    double firstS = night.jobs().stream().mapToDouble(NightFile.Job::submitAtS).min().orElse(0);
+    try (progress;
+        ScheduledExecutorService submitters =
+            Executors.newScheduledThreadPool(SUBMITTERS, Thread.ofVirtual().factory())) {
+      progress.event("Submitting %d jobs.".formatted(night.jobs().size()));
+      beganNanos = System.nanoTime();
+      Instant began = Instant.now();
+      for (NightFile.Job job : night.jobs()) {
+        long delayNanos = nanos(job.submitAtS() - firstS - elapsedS());
+        var _ = submitters.schedule(() -> submit(job, began), delayNanos, TimeUnit.NANOSECONDS);
+      }
+      try {
+        follow();
+      } finally {
+        submitters.shutdownNow();
+      }
+    }
+    List<NightReport.Job> jobs =
+        night.jobs().stream()
+            .map(job -> Objects.requireNonNull(endedByName.get(job.name())))
+            .toList();
+    double makespanS = jobs.stream().mapToDouble(NightReport.Job::finishedS).max().orElse(0);
+    return new NightReport(makespanS, jobs, slotTimeSince(before));
+  }
+
+  /** Whether the cluster refused any submission. */
+  public synchronized boolean anyRefused() {
+    return anyRefused;
+  }
+
+  private void submit(NightFile.Job job, Instant began) {
+    double submittedS = elapsedS();
+    try {
+      Submission submission =
+          new Submission(
+              Objects.requireNonNull(sqlByFile.get(job.sql())),
+              tables,
+              Map.of(),
+              NightFile.below(places.outputUrl(), job.name() + "." + places.extension()),
+              places.overwrite(),
+              job.team(),
+              job.name(),
+              null,
+              job.deadlineS() == null ? null : began.plusNanos(nanos(job.deadlineS())),
+              List.of());
+      update(new Live(job, submittedS, client.submit(submission)));
+    } catch (RuntimeException e) {
+      synchronized (this) {
+        anyRefused |= e instanceof RefusedException refusal && refusal.blamesRequest();
+        end(
+            new NightReport.Job(
+                job.name(), null, JobState.FAILED, e.getMessage(), submittedS, elapsedS()));
+      }
+    }
+  }
+
+  private void follow() throws InterruptedException {
+    while (!isOver()) {
+      Map<String, Live> watched = oldestLive();
+      if (!watched.isEmpty()) {
+        try {
+          for (JobStatus status : client.watch(List.copyOf(watched.keySet()), Progress.REFRESH)) {
+            Live last = Objects.requireNonNull(watched.get(status.id()));
+            update(new Live(last.job(), last.submittedS(), status));
+          }
+        } catch (UnreachableException e) {
+          progress.event(e.getMessage() + "\nThe jobs are safe. Still waiting for them.");
+        }
+      }
+      progress.show(picture());
+      Thread.sleep(watched.isEmpty() ? BETWEEN_WATCHES.multipliedBy(2) : BETWEEN_WATCHES);
+    }
+  }
+
+  private synchronized boolean isOver() {
+    return endedByName.size() == night.jobs().size();
+  }
+
+  private synchronized Map<String, Live> oldestLive() {
+    Map<String, Live> oldest = new LinkedHashMap<>();
+    liveById.values().stream().limit(MAX_WATCHED).forEach(l -> oldest.put(l.status().id(), l));
+    return oldest;
+  }
+
+  private synchronized void update(Live live) {
+    JobStatus status = live.status();
+    liveById.put(status.id(), live);
+    if (status.state().ended()) {
+      liveById.remove(status.id());
+      String name = live.job().name();
+      end(
+          new NightReport.Job(
+              name, status.id(), status.state(), status.reason(), live.submittedS(), elapsedS()));
+    }
+  }
+
+  private synchronized void end(NightReport.Job job) {
+    endedByName.put(job.name(), job);
+    if (job.state() != JobState.SUCCEEDED || !progress.isLive()) {
+      String reason = job.reason() == null ? "" : ": " + job.reason();
+      progress.event(
+          "%8s  %s %s%s"
+              .formatted(Words.seconds(job.finishedS()), job.name(), job.state(), reason));
+    }
+  }
+
+  private synchronized List<String> picture() {
+    int total = night.jobs().size();
+    double partDone = liveById.values().stream().mapToDouble(l -> l.status().progress()).sum();
+    int tasks = liveById.values().stream().mapToInt(l -> l.status().tasksRunning()).sum();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "%8s  %s %d of %d jobs done, %d tasks running"
+            .formatted(
+                Words.seconds(elapsedS()),
+                Progress.bar((endedByName.size() + partDone) / total),
+                endedByName.size(),
+                total,
+                tasks));
+    liveById.values().stream()
+        .sorted(Comparator.comparing(live -> live.status().tasksRunning() == 0))
+        .limit(MAX_SHOWN)
+        .map(
+            live ->
+                "%8s  %s %s %s"
+                    .formatted(
+                        Words.percent(live.status().progress()),
+                        Progress.bar(live.status().progress()),
+                        live.job().name(),
+                        Words.state(live.status())))
+        .forEach(lines::add);
+    return lines;
+  }
+
+  private @Nullable SlotSeconds slotTimeSince(SlotSeconds before) {
+    try {
+      SlotSeconds after = client.pool().slotS();
+      return new SlotSeconds(
+          rounded(after.useful() - before.useful()),
+          rounded(after.recomputed() - before.recomputed()),
+          rounded(after.discarded() - before.discarded()),
+          rounded(after.waiting() - before.waiting()),
+          rounded(after.idle() - before.idle()));
+    } catch (UnreachableException _) {
+      return null;
+    }
+  }
+
+  private double elapsedS() {
+    return rounded((System.nanoTime() - beganNanos) / 1e9);
+  }
+
+  private static double rounded(double seconds) {
+    return Math.round(seconds * 1e3) / 1e3;
+  }
+
+  private static long nanos(double seconds) {
+    return (long) (seconds * 1e9);
+  }
+}

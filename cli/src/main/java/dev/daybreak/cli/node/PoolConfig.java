@@ -1,0 +1,142 @@
+package dev.daybreak.cli.node;
+
+import static dev.daybreak.cli.io.UserFiles.invalid;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.coordinator.CoordinatorConfig;
+import dev.daybreak.coordinator.CoordinatorConfig.Member;
+import dev.daybreak.wire.NodeCredentials;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pool's one configuration file, which is the same on every node.
+ *
+ * @param credentials the folder that {@code daybreak credentials} fills, relative to the file
+ * @param state where the cluster keeps its own records in the store
+ * @param allowed the local folders that jobs may read and write
+ * @param denied folders, local or in the store, that they may not
+ */
+public record PoolConfig(
+    int version,
+    @JsonProperty(required = true) String credentials,
+    @JsonProperty(required = true) String state,
+    List<Member> coordinators,
+    @JsonProperty(required = true) Workers workers,
+    List<String> allowed,
+    List<String> denied) {
+  public static final int VERSION = 1;
+
+  private static final int MAX_PORT = 65_535;
+
+  /**
+   * What each worker has, unless its command line says otherwise.
+   *
+   * @param disk the most that its runs may take; by default, what the disk has
+   * @param port where it serves runs; by default, any free one
+   */
+  public record Workers(
+      @JsonProperty(required = true) int slots,
+      @JsonProperty(required = true) Size memory,
+      @Nullable Size disk,
+      int port) {
+    public Workers {
+      if (slots < 1 || port < 0 || port > MAX_PORT) {
+        throw invalid("A worker needs at least one slot, and a port up to 65535.");
+      }
+      WorkerMemory.check(memory);
+    }
+
+    public Workers with(@Nullable Integer newSlots, @Nullable Size newMemory) {
+      return new Workers(
+          newSlots == null ? slots : newSlots, newMemory == null ? memory : newMemory, disk, port);
+    }
+  }
+
+  public PoolConfig {
+    if (version != VERSION) {
+      throw invalid("\"version\" must be %d for this Daybreak.".formatted(VERSION));
+    }
+    checkCoordinatorCount(coordinators.size());
+    Set<String> addresses = new HashSet<>();
+    for (Member member : coordinators) {
+      int[] ports = {member.raftPort(), member.workerPort(), member.httpPort()};
+      if (member.name() == null
+          || member.host() == null
+          || !IntStream.of(ports)
+              .allMatch(p -> p > 0 && p <= MAX_PORT && addresses.add(member.host() + ":" + p))) {
+        throw invalid(
+            "Each coordinator needs a name, a host, and a raft_port, worker_port and http_port of"
+                + " its own.");
+      }
+    }
+    for (String folder : allowed) {
+      if (!Path.of(folder).isAbsolute()) {
+        throw invalid("The allowed folder %s must be an absolute path.".formatted(folder));
+      }
+    }
+  }
+
+  public static void checkCoordinatorCount(int count) {
+    if (count % 2 != 1 || count > 7) {
+      throw invalid("A cluster has 1, 3, 5 or 7 coordinators, not %d.".formatted(count));
+    }
+  }
+
+  /** Reads and checks the file, and makes its relative paths absolute. */
+  public static PoolConfig read(Path file) {
+    PoolConfig pool = UserFiles.readJson(file, PoolConfig.class);
+    Path folder = UserFiles.folderOf(file);
+    return new PoolConfig(
+        pool.version,
+        folder.resolve(pool.credentials).toString(),
+        pool.state.contains("://") ? pool.state : folder.resolve(pool.state).toString(),
+        pool.coordinators,
+        pool.workers,
+        pool.allowed,
+        pool.denied);
+  }
+
+  public PoolConfig with(Workers newWorkers) {
+    return new PoolConfig(version, credentials, state, coordinators, newWorkers, allowed, denied);
+  }
+
+  public NodeCredentials loadCredentials() {
+    return NodeCredentials.load(Path.of(credentials));
+  }
+
+  CoordinatorConfig coordinator(String name, Path dir) {
+    NodeCredentials secrets = loadCredentials();
+    return new CoordinatorConfig(
+        name,
+        dir,
+        coordinators,
+        state,
+        secrets.derive("node"),
+        secrets.derive("operator token"),
+        allowed,
+        Stream.concat(denied.stream(), Stream.of(credentials)).toList(),
+        null);
+  }
+
+  List<InetSocketAddress> coordinatorsForWorkers() {
+    return coordinators.stream()
+        .map(member -> new InetSocketAddress(member.host(), member.workerPort()))
+        .toList();
+  }
+
+  /** What an operator's client needs. */
+  public ClusterFile clusterFile(@Nullable String authority, List<ClusterFile.Node> nodes) {
+    CoordinatorConfig any = coordinator(coordinators.getFirst().name(), Path.of(credentials));
+    List<String> urls = coordinators.stream().map(any::url).toList();
+    return new ClusterFile(ClusterFile.VERSION, urls, any.operatorToken(), authority, nodes);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.daybreak.cli.node;
+
+import dev.daybreak.cli.io.UserFiles;
+
+/** Divides the one number that bounds a worker process among the things that take memory. */
+record WorkerMemory(Size total) {
+  private static final Size LEAST = new Size(256);
+
+  /** Classes, compiled code, thread stacks and the JVM's own heap. */
+  private static final long JVM_BYTES = 140L << 20;
+
+  /** Direct buffers of sockets and files. */
+  private static final long IO_BYTES = 32L << 20;
+
+  static void check(Size total) {
+    if (total.mebibytes() < LEAST.mebibytes()) {
+      throw UserFiles.invalid("A worker needs at least %s of memory.".formatted(LEAST));
+    }
+  }
+
+  /** What is left once the JVM, and the collector's tables of about 4%, are paid for. */
+  private long usableBytes() {
+    return (total.bytes() - JVM_BYTES) / 100 * 96;
+  }
+
+  long fetchBytes() {
+    return usableBytes() / 5;
+  }
+
+  long directBytes() {
+    return fetchBytes() + IO_BYTES + usableBytes() / 50;
+  }
+
+  long heapBytes() {
+    return usableBytes() - fetchBytes() - usableBytes() / 50;
+  }
+
+  /** Operators' memory must fit the old generation, which is two thirds of the heap. */
+  long poolBytes() {
+    return heapBytes() / 2;
+  }
+}

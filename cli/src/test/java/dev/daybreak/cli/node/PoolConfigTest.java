@@ -1,0 +1,67 @@
+package dev.daybreak.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.api.NodeStatus;
+import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.plan.JobException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PoolConfigTest {
+  private static final Path SAMPLES = Path.of("src/test/resources/samples").toAbsolutePath();
+
+  @TempDir Path folder;
+
+  @Test
+  void opensTheSavedSamples() {
+    PoolConfig pool = PoolConfig.read(SAMPLES.resolve("pool-v1.json"));
+    assertThat(pool.credentials()).isEqualTo(SAMPLES.resolve("credentials").toString());
+    assertThat(pool.workers().memory().bytes()).isEqualTo(28L << 30);
+    assertThat(pool.coordinators().getLast().raftPort()).isEqualTo(7402);
+
+    ClusterFile cluster = ClusterFile.read(SAMPLES.resolve("cluster-v1.json"));
+    assertThat(cluster.nodes().getFirst().role()).isEqualTo(NodeStatus.Role.WORKER);
+    assertThat(cluster.toString()).doesNotContain(cluster.token());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "slots"        | "slot"             | slots
+          "disk"         | "disc"             | at .workers.disc: there is no such key
+          28g            | 28                 | Write 512m or 4g
+          28g            | 64m                | at least 256m
+          "version": 1   | "version": 2       | must be 1
+          7402           | 7401               | of its own
+          "allowed": []  | "allowed": ["dat"] | absolute path
+          "denied": []   | "denied": [        | pool.json
+          """)
+  void aMistakeIsNamed(String right, String wrong, String message) throws IOException {
+    String text = Files.readString(SAMPLES.resolve("pool-v1.json")).replace(right, wrong);
+    Path file = Files.writeString(folder.resolve("pool.json"), text);
+
+    assertThatThrownBy(() -> PoolConfig.read(file))
+        .isInstanceOf(JobException.class)
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"256m", "512MB", "1.5g", "4GiB", "1t"})
+  void aWorkersPartsFitItsMemory(String size) {
+    WorkerMemory memory = new WorkerMemory(Size.parse(size));
+
+    assertThat(memory.heapBytes() + memory.directBytes()).isLessThan(memory.total().bytes());
+    assertThat(memory.poolBytes()).isPositive().isLessThan(memory.heapBytes());
+    assertThat(memory.fetchBytes()).isPositive().isLessThan(memory.directBytes());
+  }
+}
