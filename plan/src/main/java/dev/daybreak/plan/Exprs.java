@@ -1,0 +1,134 @@
+package dev.daybreak.plan;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Takes expressions apart and puts them together. */
+public final class Exprs {
+  public static final Literal TRUE = Literal.of(true);
+  public static final Literal FALSE = Literal.of(false);
+
+  private Exprs() {}
+
+  public static Set<Symbol> symbols(Expr expr) {
+    return symbols(List.of(expr));
+  }
+
+  public static Set<Symbol> symbols(Collection<? extends Expr> exprs) {
+    Set<Symbol> found = new LinkedHashSet<>();
+    for (Expr expr : exprs) {
+      switch (expr) {
+        case Symbol symbol -> found.add(symbol);
+        case Call call -> found.addAll(symbols(call.args()));
+        case Literal _ -> {}
+      }
+    }
+    return found;
+  }
+
+  /** Whether the node has every column that the expression uses. */
+  public static boolean within(Expr expr, Node node) {
+    return node.outputs().containsAll(symbols(expr));
+  }
+
+  /** The expression with each of the symbols replaced by the value at its position. */
+  public static Expr substitute(Expr expr, List<Symbol> symbols, List<? extends Expr> values) {
+    return switch (expr) {
+      case Symbol symbol -> symbols.contains(symbol) ? values.get(symbols.indexOf(symbol)) : symbol;
+      case Call call ->
+          new Call(call.function(), substitute(call.args(), symbols, values), call.type());
+      case Literal literal -> literal;
+    };
+  }
+
+  public static List<Expr> substitute(
+      List<Expr> exprs, List<Symbol> symbols, List<? extends Expr> values) {
+    return exprs.stream().map(expr -> substitute(expr, symbols, values)).toList();
+  }
+
+  /** The operands of a nest of ANDs or ORs, or else the expression alone. */
+  public static List<Expr> operands(Function connective, Expr expr) {
+    if (expr instanceof Call call && call.function() == connective) {
+      return call.args().stream().flatMap(arg -> operands(connective, arg).stream()).toList();
+    }
+    return List.of(expr);
+  }
+
+  /** The AND or the OR of any number of operands. */
+  public static Expr connect(Function connective, List<Expr> operands) {
+    return switch (operands.size()) {
+      case 0 -> Literal.of(connective == Function.AND);
+      case 1 -> operands.getFirst();
+      default -> new Call(connective, operands, Type.BOOLEAN);
+    };
+  }
+
+  public static Expr test(Function function, Expr... args) {
+    return Call.of(function, Type.BOOLEAN, args);
+  }
+
+  /** Whether the expression calls the function anywhere. */
+  public static boolean calls(Expr expr, Function function) {
+    return expr instanceof Call call
+        && (call.function() == function
+            || call.args().stream().anyMatch(arg -> calls(arg, function)));
+  }
+
+  /** The comparison that means the same with its operands swapped, or null for other functions. */
+  public static @Nullable Function mirrored(Function function) {
+    return switch (function) {
+      case EQUAL, NOT_EQUAL -> function;
+      case LESS -> Function.GREATER;
+      case LESS_EQUAL -> Function.GREATER_EQUAL;
+      case GREATER -> Function.LESS;
+      case GREATER_EQUAL -> Function.LESS_EQUAL;
+      default -> null;
+    };
+  }
+
+  /** Whether the predicate cannot be true while all these columns are null. */
+  public static boolean rejectsNulls(Expr predicate, Collection<Symbol> columns) {
+    if (predicate instanceof Call call) {
+      Stream<Expr> args = call.args().stream();
+      return switch (call.function()) {
+        case AND -> args.anyMatch(arg -> rejectsNulls(arg, columns));
+        case OR -> args.allMatch(arg -> rejectsNulls(arg, columns));
+        case IS_NOT_NULL -> isNullWith(call.args().getFirst(), columns);
+        default -> isNullWith(call, columns);
+      };
+    }
+    return isNullWith(predicate, columns);
+  }
+
+  private static boolean isNullWith(Expr expr, Collection<Symbol> nullColumns) {
+    return switch (expr) {
+      case Symbol symbol -> nullColumns.contains(symbol);
+      case Literal _ -> false;
+      case Call call ->
+          switch (call.function()) {
+            case IN -> isNullWith(call.args().getFirst(), nullColumns);
+            case EQUAL,
+                NOT_EQUAL,
+                LESS,
+                LESS_EQUAL,
+                GREATER,
+                GREATER_EQUAL,
+                NOT,
+                CAST,
+                LIKE,
+                ADD,
+                SUBTRACT,
+                MULTIPLY,
+                DIVIDE,
+                SUBSTRING,
+                DATE_PART ->
+                call.args().stream().anyMatch(arg -> isNullWith(arg, nullColumns));
+            default -> false;
+          };
+    };
+  }
+}

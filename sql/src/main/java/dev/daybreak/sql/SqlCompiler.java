@@ -1,0 +1,36 @@
+package dev.daybreak.sql;
+
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.bind.QueryBinder;
+import dev.daybreak.sql.syntax.Parser;
+import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.TableNames;
+import java.time.LocalDateTime;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.sql.SqlNode;
+
+/**
+ * The way into this module. Calcite parses the text; names, types and subqueries are resolved here,
+ * by DuckDB's rules. Whatever is wrong with a query is thrown as a {@link SqlException}.
+ */
+public final class SqlCompiler {
+  private SqlCompiler() {}
+
+  /** Which of the known tables the query reads, spelt as they are known. It needs no schemas. */
+  public static Set<String> tablesUsed(
+      String sql, Set<String> knownTables, Environment environment) {
+    SqlText text = new SqlText(sql);
+    return TableNames.usedBy(Parser.parse(text, environment.parameters()), knownTables, text);
+  }
+
+  /** Checks a query against its tables, and builds its operator tree. */
+  public static Select compile(
+      String sql, Map<String, TableSchema> tables, Environment environment) {
+    SqlText text = new SqlText(sql);
+    SqlNode query = Parser.parse(text, environment.parameters());
+    LocalDateTime now = LocalDateTime.ofInstant(environment.now(), environment.zone());
+    return QueryBinder.bindStatement(query, text, tables, now);
+  }
+}

@@ -1,0 +1,245 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.WindowFunction;
+import dev.daybreak.sql.scalar.Accumulator;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Ordering;
+import dev.daybreak.sql.syntax.Names;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Collects the keys and aggregates of one SELECT, and then adds its grouping operators. */
+final class Aggregation {
+  private record Request(AggregateFunction function, List<Expr> args, boolean distinct) {}
+
+  private final Context context;
+  private final Map<Request, Symbol> calls = new LinkedHashMap<>();
+
+  /** The arguments of each call of GROUPING. */
+  private final Map<Symbol, List<Expr>> groupings = new LinkedHashMap<>();
+
+  /** Ranks within groups, which some aggregates pick their values by. */
+  private final Windows ranks;
+
+  private List<Set<Expr>> sets = List.of(Set.of());
+  private List<Expr> keys = List.of();
+  private boolean grouped;
+
+  Aggregation(Context context) {
+    this.context = context;
+    this.ranks = new Windows(context);
+  }
+
+  void groupBy(List<Set<Expr>> groupingSets) {
+    sets = groupingSets;
+    keys = sets.stream().flatMap(Set::stream).distinct().toList();
+    grouped = true;
+  }
+
+  boolean isNeeded() {
+    return grouped || !calls.isEmpty() || !groupings.isEmpty();
+  }
+
+  boolean isKey(Expr expr) {
+    return keys.contains(expr);
+  }
+
+  boolean isResult(Symbol symbol) {
+    return calls.containsValue(symbol) || groupings.containsKey(symbol);
+  }
+
+  Expr grouping(List<Expr> args) {
+    Symbol result = context.ids.symbol("grouping", Type.BIGINT);
+    groupings.put(result, args);
+    return result;
+  }
+
+  Accumulator accumulator(boolean distinct) {
+    return new Accumulator() {
+      @Override
+      public Expr aggregate(AggregateFunction function, List<Expr> args) {
+        boolean matters =
+            distinct && function != AggregateFunction.MIN && function != AggregateFunction.MAX;
+        return calls.computeIfAbsent(
+            new Request(function, args, matters),
+            _ ->
+                context.ids.symbol(
+                    Names.fold(function.name()), Accumulator.resultType(function, args)));
+      }
+
+      @Override
+      public Expr rank(List<Ordering> order) {
+        return overGroup(
+            Windows.Request.of(WindowFunction.ROW_NUMBER),
+            new Windows.Spec(List.of(), order, Windows.UP_TO_PEERS));
+      }
+
+      @Override
+      public Expr countAmong(List<Expr> among, Expr value) {
+        return overGroup(
+            Windows.Request.of(AggregateFunction.COUNT, List.of(value)),
+            new Windows.Spec(among, List.of(), Windows.WHOLE_PARTITION));
+      }
+
+      private Expr overGroup(Windows.Request request, Windows.Spec spec) {
+        if (distinct) {
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED, "DISTINCT is not supported in this aggregate.");
+        }
+        return ranks.add(request, spec, Type.BIGINT);
+      }
+    };
+  }
+
+  /** Groups the rows. Gives, for each key and each call of GROUPING, its value in a group. */
+  Map<Expr, Expr> addTo(Relation rows) {
+    List<Symbol> keyColumns = rows.compute(keys);
+    Input input =
+        sets.size() == 1
+            ? new Input(keyColumns, UnaryOperator.identity(), List.of())
+            : expand(rows, keyColumns);
+    ranks.addTo(rows, input.keys, input.rewrite);
+    List<Expr> args =
+        calls.keySet().stream().flatMap(call -> call.args.stream()).distinct().toList();
+    List<Symbol> argColumns = rows.compute(args.stream().map(input.rewrite).toList());
+    List<AggregateCall> aggregateCalls = new ArrayList<>();
+    calls.forEach(
+        (call, result) ->
+            aggregateCalls.add(
+                AggregateCall.of(
+                    result,
+                    call.function,
+                    call.args.isEmpty()
+                        ? input.counted
+                        : call.args.stream().map(arg -> argColumns.get(args.indexOf(arg))).toList(),
+                    call.distinct)));
+    if (input.keys.isEmpty() && aggregateCalls.isEmpty()) {
+      rows.set(FromBinder.ONE_ROW);
+    } else {
+      rows.set(new Node.Aggregate(rows.node(), input.keys, aggregateCalls, false));
+    }
+    Map<Expr, Expr> values = new HashMap<>();
+    for (int i = 0; i < keys.size(); i++) {
+      // A literal may stand anywhere, also where a kernel needs one.
+      if (!(keys.get(i) instanceof Literal)) {
+        values.put(keys.get(i), input.keys.get(i));
+      }
+    }
+    groupings.forEach(
+        (result, groupingArgs) -> values.put(result, groupingValue(groupingArgs, input.keys)));
+    return values;
+  }
+
+  /**
+   * The rows that go into the groups.
+   *
+   * @param keys one for each key, and then the number of the grouping set if there are several
+   * @param rewrite gives an aggregate's argument in terms of these rows
+   * @param counted the arguments that COUNT(*) needs
+   */
+  private record Input(List<Symbol> keys, UnaryOperator<Expr> rewrite, List<Symbol> counted) {}
+
+  /**
+   * Repeats each row for every grouping set, with null for the keys that are not in the set. The
+   * empty set has a group even if there are no rows, so it gets one more row, which no aggregate
+   * sees.
+   */
+  private Input expand(Relation rows, List<Symbol> keyColumns) {
+    List<Expr> read =
+        Stream.concat(
+                calls.keySet().stream().flatMap(call -> call.args.stream()),
+                ranks.inputs().stream())
+            .toList();
+    rows.joinSubqueries(read);
+    List<Symbol> carried =
+        Exprs.symbols(read).stream().filter(rows.node().outputs()::contains).toList();
+    List<List<Expr>> projections = new ArrayList<>();
+    List<List<Literal>> fillers = new ArrayList<>();
+    for (Set<Expr> set : sets) {
+      Literal number = Literal.of(Type.INTEGER, projections.size());
+      List<Expr> row = new ArrayList<>();
+      for (int i = 0; i < keys.size(); i++) {
+        row.add(
+            set.contains(keys.get(i)) ? keyColumns.get(i) : new Literal.Null(keys.get(i).type()));
+      }
+      row.add(number);
+      row.addAll(carried);
+      row.add(Exprs.TRUE);
+      projections.add(row);
+      if (set.isEmpty()) {
+        List<Literal> filler =
+            new ArrayList<>(row.stream().map(value -> new Literal.Null(value.type())).toList());
+        filler.set(keys.size(), number);
+        fillers.add(filler);
+      }
+    }
+    List<Expr> layout = projections.getFirst();
+    context.count((long) layout.size() * projections.size());
+    Node expanded = new Node.Expand(rows.node(), context.symbolsLike(layout), projections);
+    if (!fillers.isEmpty()) {
+      expanded =
+          new Node.Union(
+              List.of(expanded, new Node.Values(context.symbolsLike(layout), fillers)),
+              context.symbolsLike(layout));
+    }
+    rows.set(expanded);
+    List<Symbol> columns = expanded.outputs();
+    List<Symbol> copies = columns.subList(keys.size() + 1, columns.size() - 1);
+    Symbol real = columns.getLast();
+    UnaryOperator<Expr> rewrite =
+        arg -> {
+          Expr copy = Exprs.substitute(arg, carried, copies);
+          return fillers.isEmpty() || (arg instanceof Symbol symbol && carried.contains(symbol))
+              ? copy
+              : Build.onlyIf(real, copy);
+        };
+    return new Input(
+        columns.subList(0, keys.size() + 1),
+        rewrite,
+        fillers.isEmpty() ? List.of() : List.of(real));
+  }
+
+  /**
+   * A bit for each argument, the first highest, which is set where the group leaves that key out.
+   */
+  private Expr groupingValue(List<Expr> args, List<Symbol> keyColumns) {
+    if (args.isEmpty() || args.size() >= Long.SIZE || !keys.containsAll(args)) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT, "GROUPING takes 1 to 63 of the keys of GROUP BY.");
+    }
+    List<Expr> choice = new ArrayList<>();
+    for (int number = 0; number < sets.size(); number++) {
+      long bits = 0;
+      for (Expr arg : args) {
+        bits = 2 * bits + (sets.get(number).contains(arg) ? 0 : 1);
+      }
+      if (bits != 0) {
+        choice.addAll(
+            List.of(
+                Comparisons.equal(keyColumns.getLast(), Literal.of(Type.INTEGER, number)),
+                Build.bigint(bits)));
+      }
+    }
+    choice.add(Build.bigint(0));
+    return choice.size() == 1 ? choice.getFirst() : new Call(Function.CASE, choice, Type.BIGINT);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.Expr;
+
+/**
+ * A name for a value.
+ *
+ * @param table the alias that may qualify the name, or empty
+ * @param value a symbol, or the NULL that has no type yet
+ * @param qualifiedOnly whether USING has merged it with another, so that it needs its table's name
+ */
+record Column(String table, String name, Expr value, boolean qualifiedOnly) {
+  static Column of(String name, Expr value) {
+    return new Column("", name, value, false);
+  }
+
+  Column hidden() {
+    return new Column(table, name, value, true);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Ids;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.syntax.Limits;
+import dev.daybreak.sql.syntax.SqlText;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
+
+/** What all parts of one statement share while it is bound. */
+final class Context {
+  final SqlText text;
+  final Map<String, TableSchema> tables;
+  final LocalDateTime now;
+  final Ids ids = new Ids(0);
+  final Subqueries subqueries = new Subqueries(this);
+  private long size;
+
+  Context(SqlText text, Map<String, TableSchema> tables, LocalDateTime now) {
+    this.text = text;
+    this.tables = tables;
+    this.now = now;
+  }
+
+  /** A new symbol with the name and type of a value. */
+  Symbol symbolLike(Expr value) {
+    return ids.symbol(value instanceof Symbol symbol ? symbol.name() : "expr", value.type());
+  }
+
+  List<Symbol> symbolsLike(List<? extends Expr> values) {
+    return values.stream().map(this::symbolLike).toList();
+  }
+
+  /** Counts an expression against the limits. A part that stands twice counts twice. */
+  void charge(Expr expr) {
+    charge(expr, 0);
+  }
+
+  private void charge(Expr expr, int depth) {
+    count(1);
+    if (depth > Limits.EXPRESSION_DEPTH) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "This expression is more than %d calls deep.".formatted(Limits.EXPRESSION_DEPTH));
+    }
+    if (expr instanceof Call call) {
+      call.args().forEach(arg -> charge(arg, depth + 1));
+    }
+  }
+
+  /** Counts parts of the plan. A short text can stand for a huge plan, which must not be built. */
+  void count(long parts) {
+    size += parts;
+    if (size > Limits.PLAN_SIZE) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Written out, this query has more than %d parts. Split it into jobs."
+              .formatted(Limits.PLAN_SIZE));
+    }
+  }
+}

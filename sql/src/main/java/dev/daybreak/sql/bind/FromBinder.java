@@ -1,0 +1,276 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.collect.Streams;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Functions;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.TableNames;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a FROM clause: tables, subqueries and joins. */
+final class FromBinder {
+  /** What a SELECT without FROM reads. */
+  static final Node ONE_ROW = new Node.Values(List.of(), List.of(List.of()));
+
+  private final Context context;
+  private final SqlText text;
+
+  FromBinder(Context context) {
+    this.context = context;
+    this.text = context.text;
+  }
+
+  /** The table under an alias, with new names for its first columns. */
+  static Table aliased(Table table, String alias, List<SqlNode> columnNames, SqlText text) {
+    List<Column> visible =
+        table.columns().stream().filter(column -> !column.qualifiedOnly()).toList();
+    if (columnNames.size() > visible.size()) {
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR,
+          columnNames.get(visible.size()),
+          "There are only %d columns to name.".formatted(visible.size()));
+    }
+    List<String> names =
+        Names.distinct(
+            IntStream.range(0, visible.size())
+                .mapToObj(
+                    i ->
+                        i < columnNames.size()
+                            ? ((SqlIdentifier) columnNames.get(i)).getSimple()
+                            : visible.get(i).name())
+                .toList());
+    return new Table(
+        table.node(),
+        Streams.zip(
+                names.stream(),
+                visible.stream(),
+                (name, column) -> new Column(alias, name, column.value(), false))
+            .toList());
+  }
+
+  Table bind(SqlNode from, Scope scope) {
+    // Calcite gives a comma the precedence of JOIN, but it binds less tightly.
+    Deque<SqlJoin> joins = new ArrayDeque<>();
+    SqlNode first = from;
+    for (; first instanceof SqlJoin join; first = join.getLeft()) {
+      joins.addFirst(join);
+    }
+    Table done = null;
+    Table item = item(first, scope);
+    for (SqlJoin join : joins) {
+      if (join.getJoinType() == JoinType.COMMA && !isLateral(join.getRight())) {
+        done = cross(done, item);
+        item = item(join.getRight(), scope);
+      } else {
+        Table left = isLateral(join.getRight()) ? cross(done, item) : item;
+        done = isLateral(join.getRight()) ? null : done;
+        item = text.at(join, () -> join(left, join, scope));
+      }
+    }
+    return cross(done, item);
+  }
+
+  private static Table cross(@Nullable Table left, Table right) {
+    return left == null
+        ? right
+        : new Table(
+            Trees.join(JoinKind.INNER, left.node(), right.node(), List.of()),
+            Nodes.concat(left.columns(), right.columns()));
+  }
+
+  private static boolean isLateral(SqlNode item) {
+    return item.getKind() == SqlKind.LATERAL
+        || (item.getKind() == SqlKind.AS && isLateral(((SqlCall) item).operand(0)));
+  }
+
+  private Table item(SqlNode item, Scope scope) {
+    List<SqlNode> parts = Invocation.items(item);
+    return switch (item.getKind()) {
+      case IDENTIFIER ->
+          aliased(table((SqlIdentifier) item, scope), item.toString(), List.of(), text);
+      case AS ->
+          aliased(
+              item(parts.getFirst(), scope),
+              ((SqlIdentifier) parts.get(1)).getSimple(),
+              parts.subList(2, parts.size()),
+              text);
+      case JOIN -> bind(item, scope);
+      case LATERAL -> item(parts.getFirst(), scope);
+      default -> aliased(new QueryBinder(context).bind(item, scope), "", List.of(), text);
+    };
+  }
+
+  private Table table(SqlIdentifier name, Scope scope) {
+    WithQuery named = scope.withQueries().get(Names.fold(name.toString()));
+    if (named != null) {
+      return text.at(name, named::use);
+    }
+    String table =
+        TableNames.resolve(name, context.tables.keySet(), scope.withQueries().keySet(), text);
+    List<Field> fields = Objects.requireNonNull(context.tables.get(table)).columns();
+    context.count(fields.size());
+    List<Symbol> columns =
+        fields.stream().map(field -> context.ids.symbol(field.name(), field.type())).toList();
+    return Table.of(
+        new Node.Scan(context.ids.fresh(), table, columns, List.of(), columns),
+        fields.stream().map(Field::name).toList());
+  }
+
+  private Table join(Table left, SqlJoin join, Scope scope) {
+    JoinKind kind =
+        switch (join.getJoinType()) {
+          case INNER, CROSS, COMMA -> JoinKind.INNER;
+          case LEFT -> JoinKind.LEFT;
+          case RIGHT -> JoinKind.RIGHT;
+          case FULL -> JoinKind.FULL;
+          case LEFT_SEMI_JOIN -> JoinKind.SEMI;
+          case LEFT_ANTI_JOIN -> JoinKind.ANTI;
+          default -> throw text.unsupported(join, "This kind of join");
+        };
+    boolean lateral = isLateral(join.getRight());
+    if (lateral && !kind.mayCopyRight()) {
+      throw text.unsupported(join, "LATERAL in a RIGHT or FULL join");
+    }
+    Table right = item(join.getRight(), lateral ? scope.nested(left.columns()) : scope);
+    if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
+      return using(
+          kind,
+          left,
+          right,
+          join.isNatural()
+              ? commonNames(left, right, join)
+              : Invocation.items(join.getCondition()));
+    }
+    List<Column> columns = Nodes.concat(left.columns(), right.columns());
+    SqlNode on = join.getCondition();
+    if (on == null
+        && join.getJoinType() != JoinType.CROSS
+        && join.getJoinType() != JoinType.COMMA) {
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR,
+          join,
+          "This join needs ON or USING. To pair all rows, write CROSS JOIN.");
+    }
+    ExprBinder exprs = new ExprBinder(context, scope.nested(columns));
+    List<Expr> conditions =
+        on == null
+            ? List.of()
+            : Exprs.operands(Function.AND, exprs.requirePerRow(exprs.bindCondition(on), on, "ON"));
+    return new Table(
+        joinOn(kind, left.node(), right.node(), conditions),
+        kind.emitsRight() ? columns : left.columns());
+  }
+
+  private Node joinOn(JoinKind kind, Node left, Node right, List<Expr> conditions) {
+    Relation rows = new Relation(context, left);
+    List<Symbol> results =
+        Exprs.symbols(conditions).stream().filter(context.subqueries::isResult).toList();
+    if (kind == JoinKind.INNER && !results.isEmpty()) {
+      rows.join(kind, right, List.of());
+      rows.set(rows.node());
+      rows.filter(Exprs.connect(Function.AND, conditions));
+      return rows.node();
+    }
+    Relation other = new Relation(context, right);
+    for (Symbol result : results) {
+      Set<Symbol> inputs = context.subqueries.inputsOf(result);
+      if (Collections.disjoint(inputs, left.outputs())) {
+        other.joinSubqueries(List.of(result));
+      } else if (Collections.disjoint(inputs, right.outputs())) {
+        rows.joinSubqueries(List.of(result));
+      } else {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED,
+            "A subquery that uses both sides of a join is supported in an inner join only.");
+      }
+    }
+    rows.join(kind, other.node(), conditions);
+    return rows.node();
+  }
+
+  private List<SqlNode> commonNames(Table left, Table right, SqlJoin join) {
+    List<SqlNode> names =
+        left.columns().stream()
+            .filter(column -> !column.qualifiedOnly())
+            .filter(column -> right.names().stream().anyMatch(column.name()::equalsIgnoreCase))
+            .<SqlNode>map(column -> new SqlIdentifier(column.name(), join.getParserPosition()))
+            .toList();
+    if (names.isEmpty()) {
+      throw text.error(
+          ErrorCode.UNKNOWN_NAME, join, "The sides of this NATURAL JOIN have no column in common.");
+    }
+    return names;
+  }
+
+  /** Each pair of columns becomes one, which stands where the left one did. */
+  private Table using(JoinKind kind, Table left, Table right, List<SqlNode> names) {
+    Map<Column, Column> pairs = new LinkedHashMap<>();
+    names.forEach(
+        name -> pairs.put(column(left, (SqlIdentifier) name), column(right, (SqlIdentifier) name)));
+    List<Expr> conditions =
+        pairs.entrySet().stream()
+            .map(pair -> Comparisons.equal(pair.getKey().value(), pair.getValue().value()))
+            .toList();
+    Relation rows = new Relation(context, joinOn(kind, left.node(), right.node(), conditions));
+    if (!kind.emitsRight()) {
+      return new Table(rows.node(), left.columns());
+    }
+    List<Column> columns = new ArrayList<>();
+    for (Column column : Nodes.concat(left.columns(), right.columns())) {
+      Column partner = pairs.get(column);
+      if (partner != null) {
+        columns.add(
+            Column.of(
+                column.name(),
+                switch (kind) {
+                  case RIGHT -> partner.value();
+                  case FULL ->
+                      rows.compute(
+                              List.of(
+                                  Functions.call(
+                                      "coalesce", List.of(column.value(), partner.value()))))
+                          .getFirst();
+                  default -> column.value();
+                }));
+      }
+      columns.add(partner != null || pairs.containsValue(column) ? column.hidden() : column);
+    }
+    return new Table(rows.node(), columns);
+  }
+
+  private Column column(Table table, SqlIdentifier name) {
+    return Scope.EMPTY
+        .nested(table.columns())
+        .findLocal(name, text)
+        .orElseThrow(() -> text.unknown(name, "column", name.toString(), table.names()));
+  }
+}

@@ -1,0 +1,158 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.collect.Streams;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.TableNames;
+import java.time.LocalDateTime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSetOperator;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a query: a SELECT, VALUES or a set operation, with its WITH and its ORDER BY. */
+public final class QueryBinder {
+  private final Context context;
+  private final SqlText text;
+
+  QueryBinder(Context context) {
+    this.context = context;
+    this.text = context.text;
+  }
+
+  /** Binds the query that a job runs. */
+  public static Select bindStatement(
+      SqlNode query, SqlText text, Map<String, TableSchema> tables, LocalDateTime now) {
+    Context context = new Context(text, tables, now);
+    return text.at(
+        query,
+        () -> {
+          Table table = new QueryBinder(context).bind(query, Scope.EMPTY);
+          Relation rows = new Relation(context, table.node());
+          List<Symbol> columns = rows.compute(table.values());
+          Trees.charge(rows.node(), context);
+          return new Select(
+              WithQuery.inlineSingleUses(rows.node()),
+              columns,
+              Names.distinct(table.names()),
+              table.order(),
+              context.ids.next());
+        });
+  }
+
+  Table bind(SqlNode query, Scope scope) {
+    return bind(query, null, scope);
+  }
+
+  private Table bind(SqlNode query, @Nullable SqlOrderBy tail, Scope scope) {
+    return text.at(
+        query,
+        () ->
+            switch (query) {
+              case SqlWith with -> bind(with.body, tail, declare(with, scope));
+              case SqlSelect select ->
+                  new SelectBinder(context, from(select, scope), scope).bind(select, tail);
+              case SqlNode _ when tail != null ->
+                  new SelectBinder(context, bind(query, scope), scope).bindOrder(tail);
+              case SqlOrderBy ordered -> bind(ordered.query, ordered, scope);
+              case SqlCall call when call.getOperator() instanceof SqlSetOperator operator ->
+                  new SetOperations(context)
+                      .combine(
+                          call.getKind(),
+                          operator.isAll(),
+                          operands(call).stream().map(operand -> bind(operand, scope)).toList());
+              case SqlCall call when call.getKind() == SqlKind.VALUES ->
+                  values(Invocation.items(call), scope);
+              default ->
+                  throw text.error(
+                      ErrorCode.NOT_SUPPORTED,
+                      query,
+                      "Only a table's name or a query is supported here.");
+            });
+  }
+
+  private Table from(SqlSelect select, Scope scope) {
+    return select.getFrom() == null
+        ? new Table(FromBinder.ONE_ROW, List.of())
+        : new FromBinder(context).bind(select.getFrom(), scope);
+  }
+
+  private Scope declare(SqlWith with, Scope scope) {
+    Scope declared = scope;
+    for (SqlWithItem item : TableNames.items(with, text)) {
+      declared = declared.with(item.name.getSimple(), new WithQuery(context, item, declared));
+    }
+    return declared;
+  }
+
+  /** A chain of UNIONs of one kind is one operation. */
+  private static List<SqlNode> operands(SqlCall operation) {
+    Deque<SqlNode> operands = new ArrayDeque<>(Invocation.items(operation));
+    while (operation.getKind() == SqlKind.UNION
+        && operands.getFirst() instanceof SqlCall left
+        && left.getOperator().equals(operation.getOperator())) {
+      operands.removeFirst();
+      Invocation.items(left).reversed().forEach(operands::addFirst);
+    }
+    return List.copyOf(operands);
+  }
+
+  private Table values(List<SqlNode> rowNodes, Scope scope) {
+    ExprBinder exprs = new ExprBinder(context, scope.nested(List.of()));
+    int width = Invocation.items(rowNodes.getFirst()).size();
+    List<List<Expr>> rows = new ArrayList<>();
+    for (SqlNode row : rowNodes) {
+      rows.add(
+          Invocation.items(row).stream().map(value -> exprs.bindPerRow(value, "VALUES")).toList());
+      if (rows.getLast().size() != width) {
+        throw text.error(
+            ErrorCode.TYPE_MISMATCH,
+            row,
+            "This row must have %d values, as the first has.".formatted(width));
+      }
+    }
+    List<Symbol> columns =
+        IntStream.range(0, width)
+            .mapToObj(
+                i ->
+                    context.ids.symbol(
+                        "col" + i,
+                        Coercion.common(rows.stream().map(row -> row.get(i)).toList(), false)))
+            .toList();
+    List<List<Literal>> literals =
+        rows.stream()
+            .map(
+                row ->
+                    Streams.zip(
+                            columns.stream(),
+                            row.stream(),
+                            (column, value) ->
+                                Literals.constant(
+                                    Coercion.to(column.type(), value), "A value in VALUES"))
+                        .toList())
+            .toList();
+    return Table.of(
+        new Node.Values(columns, literals), columns.stream().map(Symbol::name).toList());
+  }
+}

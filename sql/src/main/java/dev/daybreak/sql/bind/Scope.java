@@ -1,0 +1,73 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.SqlText;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that can be used at one place in a query.
+ *
+ * @param columns those of the innermost FROM
+ * @param withQueries by folded name
+ * @param outer the scope of the query around this one
+ */
+record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable Scope outer) {
+  static final Scope EMPTY = new Scope(List.of(), Map.of(), null);
+
+  /** The scope of a query inside this one. */
+  Scope nested(List<Column> from) {
+    return new Scope(from, withQueries, this);
+  }
+
+  Scope with(String name, WithQuery query) {
+    Map<String, WithQuery> more = new HashMap<>(withQueries);
+    more.put(Names.fold(name), query);
+    return new Scope(columns, more, outer);
+  }
+
+  /** The column of the innermost FROM that the name means. */
+  Optional<Column> findLocal(SqlIdentifier name, SqlText text) {
+    List<Column> found = columns.stream().filter(column -> matches(column, name.names)).toList();
+    if (found.size() > 1) {
+      throw text.error(
+          ErrorCode.UNKNOWN_NAME,
+          name,
+          "\"%s\" is ambiguous. Write %s."
+              .formatted(
+                  name, found.stream().map(Scope::qualified).collect(Collectors.joining(" or "))));
+    }
+    return found.stream().findFirst();
+  }
+
+  /** The column that the name means, in the nearest query that has one. */
+  Optional<Column> find(SqlIdentifier name, SqlText text) {
+    Optional<Column> local = findLocal(name, text);
+    return local.isPresent() || outer == null ? local : outer.find(name, text);
+  }
+
+  /** The names of all columns in reach, to suggest from. */
+  Stream<String> names(boolean qualify) {
+    Stream<String> local =
+        columns.stream().map(column -> qualify ? qualified(column) : column.name());
+    return outer == null ? local : Stream.concat(local, outer.names(qualify));
+  }
+
+  private static boolean matches(Column column, List<String> name) {
+    return column.name().equalsIgnoreCase(name.getLast())
+        && (name.size() == 1
+            ? !column.qualifiedOnly()
+            : name.size() == 2 && column.table().equalsIgnoreCase(name.getFirst()));
+  }
+
+  private static String qualified(Column column) {
+    return column.table().isEmpty() ? column.name() : column.table() + "." + column.name();
+  }
+}

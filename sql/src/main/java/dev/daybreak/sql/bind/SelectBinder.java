@@ -1,0 +1,190 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.Ordering;
+import dev.daybreak.sql.syntax.Dialect;
+import dev.daybreak.sql.syntax.Invocation;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWindow;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the clauses of one SELECT, and stacks their operators in the order that SQL gives them. */
+final class SelectBinder {
+  private final Context context;
+  private final List<Column> from;
+  private final Relation rows;
+  private final ExprBinder exprs;
+  private final SelectList outputs;
+
+  SelectBinder(Context context, Table source, Scope outer) {
+    this.context = context;
+    this.from = source.columns();
+    this.rows = new Relation(context, source.node());
+    this.exprs = new ExprBinder(context, outer.nested(from));
+    this.outputs = new SelectList(context.text, from, exprs);
+  }
+
+  /** The source's rows as they are, under an ORDER BY. */
+  Table bindOrder(SqlOrderBy tail) {
+    outputs.add(SqlIdentifier.star(tail.getParserPosition()));
+    List<Ordering> order = outputs.order(Invocation.items(tail.orderList));
+    order.forEach(key -> exprs.requirePerRow(key.value(), tail.orderList, "this ORDER BY"));
+    return finish(order, UnaryOperator.identity(), false, tail);
+  }
+
+  Table bind(SqlSelect select, @Nullable SqlOrderBy tail) {
+    Invocation.items(select.getWindowList())
+        .forEach(window -> exprs.windowBinder.declare((SqlWindow) window));
+    Invocation.items(select.getSelectList()).forEach(outputs::add);
+    SqlNode where = select.getWhere();
+    if (where != null) {
+      rows.filter(exprs.requirePerRow(exprs.bindCondition(where), where, "WHERE"));
+    }
+    SqlNode having = select.getHaving();
+    if (select.getGroup() != null || having != null) {
+      exprs.aggregation.groupBy(groupingSets(Invocation.items(select.getGroup())));
+    }
+    exprs.endGrouping();
+    Expr groupFilter =
+        having == null
+            ? null
+            : exprs.requireNoWindow(exprs.bindCondition(having), having, "HAVING");
+    Expr qualify = select.getQualify() == null ? null : exprs.bindCondition(select.getQualify());
+    List<Ordering> order =
+        outputs.order(tail == null ? List.of() : Invocation.items(tail.orderList));
+
+    UnaryOperator<Expr> perGroup =
+        exprs.aggregation.isNeeded() ? group(select) : UnaryOperator.identity();
+    if (groupFilter != null) {
+      rows.filter(perGroup.apply(groupFilter));
+    }
+    exprs.windows.addTo(rows, List.of(), perGroup);
+    if (qualify != null) {
+      rows.filter(perGroup.apply(qualify));
+    }
+    return finish(order, perGroup, select.isDistinct(), tail);
+  }
+
+  private List<Set<Expr>> groupingSets(List<SqlNode> items) {
+    if (items.size() == 1 && Dialect.isEveryColumn(items.getFirst())) {
+      return List.of(
+          outputs.columns().stream()
+              .map(Column::value)
+              .filter(
+                  value ->
+                      !exprs.usesAggregate(value)
+                          && !exprs.usesWindow(value)
+                          && !context.subqueries.inputsOf(value).isEmpty())
+              .collect(Collectors.toCollection(LinkedHashSet::new)));
+    }
+    return new GroupingSets(key -> exprs.requirePerRow(outputs.byPosition(key), key, "GROUP BY"))
+        .of(items);
+  }
+
+  /** Groups the rows, and gives what turns an expression over rows into one over groups. */
+  private UnaryOperator<Expr> group(SqlSelect select) {
+    Set<Symbol> ungrouped = new HashSet<>(rows.node().outputs());
+    Map<Expr, Expr> values = exprs.aggregation.addTo(rows);
+    rows.node().outputs().forEach(ungrouped::remove);
+    return expr -> {
+      Expr replaced = context.subqueries.replace(expr, values);
+      for (Symbol symbol : context.subqueries.inputsOf(replaced)) {
+        if (ungrouped.contains(symbol)) {
+          Optional<SqlIdentifier> mention = exprs.mentionOf(symbol);
+          throw context.text.error(
+              ErrorCode.UNKNOWN_NAME,
+              mention.isPresent() ? mention.get() : select,
+              "\"%s\" must be in GROUP BY, or inside an aggregate."
+                  .formatted(mention.map(Object::toString).orElse(symbol.name())));
+        }
+      }
+      return replaced;
+    };
+  }
+
+  private Table finish(
+      List<Ordering> order,
+      UnaryOperator<Expr> perGroup,
+      boolean distinct,
+      @Nullable SqlOrderBy tail) {
+    List<Expr> values =
+        outputs.columns().stream().map(column -> perGroup.apply(column.value())).toList();
+    List<Symbol> symbols = rows.compute(values);
+    List<Symbol> visible = symbols.stream().distinct().toList();
+    Map<Expr, Expr> computed = new HashMap<>();
+    for (int i = 0; i < values.size(); i++) {
+      if (!(values.get(i) instanceof Literal)) {
+        computed.put(values.get(i), symbols.get(i));
+      }
+    }
+    List<Ordering> keys =
+        order.stream()
+            .map(
+                key ->
+                    new Ordering(
+                        Trees.replace(perGroup.apply(key.value()), computed),
+                        key.descending(),
+                        key.nullsFirst()))
+            .toList();
+    if (distinct) {
+      rows.set(Trees.distinct(rows.node(), visible));
+      if (tail != null
+          && !keys.stream()
+              .allMatch(key -> visible.containsAll(context.subqueries.inputsOf(key.value())))) {
+        throw context.text.error(
+            ErrorCode.UNKNOWN_NAME,
+            tail.orderList,
+            "With SELECT DISTINCT, ORDER BY may use the output columns only.");
+      }
+    }
+    List<SortKey> sortKeys = rows.computeOrder(keys);
+    // The output columns come first, so that a LIMIT breaks ties as the output is ordered.
+    Node node =
+        Nodes.select(
+            rows.node(),
+            Stream.concat(visible.stream(), sortKeys.stream().map(SortKey::symbol))
+                .distinct()
+                .toList());
+    if (tail != null && (tail.offset != null || tail.fetch != null)) {
+      node =
+          new Node.Sort(
+              node, sortKeys, rowCount(tail.offset, 0), rowCount(tail.fetch, Node.Sort.NO_LIMIT));
+    }
+    List<Column> columns =
+        IntStream.range(0, values.size())
+            .mapToObj(
+                i ->
+                    Column.of(
+                        outputs.columns().get(i).name(),
+                        Literals.isUntypedNull(values.get(i)) ? Literals.NULL : symbols.get(i)))
+            .toList();
+    return new Table(node, columns, sortKeys);
+  }
+
+  private long rowCount(@Nullable SqlNode node, long otherwise) {
+    return node == null
+        ? otherwise
+        : context.text.at(node, () -> Literals.whole(exprs.bind(node), "A number of rows"));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.collect.Streams;
+import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.scalar.Literals;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlKind;
+
+/** UNION, INTERSECT and EXCEPT. All are a union, which the last two then group and count. */
+final class SetOperations {
+  private final Context context;
+
+  SetOperations(Context context) {
+    this.context = context;
+  }
+
+  Table combine(SqlKind kind, boolean all, List<Table> inputs) {
+    int width = inputs.getFirst().columns().size();
+    if (inputs.stream().anyMatch(input -> input.columns().size() != width)) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH,
+          "The sides of %s must have the same number of columns.".formatted(kind));
+    }
+    List<List<Expr>> columns =
+        IntStream.range(0, width)
+            .mapToObj(i -> inputs.stream().map(input -> input.columns().get(i).value()).toList())
+            .toList();
+    List<Type> types = columns.stream().map(values -> Coercion.common(values, true)).toList();
+    List<Node> nodes = inputs.stream().map(input -> conform(input, types)).toList();
+    Node node =
+        kind == SqlKind.UNION
+            ? union(nodes)
+            : compare(kind, all ? nodes.stream().map(this::numberDuplicates).toList() : nodes);
+    if (kind == SqlKind.UNION && !all) {
+      node = Trees.distinct(node, node.outputs());
+    }
+    List<Symbol> outputs = node.outputs();
+    return new Table(
+        node,
+        IntStream.range(0, width)
+            .mapToObj(
+                i ->
+                    Column.of(
+                        inputs.getFirst().columns().get(i).name(),
+                        columns.get(i).stream().allMatch(Literals::isUntypedNull)
+                            ? Literals.NULL
+                            : outputs.get(i)))
+            .toList());
+  }
+
+  private Node conform(Table input, List<Type> types) {
+    List<Expr> values = Streams.zip(types.stream(), input.values().stream(), Coercion::to).toList();
+    return new Node.Project(input.node(), context.symbolsLike(values), values);
+  }
+
+  private Node union(List<Node> inputs) {
+    return new Node.Union(inputs, context.symbolsLike(inputs.getFirst().outputs()));
+  }
+
+  /** Makes equal rows differ, so that the rules for sets give those for ALL. */
+  private Node numberDuplicates(Node rows) {
+    return Windows.numberRows(rows, rows.outputs(), List.of(), context);
+  }
+
+  /** The distinct rows that are on the left, and that are (INTERSECT) or are not on the right. */
+  private Node compare(SqlKind kind, List<Node> sides) {
+    Node tagged =
+        union(List.of(tag(sides.getFirst(), Exprs.FALSE), tag(sides.getLast(), Exprs.TRUE)));
+    List<Symbol> side = List.of(tagged.outputs().getLast());
+    Symbol onlyRight = context.ids.symbol("only_right", Type.BOOLEAN);
+    Symbol onRight = context.ids.symbol("on_right", Type.BOOLEAN);
+    Node groups =
+        new Node.Aggregate(
+            tagged,
+            tagged.outputs().subList(0, tagged.outputs().size() - 1),
+            List.of(
+                AggregateCall.of(onlyRight, AggregateFunction.MIN, side, false),
+                AggregateCall.of(onRight, AggregateFunction.MAX, side, false)),
+            false);
+    return Nodes.filter(
+        groups,
+        kind == SqlKind.INTERSECT
+            ? List.of(onRight, Build.not(onlyRight))
+            : List.of(Build.not(onRight)));
+  }
+
+  private Node tag(Node rows, Literal isRight) {
+    return Nodes.extend(rows, Map.of(context.ids.symbol("is_right", Type.BOOLEAN), isRight));
+  }
+}

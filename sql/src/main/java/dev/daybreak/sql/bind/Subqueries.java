@@ -1,0 +1,250 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.collect.Streams;
+import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Comparisons;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The subqueries of expressions. Each is written as trees that give exactly one row, and the
+ * expression uses that row's columns. A {@link Relation} joins them in later.
+ */
+final class Subqueries {
+  private static final Literal UNKNOWN = new Literal.Null(Type.BOOLEAN);
+
+  private final Context context;
+
+  /** For each column of a one-row tree, that tree. */
+  private final Map<Symbol, Node> results = new HashMap<>();
+
+  /** For the result of each EXISTS, the rows that it tests. */
+  private final Map<Symbol, Node> tested = new HashMap<>();
+
+  Subqueries(Context context) {
+    this.context = context;
+  }
+
+  boolean isResult(Symbol symbol) {
+    return results.containsKey(symbol);
+  }
+
+  @Nullable Node rowOf(Symbol symbol) {
+    return results.get(symbol);
+  }
+
+  /** The rows that this tests, if it is an EXISTS. */
+  @Nullable Node testedRows(Expr expr) {
+    return expr instanceof Symbol symbol ? tested.get(symbol) : null;
+  }
+
+  Expr scalar(Table table) {
+    Expr value = onlyColumn(table);
+    if (givesOneRow(table.node()) && value instanceof Symbol symbol) {
+      register(Nodes.select(table.node(), List.of(symbol)));
+      return symbol;
+    }
+    Summary summary = new Summary(table.node(), value);
+    Expr tooMany =
+        Call.of(
+            Function.ERROR,
+            value.type(),
+            Literal.of("A subquery that is used as a value gave more than one row."));
+    return Build.ifElse(
+        Comparisons.compare(Function.GREATER, summary.rows, Build.bigint(1)), tooMany, summary.min);
+  }
+
+  Expr exists(Node query) {
+    Node rows = query;
+    while (rows instanceof Node.Project
+        || (rows instanceof Node.Sort sort && sort.offset() == 0 && sort.limit() > 0)) {
+      rows = ((Node.Unary) rows).input();
+    }
+    Symbol count = context.ids.symbol("count", Type.BIGINT);
+    Symbol found = context.ids.symbol("exists", Type.BOOLEAN);
+    Node counted =
+        new Node.Aggregate(
+            rows,
+            List.of(),
+            List.of(AggregateCall.of(count, AggregateFunction.COUNT, List.of(), false)),
+            false);
+    register(
+        new Node.Project(
+            counted,
+            List.of(found),
+            List.of(Comparisons.compare(Function.GREATER, count, Build.bigint(0)))));
+    tested.put(found, rows);
+    return found;
+  }
+
+  /** Whether the comparison is true for any row; null if for none, but unknown for some. */
+  Expr any(Function comparison, Expr value, Table table) {
+    Expr column = onlyColumn(table);
+    Call compared = (Call) Comparisons.compare(comparison, value, column);
+    Expr left = compared.args().getFirst();
+    Expr right = compared.args().getLast();
+    Summary summary = new Summary(table.node(), right);
+    Expr found =
+        switch (comparison) {
+          case EQUAL -> exists(Trees.copy(Nodes.filter(table.node(), List.of(compared)), context));
+          case LESS, LESS_EQUAL -> Exprs.test(comparison, left, summary.max);
+          case GREATER, GREATER_EQUAL -> Exprs.test(comparison, left, summary.min);
+          default ->
+              Build.or(
+                  Exprs.test(comparison, left, summary.min),
+                  Exprs.test(comparison, left, summary.max));
+        };
+    Expr unknown =
+        Build.and(
+            Comparisons.compare(Function.GREATER, summary.rows, Build.bigint(0)),
+            Build.or(
+                Build.isNull(value),
+                Comparisons.compare(Function.LESS, summary.values, summary.rows)));
+    return Call.of(Function.CASE, Type.BOOLEAN, found, Exprs.TRUE, unknown, UNKNOWN, Exprs.FALSE);
+  }
+
+  /** IN with several columns: null if no row matches, but some row differs in no known value. */
+  Expr in(List<Expr> values, Table table) {
+    expectColumns(table, values.size());
+    List<Expr> equal =
+        Streams.zip(values.stream(), table.values().stream(), Comparisons::equal).toList();
+    List<Expr> notDifferent = equal.stream().map(test -> Build.coalesce(test, Exprs.TRUE)).toList();
+    Expr unknown = exists(Trees.copy(Nodes.filter(table.node(), notDifferent), context));
+    return Call.of(
+        Function.CASE,
+        Type.BOOLEAN,
+        exists(Nodes.filter(table.node(), equal)),
+        Exprs.TRUE,
+        unknown,
+        UNKNOWN,
+        Exprs.FALSE);
+  }
+
+  /** Conditions that are all true just when this one is, with the EXISTS of each IN laid bare. */
+  List<Expr> conjuncts(Expr condition) {
+    List<Expr> conjuncts = new ArrayList<>();
+    for (Expr conjunct : Exprs.operands(Function.AND, condition)) {
+      if (isIn(conjunct)) {
+        conjuncts.add(((Call) conjunct).args().getFirst());
+      } else if (conjunct instanceof Call not
+          && not.function() == Function.NOT
+          && isIn(not.args().getFirst())) {
+        List<Expr> in = ((Call) not.args().getFirst()).args();
+        conjuncts.addAll(List.of(Build.not(in.get(0)), Build.not(in.get(2))));
+      } else {
+        conjuncts.add(conjunct);
+      }
+    }
+    return conjuncts;
+  }
+
+  /**
+   * Whether this is what {@link #any} or {@link #in} made, in which neither condition can be null.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isIn(Expr expr) {
+    return expr instanceof Call call
+        && call.function() == Function.CASE
+        && call.args().size() == 5
+        && call.args().get(3) == UNKNOWN
+        && testedRows(call.args().getFirst()) != null;
+  }
+
+  /** The symbols that an expression uses, itself or in its subqueries, but for their results. */
+  Set<Symbol> inputsOf(Expr expr) {
+    Set<Symbol> inputs = new LinkedHashSet<>();
+    for (Symbol symbol : Exprs.symbols(expr)) {
+      Node row = results.get(symbol);
+      if (row == null) {
+        inputs.add(symbol);
+      } else {
+        Trees.freeSymbols(row).forEach(free -> inputs.addAll(inputsOf(free)));
+      }
+    }
+    return inputs;
+  }
+
+  /** Replaces parts of an expression, also where its subqueries use them. */
+  Expr replace(Expr expr, Map<Expr, Expr> replacements) {
+    Expr replaced = Trees.replace(expr, replacements);
+    for (Symbol symbol : Exprs.symbols(replaced)) {
+      UnaryOperator<Node> change =
+          tree ->
+              Nodes.rewrite(
+                  tree, node -> Trees.mapExprs(node, each -> Trees.replace(each, replacements)));
+      if (results.containsKey(symbol)) {
+        Node row = change.apply(results.get(symbol));
+        register(row);
+        tested.computeIfPresent(symbol, (_, rows) -> change.apply(rows));
+        Trees.freeSymbols(row).forEach(free -> replace(free, replacements));
+      }
+    }
+    return replaced;
+  }
+
+  private void register(Node row) {
+    row.outputs().forEach(symbol -> results.put(symbol, row));
+  }
+
+  private static boolean givesOneRow(Node node) {
+    return node instanceof Node.Project project
+        ? givesOneRow(project.input())
+        : node instanceof Node.Aggregate aggregate && aggregate.keys().isEmpty();
+  }
+
+  private static Expr onlyColumn(Table table) {
+    expectColumns(table, 1);
+    return table.values().getFirst();
+  }
+
+  private static void expectColumns(Table table, int count) {
+    if (table.columns().size() != count) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH,
+          "This subquery must give %d column(s), not %d.".formatted(count, table.columns().size()));
+    }
+  }
+
+  /** One row about a column of a subquery. What goes unused is pruned later. */
+  private final class Summary {
+    final Symbol rows = context.ids.symbol("rows", Type.BIGINT);
+    final Symbol values = context.ids.symbol("values", Type.BIGINT);
+    final Symbol min;
+    final Symbol max;
+
+    Summary(Node query, Expr column) {
+      min = context.symbolLike(column);
+      max = context.symbolLike(column);
+      List<Symbol> value = List.of(context.symbolLike(column));
+      register(
+          new Node.Aggregate(
+              new Node.Project(query, value, List.of(column)),
+              List.of(),
+              List.of(
+                  AggregateCall.of(rows, AggregateFunction.COUNT, List.of(), false),
+                  AggregateCall.of(values, AggregateFunction.COUNT, value, false),
+                  AggregateCall.of(min, AggregateFunction.MIN, value, false),
+                  AggregateCall.of(max, AggregateFunction.MAX, value, false)),
+              false));
+    }
+  }
+}

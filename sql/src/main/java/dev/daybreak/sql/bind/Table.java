@@ -1,0 +1,31 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.collect.Streams;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.SortKey;
+import java.util.List;
+
+/**
+ * Rows with named columns: the result of a query, or an item of FROM.
+ *
+ * @param order the query's ORDER BY, which matters for the statement's result alone
+ */
+record Table(Node node, List<Column> columns, List<SortKey> order) {
+  Table(Node node, List<Column> columns) {
+    this(node, columns, List.of());
+  }
+
+  static Table of(Node node, List<String> names) {
+    return new Table(
+        node, Streams.zip(names.stream(), node.outputs().stream(), Column::of).toList());
+  }
+
+  List<Expr> values() {
+    return columns.stream().map(Column::value).toList();
+  }
+
+  List<String> names() {
+    return columns.stream().map(Column::name).toList();
+  }
+}

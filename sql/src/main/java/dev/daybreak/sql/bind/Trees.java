@@ -1,0 +1,178 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.WindowCall;
+import dev.daybreak.sql.syntax.Limits;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Works on the trees that binding makes.
+ *
+ * <p>Invariant: a column of an outer query stands only in the expressions of a filter, a projection
+ * or a join, never where an operator takes a symbol, and never below a {@link Node.Shared}.
+ */
+final class Trees {
+  private Trees() {}
+
+  /** The expressions of one operator. */
+  static List<Expr> exprs(Node node) {
+    return switch (node) {
+      case Node.Filter filter -> filter.conjuncts();
+      case Node.Project project -> project.exprs();
+      case Node.Join join -> join.residual();
+      case Node.Expand expand -> expand.projections().stream().flatMap(List::stream).toList();
+      default -> List.of();
+    };
+  }
+
+  /** The operator with each of its expressions changed. */
+  static Node mapExprs(Node node, UnaryOperator<Expr> change) {
+    UnaryOperator<List<Expr>> all = exprs -> exprs.stream().map(change).toList();
+    return switch (node) {
+      case Node.Filter n -> new Node.Filter(n.input(), all.apply(n.conjuncts()), n.outputs());
+      case Node.Project n -> new Node.Project(n.input(), n.outputs(), all.apply(n.exprs()));
+      case Node.Join n ->
+          new Node.Join(
+              n.kind(), n.left(), n.right(), n.keys(), all.apply(n.residual()), n.outputs());
+      case Node.Expand n ->
+          new Node.Expand(n.input(), n.outputs(), n.projections().stream().map(all).toList());
+      default -> node;
+    };
+  }
+
+  /** The expression with the outermost parts that the map has replaced. */
+  static Expr replace(Expr expr, Map<? extends Expr, ? extends Expr> replacements) {
+    Expr replacement = replacements.get(expr);
+    if (replacement != null) {
+      return replacement;
+    }
+    return expr instanceof Call call
+        ? new Call(
+            call.function(),
+            call.args().stream().map(arg -> replace(arg, replacements)).toList(),
+            call.type())
+        : expr;
+  }
+
+  /** The columns of outer queries that a tree uses. */
+  static Set<Symbol> freeSymbols(Node node) {
+    if (node instanceof Node.Shared) {
+      return Set.of();
+    }
+    Set<Symbol> free = new LinkedHashSet<>(Exprs.symbols(exprs(node)));
+    Nodes.inputs(node).forEach(input -> input.outputs().forEach(free::remove));
+    Nodes.inputs(node).forEach(input -> free.addAll(freeSymbols(input)));
+    return free;
+  }
+
+  /** Counts a tree against the limits. */
+  static void charge(Node node, Context context) {
+    charge(node, context, 0);
+  }
+
+  private static void charge(Node node, Context context, int depth) {
+    if (depth > Limits.PLAN_DEPTH) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "This query is more than %d operators deep. Split it into jobs."
+              .formatted(Limits.PLAN_DEPTH));
+    }
+    context.count(1);
+    exprs(node).forEach(context::charge);
+    Nodes.inputs(node).forEach(input -> charge(input, context, depth + 1));
+  }
+
+  /** A join that gives every column that its kind can. */
+  static Node join(JoinKind kind, Node left, Node right, List<Expr> conditions) {
+    List<Symbol> outputs =
+        kind.emitsRight() ? Nodes.concat(left.outputs(), right.outputs()) : left.outputs();
+    return new Node.Join(kind, left, right, List.of(), conditions, outputs);
+  }
+
+  static Node distinct(Node node, List<Symbol> keys) {
+    return new Node.Aggregate(node, keys, List.of(), false);
+  }
+
+  /** The same rows under new symbols. Columns of outer queries stay as they are. */
+  static Node copy(Node node, Context context) {
+    charge(node, context);
+    Map<Symbol, Symbol> renamed = new HashMap<>();
+    return copy(node, renamed, context);
+  }
+
+  private static Node copy(Node node, Map<Symbol, Symbol> renamed, Context context) {
+    List<Node> in =
+        node instanceof Node.Shared shared
+            ? List.of(shared.input())
+            : Nodes.inputs(node).stream().map(input -> copy(input, renamed, context)).toList();
+    UnaryOperator<Symbol> one = symbol -> renamed.computeIfAbsent(symbol, context::symbolLike);
+    UnaryOperator<List<Symbol>> all = symbols -> symbols.stream().map(one).toList();
+    UnaryOperator<List<SortKey>> order =
+        keys ->
+            keys.stream()
+                .map(
+                    key -> new SortKey(one.apply(key.symbol()), key.descending(), key.nullsFirst()))
+                .toList();
+    List<Symbol> outputs = all.apply(node.outputs());
+    return switch (mapExprs(node, expr -> replace(expr, renamed))) {
+      case Node.Scan n ->
+          new Node.Scan(context.ids.fresh(), n.table(), outputs, List.of(), outputs);
+      case Node.Values n -> new Node.Values(outputs, n.rows());
+      case Node.Filter n -> new Node.Filter(in.getFirst(), n.conjuncts(), outputs);
+      case Node.Project n -> new Node.Project(in.getFirst(), outputs, n.exprs());
+      case Node.Expand n -> new Node.Expand(in.getFirst(), outputs, n.projections());
+      case Node.Join n ->
+          new Node.Join(n.kind(), in.getFirst(), in.getLast(), List.of(), n.residual(), outputs);
+      case Node.Union _ -> new Node.Union(in, outputs);
+      case Node.Shared n -> new Node.Shared(n.id(), n.input(), outputs);
+      case Node.Sort n ->
+          new Node.Sort(in.getFirst(), order.apply(n.order()), n.offset(), n.limit());
+      case Node.Aggregate n ->
+          new Node.Aggregate(
+              in.getFirst(),
+              all.apply(n.keys()),
+              n.calls().stream()
+                  .map(
+                      call ->
+                          AggregateCall.of(
+                              one.apply(call.output()),
+                              call.function(),
+                              all.apply(call.args()),
+                              call.distinct()))
+                  .toList(),
+              false);
+      case Node.Window n ->
+          new Node.Window(
+              in.getFirst(),
+              all.apply(n.partition()),
+              order.apply(n.order()),
+              n.calls().stream()
+                  .map(
+                      call ->
+                          new WindowCall(
+                              one.apply(call.output()),
+                              call.function(),
+                              call.aggregate(),
+                              call.args().stream().map(arg -> replace(arg, renamed)).toList(),
+                              call.frame(),
+                              call.ignoreNulls()))
+                  .toList());
+      default -> throw new IllegalStateException("Only the planner makes " + node.getClass());
+    };
+  }
+}

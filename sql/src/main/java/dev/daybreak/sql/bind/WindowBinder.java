@@ -1,0 +1,295 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.WindowCall;
+import dev.daybreak.plan.WindowFunction;
+import dev.daybreak.sql.scalar.Accumulator;
+import dev.daybreak.sql.scalar.Aggregates;
+import dev.daybreak.sql.scalar.Arguments;
+import dev.daybreak.sql.scalar.Arithmetic;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.Ordering;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.OrderItem;
+import dev.daybreak.sql.syntax.SqlText;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlWindow;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the calls with OVER of one SELECT. */
+final class WindowBinder {
+  static final Set<String> FUNCTIONS =
+      EnumSet.complementOf(EnumSet.of(WindowFunction.AGGREGATE)).stream()
+          .map(function -> Names.fold(function.name()))
+          .collect(Collectors.toUnmodifiableSet());
+
+  private final SqlText text;
+  private final Windows windows;
+  private final ExprBinder exprs;
+  private final Map<String, Windows.Spec> named = new HashMap<>();
+
+  WindowBinder(SqlText text, Windows windows, ExprBinder exprs) {
+    this.text = text;
+    this.windows = windows;
+    this.exprs = exprs;
+  }
+
+  /** Takes in one definition of the WINDOW clause. */
+  void declare(SqlWindow window) {
+    named.put(
+        Names.fold(Objects.requireNonNull(window.getDeclName()).getSimple()),
+        text.at(window, () -> spec(window)));
+  }
+
+  Expr bind(Invocation call, SqlNode window) {
+    Windows.Spec spec = spec(window);
+    List<Expr> args = call.args().stream().map(exprs::bindWindowInput).toList();
+    if (Aggregates.names().contains(call.name())) {
+      Expr filter =
+          call.filter() == null ? null : Coercion.condition(exprs.bindWindowInput(call.filter()));
+      return Aggregates.call(call.name(), args, filter, new Frames(spec, call));
+    }
+    if (!FUNCTIONS.contains(call.name())) {
+      throw new JobException(
+          ErrorCode.UNKNOWN_NAME, call.name() + " is neither an aggregate nor a window function.");
+    }
+    if (call.distinct() || call.filter() != null) {
+      throw new JobException(
+          ErrorCode.SYNTAX_ERROR, "DISTINCT and FILTER are for aggregates only.");
+    }
+    WindowFunction function = WindowFunction.valueOf(call.name().toUpperCase(Locale.ROOT));
+    return bind(function, new Arguments(call.name(), args), spec, call.ignoreNulls());
+  }
+
+  private Expr bind(
+      WindowFunction function, Arguments args, Windows.Spec spec, boolean ignoreNulls) {
+    Windows.Spec unframed = new Windows.Spec(spec.partition(), spec.order(), Windows.UP_TO_PEERS);
+    return switch (function) {
+      case NTILE -> {
+        args.expect(1, 1);
+        yield windows.add(Windows.Request.of(function, positive(args, 0)), unframed, Type.BIGINT);
+      }
+      case LAG, LEAD -> {
+        args.expect(1, 3);
+        Type type = args.get(0).type();
+        long offset = args.size() > 1 ? args.constantWhole(1) : 1;
+        Expr otherwise =
+            Constants.fold(Coercion.to(type, args.size() > 2 ? args.get(2) : Literals.NULL));
+        WindowFunction direction =
+            (function == WindowFunction.LAG) == (offset >= 0)
+                ? WindowFunction.LAG
+                : WindowFunction.LEAD;
+        List<Expr> all =
+            List.of(
+                args.get(0), Build.bigint(Math.abs(Math.max(offset, -Long.MAX_VALUE))), otherwise);
+        yield windows.add(new Windows.Request(direction, null, all, ignoreNulls), unframed, type);
+      }
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> {
+        int count = function == WindowFunction.NTH_VALUE ? 2 : 1;
+        args.expect(count, count);
+        List<Expr> all = count == 1 ? args.all() : List.of(args.get(0), positive(args, 1));
+        yield windows.add(
+            new Windows.Request(function, null, all, ignoreNulls), spec, args.get(0).type());
+      }
+      default -> {
+        args.expect(0, 0);
+        boolean share =
+            function == WindowFunction.PERCENT_RANK || function == WindowFunction.CUME_DIST;
+        yield windows.add(
+            Windows.Request.of(function), unframed, share ? Type.DOUBLE : Type.BIGINT);
+      }
+    };
+  }
+
+  private static Literal positive(Arguments args, int index) {
+    long value = args.constantWhole(index);
+    if (value < 1) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s needs a number above 0, not %d.".formatted(args.function(), value));
+    }
+    return Build.bigint(value);
+  }
+
+  private Windows.Spec spec(SqlNode node) {
+    if (node instanceof SqlIdentifier name) {
+      return Optional.ofNullable(named.get(Names.fold(name.getSimple())))
+          .orElseThrow(() -> text.unknown(name, "window", name.getSimple(), named.keySet()));
+    }
+    SqlWindow window = (SqlWindow) node;
+    List<Expr> partition = new ArrayList<>();
+    List<Ordering> order = new ArrayList<>();
+    if (window.getRefName() != null) {
+      Windows.Spec inherited = spec(window.getRefName());
+      if (!window.getPartitionList().isEmpty()
+          || (!window.getOrderList().isEmpty() && !inherited.order().isEmpty())
+          || !inherited.frame().equals(Windows.UP_TO_PEERS)) {
+        throw text.error(
+            ErrorCode.SYNTAX_ERROR,
+            window,
+            "A window can only add to the one that it names, which must have no frame.");
+      }
+      partition.addAll(inherited.partition());
+      order.addAll(inherited.order());
+    }
+    Invocation.items(window.getPartitionList())
+        .forEach(key -> partition.add(exprs.bindWindowInput(key)));
+    for (SqlNode key : Invocation.items(window.getOrderList())) {
+      OrderItem item = OrderItem.of(key);
+      order.add(
+          new Ordering(exprs.bindWindowInput(item.value()), item.descending(), item.nullsFirst()));
+    }
+    if (window.getLowerBound() == null) {
+      return new Windows.Spec(partition, order, Windows.UP_TO_PEERS);
+    }
+    WindowCall.Bound start = bound(window.getLowerBound(), window.isRows(), order);
+    WindowCall.Bound end = bound(window.getUpperBound(), window.isRows(), order);
+    if (start.side() == WindowCall.Side.UNBOUNDED_FOLLOWING
+        || end.side() == WindowCall.Side.UNBOUNDED_PRECEDING
+        || start.side().compareTo(end.side()) > 0) {
+      throw text.error(ErrorCode.SYNTAX_ERROR, window, "This frame starts after it ends.");
+    }
+    return new Windows.Spec(partition, order, new WindowCall.Frame(window.isRows(), start, end));
+  }
+
+  private WindowCall.Bound bound(@Nullable SqlNode node, boolean rows, List<Ordering> order) {
+    if (!(node instanceof SqlCall call)) {
+      return new WindowCall.Bound(
+          node == null || SqlWindow.isCurrentRow(node)
+              ? WindowCall.Side.CURRENT_ROW
+              : SqlWindow.isUnboundedPreceding(node)
+                  ? WindowCall.Side.UNBOUNDED_PRECEDING
+                  : WindowCall.Side.UNBOUNDED_FOLLOWING,
+          null);
+    }
+    Expr amount = exprs.bind(call.operand(0));
+    Literal offset =
+        rows
+            ? Build.bigint(Literals.whole(amount, "A frame's offset"))
+            : rangeOffset(amount, order);
+    if (!(offset instanceof Literal.Exact exact && exact.value().signum() >= 0)
+        && !(offset instanceof Literal.Real real && real.value() >= 0)) {
+      throw text.error(
+          ErrorCode.INVALID_ARGUMENT, call.operand(0), "A frame's offset must be 0 or more.");
+    }
+    return new WindowCall.Bound(
+        call.getKind() == SqlKind.PRECEDING ? WindowCall.Side.PRECEDING : WindowCall.Side.FOLLOWING,
+        offset);
+  }
+
+  /** Widens the one order key, if it must be, so that it and the offset are held alike. */
+  private static Literal rangeOffset(Expr amount, List<Ordering> order) {
+    if (order.size() != 1) {
+      throw new JobException(
+          ErrorCode.SYNTAX_ERROR, "A RANGE frame with an offset needs exactly one ORDER BY key.");
+    }
+    Ordering key = order.getFirst();
+    Type type = Arithmetic.add(key.value(), amount).type();
+    if (Coercion.isNumber(type) && !type.integral()) {
+      order.set(
+          0, new Ordering(Coercion.to(type, key.value()), key.descending(), key.nullsFirst()));
+      return Literals.constant(Coercion.to(type, amount), "A frame's offset");
+    }
+    order.set(
+        0,
+        new Ordering(
+            type.integral() ? key.value() : Coercion.to(type, key.value()),
+            key.descending(),
+            key.nullsFirst()));
+    return Literals.constant(
+        Coercion.to(
+            type.integral() || type.equals(Type.DATE) ? Type.BIGINT : Type.INTERVAL, amount),
+        "A frame's offset");
+  }
+
+  /** Computes an aggregate's kernels over each row's frame. */
+  private final class Frames implements Accumulator {
+    private final Windows.Spec spec;
+    private final Invocation call;
+
+    Frames(Windows.Spec spec, Invocation call) {
+      this.spec = spec;
+      this.call = call;
+    }
+
+    @Override
+    public Expr aggregate(AggregateFunction function, List<Expr> args) {
+      List<Expr> values =
+          call.distinct() && args.size() == 1 ? List.of(firstOccurrence(args.getFirst())) : args;
+      return windows.add(
+          Windows.Request.of(function, values), spec, Accumulator.resultType(function, args));
+    }
+
+    /**
+     * The value in the first row that has it, which every frame from the partition's start sees.
+     */
+    private Expr firstOccurrence(Expr value) {
+      if (spec.frame().start().side() != WindowCall.Side.UNBOUNDED_PRECEDING
+          || (spec.frame().rows() && !spec.frame().equals(Windows.WHOLE_PARTITION))) {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED,
+            "DISTINCT is supported over a whole partition, or a RANGE from its start.");
+      }
+      Windows.Spec byValue =
+          new Windows.Spec(
+              Nodes.concat(spec.partition(), List.of(value)), spec.order(), Windows.UP_TO_PEERS);
+      Symbol number =
+          windows.add(Windows.Request.of(WindowFunction.ROW_NUMBER), byValue, Type.BIGINT);
+      return Build.onlyIf(Comparisons.equal(number, Build.bigint(1)), value);
+    }
+
+    @Override
+    public Expr rank(List<Ordering> order) {
+      return windows.add(
+          Windows.Request.of(WindowFunction.ROW_NUMBER),
+          new Windows.Spec(wholePartition(), order, Windows.UP_TO_PEERS),
+          Type.BIGINT);
+    }
+
+    @Override
+    public Expr countAmong(List<Expr> keys, Expr value) {
+      Windows.Spec among =
+          new Windows.Spec(
+              Nodes.concat(wholePartition(), keys), List.of(), Windows.WHOLE_PARTITION);
+      return windows.add(
+          Windows.Request.of(AggregateFunction.COUNT, List.of(value)), among, Type.BIGINT);
+    }
+
+    private List<Expr> wholePartition() {
+      boolean whole =
+          spec.frame().equals(Windows.WHOLE_PARTITION)
+              || (spec.order().isEmpty() && !spec.frame().rows());
+      if (!whole || call.distinct()) {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED,
+            call.name() + " is supported over whole partitions only, and without DISTINCT.");
+      }
+      return spec.partition();
+    }
+  }
+}

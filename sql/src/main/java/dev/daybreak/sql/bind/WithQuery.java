@@ -1,0 +1,60 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.sql.syntax.Invocation;
+import java.util.List;
+import org.apache.calcite.sql.SqlWithItem;
+
+/** A query that WITH names. All its uses share its rows. */
+final class WithQuery {
+  private final Context context;
+  private final Table table;
+  private final int id;
+
+  WithQuery(Context context, SqlWithItem item, Scope scope) {
+    this.context = context;
+    this.id = context.ids.fresh();
+    Table query =
+        FromBinder.aliased(
+            new QueryBinder(context).bind(item.query, scope),
+            "",
+            Invocation.items(item.columnList),
+            context.text);
+    this.table =
+        Table.of(
+            new Node.Project(query.node(), context.symbolsLike(query.values()), query.values()),
+            query.names());
+  }
+
+  Table use() {
+    Node node = table.node();
+    Trees.charge(node, context);
+    return Table.of(
+        Trees.freeSymbols(node).isEmpty()
+            ? new Node.Shared(id, node, context.symbolsLike(node.outputs()))
+            : Trees.copy(node, context),
+        table.names());
+  }
+
+  /** The tree in which a query that is used only once stands in place of its use. */
+  static Node inlineSingleUses(Node root) {
+    Multiset<Integer> uses = HashMultiset.create();
+    countUses(root, uses);
+    return Nodes.rewrite(
+        root,
+        node ->
+            node instanceof Node.Shared shared && uses.count(shared.id()) == 1
+                ? new Node.Project(
+                    shared.input(), shared.outputs(), List.copyOf(shared.input().outputs()))
+                : node);
+  }
+
+  private static void countUses(Node node, Multiset<Integer> uses) {
+    if (!(node instanceof Node.Shared shared) || uses.add(shared.id(), 1) == 0) {
+      Nodes.inputs(node).forEach(input -> countUses(input, uses));
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.daybreak.sql.scalar;
+
+import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Type;
+import java.util.List;
+
+/** Where an aggregate function puts its kernels: into a GROUP BY, or into a window. */
+public interface Accumulator {
+  /** The result of a kernel over the rows of the group or frame. */
+  Expr aggregate(AggregateFunction function, List<Expr> args);
+
+  /** For each row, its place among its group's rows in this order, from 1. */
+  Expr rank(List<Ordering> order);
+
+  /** For each row, how many values are not null among its group's rows that have the same keys. */
+  Expr countAmong(List<Expr> keys, Expr value);
+
+  /** The type of a kernel's result. */
+  static Type resultType(AggregateFunction function, List<Expr> args) {
+    if (function == AggregateFunction.COUNT) {
+      return Type.BIGINT;
+    }
+    Type type = args.getFirst().type();
+    if (function != AggregateFunction.SUM) {
+      return type;
+    }
+    return type.floating() ? Type.DOUBLE : Type.decimal(Type.MAX_PRECISION, type.scale());
+  }
+}

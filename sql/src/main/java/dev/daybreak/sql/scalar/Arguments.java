@@ -1,0 +1,96 @@
+package dev.daybreak.sql.scalar;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The arguments of one call. Each accessor gives one as a kind of type, or refuses it. */
+public record Arguments(String function, List<Expr> all) {
+  public int size() {
+    return all.size();
+  }
+
+  public Expr get(int index) {
+    return all.get(index);
+  }
+
+  /** Refuses a call with too few or too many arguments. */
+  public void expect(int min, int max) {
+    if (size() < min || size() > max) {
+      String count =
+          min == max ? "" + min : max == Integer.MAX_VALUE ? "at least " + min : min + " to " + max;
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH,
+          "%s takes %s argument(s), not %d.".formatted(function, count, size()));
+    }
+  }
+
+  Expr text(int index) {
+    return as(index, Type.VARCHAR, Type.VARCHAR::equals, "a string");
+  }
+
+  Expr textOr(int index, String otherwise) {
+    return index < size() ? text(index) : Literal.of(otherwise);
+  }
+
+  Expr integer(int index) {
+    return get(index).type().integral()
+        ? get(index)
+        : as(index, Type.BIGINT, Coercion::isWhole, "an integer");
+  }
+
+  Expr real(int index) {
+    return as(index, Type.DOUBLE, Coercion::isNumber, "a number");
+  }
+
+  Expr number(int index) {
+    return Coercion.isNumber(get(index).type()) ? get(index) : real(index);
+  }
+
+  Expr condition(int index) {
+    return Coercion.condition(get(index));
+  }
+
+  Expr timestamp(int index) {
+    return as(index, Type.TIMESTAMP, Intervals::isInstant, "a date or a timestamp");
+  }
+
+  /** A DATE or a TIMESTAMP, whichever it is. */
+  Expr instant(int index) {
+    return get(index).type().equals(Type.DATE) ? get(index) : timestamp(index);
+  }
+
+  /** A DATE, TIMESTAMP, TIME or INTERVAL, whichever it is. */
+  Expr temporal(int index) {
+    Type type = get(index).type();
+    return type.equals(Type.TIME) || type.equals(Type.INTERVAL) ? get(index) : instant(index);
+  }
+
+  String constantText(int index) {
+    return Literals.text(get(index), describe(index));
+  }
+
+  public long constantWhole(int index) {
+    return Literals.whole(integer(index), describe(index));
+  }
+
+  private Expr as(int index, Type type, Predicate<Type> accepted, String what) {
+    Expr value = get(index);
+    if (!accepted.test(value.type())
+        && !(value instanceof Literal.Text)
+        && !Literals.isUntypedNull(value)) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH,
+          "%s must be %s, not %s. Add a CAST.".formatted(describe(index), what, value.type()));
+    }
+    return Coercion.to(type, value);
+  }
+
+  String describe(int index) {
+    return "Argument %d of %s".formatted(index + 1, function);
+  }
+}

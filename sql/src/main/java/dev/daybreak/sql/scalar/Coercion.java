@@ -1,0 +1,227 @@
+package dev.daybreak.sql.scalar;
+
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * DuckDB's rules for the type in which two values meet. A NULL or a string literal takes the
+ * other's type, and so does an integer literal that fits it.
+ */
+public final class Coercion {
+  /** Stands for DuckDB's 128-bit integer, the type of a sum of integers. */
+  public static final Type HUGEINT = Type.decimal(Type.MAX_PRECISION, 0);
+
+  private static final Pattern DECIMAL_NAME = Pattern.compile("DECIMAL\\(([0-9]+), ([0-9]+)\\)");
+
+  private Coercion() {}
+
+  /** The type that a name in a cast means. */
+  public static Type named(String name) {
+    Matcher decimal = DECIMAL_NAME.matcher(name);
+    if (decimal.matches()) {
+      int precision = Integer.parseInt(Objects.requireNonNull(decimal.group(1)));
+      int scale = Integer.parseInt(Objects.requireNonNull(decimal.group(2)));
+      if (precision < 1 || precision > Type.MAX_PRECISION || scale > precision) {
+        throw new JobException(
+            ErrorCode.INVALID_ARGUMENT,
+            "A DECIMAL has 1 to 38 digits, and no more after the point.");
+      }
+      return Type.decimal(precision, scale);
+    }
+    return switch (name) {
+      case "BOOLEAN", "BOOL" -> Type.BOOLEAN;
+      case "TINYINT", "INT1" -> Type.TINYINT;
+      case "SMALLINT", "INT2", "SHORT" -> Type.SMALLINT;
+      case "INTEGER", "INT", "INT4" -> Type.INTEGER;
+      case "BIGINT", "INT8", "LONG" -> Type.BIGINT;
+      case "HUGEINT" -> HUGEINT;
+      case "DECIMAL", "NUMERIC" -> Type.decimal(Type.MAX_LONG_PRECISION, 3);
+      case "FLOAT", "FLOAT4", "REAL" -> Type.FLOAT;
+      case "DOUBLE", "FLOAT8" -> Type.DOUBLE;
+      case "VARCHAR", "CHAR", "TEXT", "STRING" -> Type.VARCHAR;
+      case "DATE" -> Type.DATE;
+      case "TIME" -> Type.TIME;
+      case "TIMESTAMP", "DATETIME" -> Type.TIMESTAMP;
+      case "INTERVAL" -> Type.INTERVAL;
+      default ->
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED, "The type %s is not supported.".formatted(name));
+    };
+  }
+
+  public static boolean isNumber(Type type) {
+    return type.integral() || type.floating() || type.kind() == Type.Kind.DECIMAL;
+  }
+
+  /** Whether DuckDB has an integer here. */
+  static boolean isWhole(Type type) {
+    return type.integral() || type.equals(HUGEINT);
+  }
+
+  /** The decimal that holds every value of an exact type. */
+  static Type asDecimal(Type type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> Type.decimal(1, 0);
+      case TINYINT -> Type.decimal(3, 0);
+      case SMALLINT -> Type.decimal(5, 0);
+      case INTEGER -> Type.decimal(10, 0);
+      case BIGINT -> Type.decimal(19, 0);
+      default -> type;
+    };
+  }
+
+  /** An implicit cast. A string literal is converted now, so that a bad one is refused. */
+  public static Expr to(Type type, Expr value) {
+    if (value.type().equals(type) && !Literals.isUntypedNull(value)) {
+      return value;
+    }
+    Expr cast = explicit(value, type);
+    return value instanceof Literal.Text ? Constants.evaluate(cast) : cast;
+  }
+
+  /** A cast as the query wrote it. The result is no literal, so it keeps its type. */
+  public static Expr explicit(Expr value, Type type) {
+    return cast(Function.CAST, value, type);
+  }
+
+  /** CAST or TRY_CAST. */
+  public static Expr cast(Function function, Expr value, Type type) {
+    Type from = value.type();
+    if (Literals.isUntypedNull(value)) {
+      return new Literal.Null(type);
+    }
+    if (from.equals(type)) {
+      return value instanceof Literal ? Build.coalesce(value, value) : value;
+    }
+    boolean possible =
+        from.equals(Type.VARCHAR)
+            || type.equals(Type.VARCHAR)
+            || (isNumberOrBoolean(from) && isNumberOrBoolean(type))
+            || (from.equals(Type.DATE) && type.equals(Type.TIMESTAMP))
+            || (from.equals(Type.TIMESTAMP) && (type.equals(Type.DATE) || type.equals(Type.TIME)));
+    if (!possible) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH, "%s cannot be cast to %s.".formatted(from, type));
+    }
+    return Call.of(function, type, value);
+  }
+
+  /** The values, cast to the one type that the branches of a CASE would have. */
+  public static List<Expr> unify(List<Expr> values) {
+    Type type = common(values, false);
+    return values.stream().map(value -> to(type, value)).toList();
+  }
+
+  /**
+   * The type in which all the values meet.
+   *
+   * @param orText whether types that have nothing in common meet as strings, as in a UNION
+   */
+  public static Type common(List<Expr> values, boolean orText) {
+    Expr widest = Literals.NULL;
+    for (Expr value : values) {
+      Expr left = widest;
+      if (Literals.isUntypedNull(left)
+          || (left instanceof Literal.Text && value instanceof Literal.Text)) {
+        widest = value;
+      } else if (!Literals.isUntypedNull(value)) {
+        Type a = adapted(left, value);
+        Type b = adapted(value, left);
+        Optional<Type> met = meet(a, b);
+        widest =
+            new Literal.Null(
+                orText ? met.orElse(Type.VARCHAR) : met.orElseThrow(() -> mismatch(a, b)));
+      }
+    }
+    return widest.type();
+  }
+
+  /** The type that a value has beside another. */
+  static Type adapted(Expr value, Expr other) {
+    if (Literals.isUntypedNull(other)) {
+      return value.type();
+    }
+    if (Literals.isUntypedNull(value) || value instanceof Literal.Text) {
+      return other.type();
+    }
+    if (value instanceof Literal.Exact number
+        && number.type().integral()
+        && other.type().integral()
+        && !(other instanceof Literal.Exact)
+        && number.value().bitLength() < bits(other.type())) {
+      return other.type();
+    }
+    return value.type();
+  }
+
+  private static int bits(Type integer) {
+    return Byte.SIZE << (integer.kind().ordinal() - Type.Kind.TINYINT.ordinal());
+  }
+
+  /** The type that both convert to without being asked, if there is one. */
+  static Optional<Type> meet(Type a, Type b) {
+    if (a.equals(b)) {
+      return Optional.of(a);
+    }
+    if (Set.of(a, b).equals(Set.of(Type.DATE, Type.TIMESTAMP))) {
+      return Optional.of(Type.TIMESTAMP);
+    }
+    if (!isNumberOrBoolean(a) || !isNumberOrBoolean(b)) {
+      return Optional.empty();
+    }
+    // The kinds of numbers are declared from the narrowest to the widest.
+    Type wider = a.kind().compareTo(b.kind()) > 0 ? a : b;
+    if (wider.kind() != Type.Kind.DECIMAL) {
+      return Optional.of(wider);
+    }
+    int whole = wholeDigits(a, b);
+    int scale = Math.max(a.scale(), b.scale());
+    if (whole + scale > Type.MAX_PRECISION && !isWhole(a) && !isWhole(b)) {
+      scale = Type.MAX_PRECISION - whole;
+    }
+    return Optional.of(decimal(whole + scale, scale));
+  }
+
+  /** The digits before the point of the exact type that has more. */
+  static int wholeDigits(Type a, Type b) {
+    return Math.max(asDecimal(a).precision() - a.scale(), asDecimal(b).precision() - b.scale());
+  }
+
+  /** A decimal of so many digits, or of the most that there can be. */
+  static Type decimal(int precision, int scale) {
+    return Type.decimal(Math.min(precision, Type.MAX_PRECISION), scale);
+  }
+
+  /** An exact value as a decimal of the type's scale. Kernels take any mix of precisions. */
+  static Expr toScaleOf(Type type, Expr value) {
+    return value.type().kind() == Type.Kind.DECIMAL && value.type().scale() == type.scale()
+        ? value
+        : to(type, value);
+  }
+
+  /** A value where a condition is needed. */
+  public static Expr condition(Expr value) {
+    return to(Type.BOOLEAN, value);
+  }
+
+  static JobException mismatch(Type a, Type b) {
+    return new JobException(
+        ErrorCode.TYPE_MISMATCH, "%s and %s do not mix. Add a CAST.".formatted(a, b));
+  }
+
+  private static boolean isNumberOrBoolean(Type type) {
+    return isNumber(type) || type.equals(Type.BOOLEAN);
+  }
+}

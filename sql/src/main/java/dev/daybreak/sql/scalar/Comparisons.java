@@ -1,0 +1,104 @@
+package dev.daybreak.sql.scalar;
+
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Comparisons. A column is cast only where it must be, because a bare column can prune a scan. */
+public final class Comparisons {
+  private Comparisons() {}
+
+  public static Expr equal(Expr left, Expr right) {
+    return compare(Function.EQUAL, left, right);
+  }
+
+  public static Expr compare(Function comparison, Expr left, Expr right) {
+    boolean equality =
+        comparison == Function.EQUAL
+            || comparison == Function.NOT_EQUAL
+            || comparison == Function.NOT_DISTINCT;
+    Expr a = asDateBeside(left, right);
+    Expr b = asDateBeside(right, left);
+    Type type = meet(Coercion.adapted(a, b), Coercion.adapted(b, a), equality);
+    return Exprs.test(comparison, comparable(type, a), comparable(type, b));
+  }
+
+  /** IN with a list of values. */
+  public static Expr in(Expr value, List<Expr> list) {
+    Type type = value.type();
+    if (value instanceof Literal.Text || Literals.isUntypedNull(value)) {
+      type = Coercion.common(list, true);
+      type =
+          Coercion.adapted(
+              value,
+              list.stream().allMatch(Literals::isUntypedNull)
+                  ? Literals.NULL
+                  : new Literal.Null(type));
+    }
+    for (Expr item : list) {
+      type = meet(type, Coercion.adapted(item, new Literal.Null(type)), true);
+    }
+    List<Expr> args = new ArrayList<>(List.of(Coercion.to(type, value)));
+    List<Expr> tests = new ArrayList<>();
+    for (Expr item : list) {
+      Expr typed = Coercion.to(type, item);
+      if (Constants.fold(typed) instanceof Literal constant) {
+        args.add(constant);
+      } else {
+        tests.add(Exprs.test(Function.EQUAL, args.getFirst(), typed));
+      }
+    }
+    if (args.size() > 1) {
+      tests.addFirst(new Call(Function.IN, args, Type.BOOLEAN));
+    }
+    return Exprs.connect(Function.OR, tests);
+  }
+
+  /** All three are compared in one type. */
+  static Expr between(Expr value, Expr low, Expr high) {
+    boolean floating = Stream.of(value, low, high).anyMatch(arg -> arg.type().floating());
+    List<Expr> args =
+        floating ? Coercion.unify(List.of(value, low, high)) : List.of(value, low, high);
+    return Build.and(
+        compare(Function.GREATER_EQUAL, args.get(0), args.get(1)),
+        compare(Function.LESS_EQUAL, args.get(0), args.get(2)));
+  }
+
+  private static Type meet(Type a, Type b, boolean equality) {
+    if (equality && a.equals(Type.VARCHAR) != b.equals(Type.VARCHAR)) {
+      return a.equals(Type.VARCHAR) ? b : a;
+    }
+    Type type = Coercion.meet(a, b).orElseThrow(() -> Coercion.mismatch(a, b));
+    int scale = Math.max(a.scale(), b.scale());
+    return type.kind() == Type.Kind.DECIMAL
+        ? Coercion.decimal(Coercion.wholeDigits(a, b) + scale, scale)
+        : type;
+  }
+
+  private static Expr comparable(Type type, Expr value) {
+    if (type.integral() && value.type().integral() && !(value instanceof Literal)) {
+      return value;
+    }
+    return type.kind() == Type.Kind.DECIMAL
+        ? Coercion.toScaleOf(type, value)
+        : Coercion.to(type, value);
+  }
+
+  /** A constant midnight beside a date, as DATE + INTERVAL gives, is compared as a date. */
+  private static Expr asDateBeside(Expr value, Expr other) {
+    if (value.type().equals(Type.TIMESTAMP)
+        && other.type().equals(Type.DATE)
+        && Constants.fold(value) instanceof Literal.Exact instant
+        && instant.value().longValue() % Intervals.MICROS_PER_DAY == 0) {
+      return Literal.of(Type.DATE, instant.value().longValue() / Intervals.MICROS_PER_DAY);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,174 @@
+package dev.daybreak.sql.scalar;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** The scalar functions and operators, by name. */
+public final class Functions {
+  static final int MANY = Integer.MAX_VALUE;
+
+  private static final Functions ALL = new Functions();
+
+  private final Map<String, Definition> definitions = new HashMap<>();
+
+  /** Writes a function in terms of kernels. */
+  interface Definition {
+    Expr apply(Arguments args);
+  }
+
+  private Functions() {
+    defineLogic();
+    defineComparisons();
+    NumberFunctions.define(this);
+    TextFunctions.define(this);
+    TimeFunctions.define(this);
+    define(
+        "random,rand,uuid,gen_random_uuid",
+        0,
+        MANY,
+        args -> {
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED,
+              args.function() + " is refused: a job must give the same answer on every run.");
+        });
+  }
+
+  public static Set<String> names() {
+    return ALL.definitions.keySet();
+  }
+
+  /** Calls one of {@link #names}. */
+  public static Expr call(String name, List<Expr> args) {
+    return Objects.requireNonNull(ALL.definitions.get(name)).apply(new Arguments(name, args));
+  }
+
+  static Expr call(String name, Expr... args) {
+    return call(name, List.of(args));
+  }
+
+  /** Defines a function under each of its comma-separated names. */
+  void define(String names, int minArgs, int maxArgs, Definition definition) {
+    for (String name : names.split(",", -1)) {
+      definitions.put(
+          name,
+          args -> {
+            args.expect(minArgs, maxArgs);
+            return definition.apply(args);
+          });
+    }
+  }
+
+  /** Defines a test, and its opposite under another name. */
+  void defineTest(String names, String opposite, int minArgs, int maxArgs, Definition definition) {
+    define(names, minArgs, maxArgs, definition);
+    define(opposite, minArgs, maxArgs, args -> Build.not(definition.apply(args)));
+  }
+
+  /** CASE, from pairs of condition and result, and then the last resort. */
+  public static Expr choose(List<Expr> conditions, List<Expr> results) {
+    // The last resort comes first in DuckDB's choice of type, which matters among literals.
+    List<Expr> lastFirst = new ArrayList<>(results);
+    Collections.rotate(lastFirst, 1);
+    Type type = Coercion.common(lastFirst, false);
+    List<Expr> args = new ArrayList<>();
+    for (int i = 0; i < conditions.size(); i++) {
+      args.add(Coercion.condition(conditions.get(i)));
+      args.add(Coercion.to(type, results.get(i)));
+    }
+    args.add(Coercion.to(type, results.getLast()));
+    return new Call(Function.CASE, args, type);
+  }
+
+  private void defineLogic() {
+    define(
+        "and",
+        2,
+        MANY,
+        args -> Exprs.connect(Function.AND, args.all().stream().map(Coercion::condition).toList()));
+    define(
+        "or",
+        2,
+        MANY,
+        args -> Exprs.connect(Function.OR, args.all().stream().map(Coercion::condition).toList()));
+    define("not", 1, 1, args -> Build.not(args.condition(0)));
+    define("is null,is unknown", 1, 1, args -> Build.isNull(args.get(0)));
+    define("is not null,is not unknown", 1, 1, args -> Build.isNotNull(args.get(0)));
+    defineTest(
+        "is true", "is not true", 1, 1, args -> Build.coalesce(args.condition(0), Exprs.FALSE));
+    defineTest(
+        "is false",
+        "is not false",
+        1,
+        1,
+        args -> Build.coalesce(Build.not(args.condition(0)), Exprs.FALSE));
+    define("if", 3, 3, args -> choose(args.all().subList(0, 1), args.all().subList(1, 3)));
+    define("coalesce", 1, MANY, args -> overCommonType(Function.COALESCE, args));
+    define("ifnull,nvl", 2, 2, args -> overCommonType(Function.COALESCE, args));
+    define("least", 1, MANY, args -> overCommonType(Function.LEAST, args));
+    define("greatest", 1, MANY, args -> overCommonType(Function.GREATEST, args));
+    define(
+        "nullif",
+        2,
+        2,
+        args ->
+            choose(
+                List.of(Comparisons.equal(args.get(0), args.get(1))),
+                List.of(Literals.NULL, args.get(0))));
+    define(
+        "typeof",
+        1,
+        1,
+        args -> Coercion.explicit(Literal.of(args.get(0).type().toString()), Type.VARCHAR));
+  }
+
+  private static Expr overCommonType(Function function, Arguments args) {
+    List<Expr> values = Coercion.unify(args.all());
+    return values.size() == 1
+        ? values.getFirst()
+        : new Call(function, values, values.getFirst().type());
+  }
+
+  private void defineComparisons() {
+    Map.of(
+            "=",
+            Function.EQUAL,
+            "<>,!=",
+            Function.NOT_EQUAL,
+            "<",
+            Function.LESS,
+            "<=",
+            Function.LESS_EQUAL,
+            ">",
+            Function.GREATER,
+            ">=",
+            Function.GREATER_EQUAL)
+        .forEach(
+            (names, kernel) ->
+                define(names, 2, 2, args -> Comparisons.compare(kernel, args.get(0), args.get(1))));
+    defineTest(
+        "is not distinct from,<=>",
+        "is distinct from",
+        2,
+        2,
+        args -> Comparisons.compare(Function.NOT_DISTINCT, args.get(0), args.get(1)));
+    defineTest(
+        "between",
+        "not between",
+        3,
+        3,
+        args -> Comparisons.between(args.get(0), args.get(1), args.get(2)));
+  }
+}

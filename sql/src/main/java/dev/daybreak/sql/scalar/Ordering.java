@@ -1,0 +1,6 @@
+package dev.daybreak.sql.scalar;
+
+import dev.daybreak.plan.Expr;
+
+/** A sort key that is still an expression. */
+public record Ordering(Expr value, boolean descending, boolean nullsFirst) {}

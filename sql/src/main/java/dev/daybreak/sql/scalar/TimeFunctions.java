@@ -1,0 +1,202 @@
+package dev.daybreak.sql.scalar;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.DatePart;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.Dialect;
+import dev.daybreak.sql.syntax.Names;
+import java.time.LocalDateTime;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+
+/** The functions of dates, times and intervals. */
+public final class TimeFunctions {
+  private TimeFunctions() {}
+
+  /** The value of a name for the clock, such as {@code current_date}. */
+  public static Optional<Expr> clock(String name, LocalDateTime now) {
+    long day = now.toLocalDate().toEpochDay();
+    long micros = now.toLocalTime().toNanoOfDay() / 1000;
+    return switch (name) {
+      case "current_date", "today" -> Optional.of(Literal.of(Type.DATE, day));
+      case "current_time", "localtime" -> Optional.of(Literal.of(Type.TIME, micros));
+      case "current_timestamp", "localtimestamp", "now" ->
+          Optional.of(Literal.of(Type.TIMESTAMP, day * Intervals.MICROS_PER_DAY + micros));
+      default -> Optional.empty();
+    };
+  }
+
+  static void define(Functions functions) {
+    defineParts(functions);
+    defineArithmetic(functions);
+    defineConversions(functions);
+  }
+
+  private static void defineParts(Functions functions) {
+    functions.define("date_part,datepart", 2, 2, args -> part(unit(args), args.temporal(1)));
+    for (DatePart part : EnumSet.complementOf(EnumSet.of(DatePart.DOW, DatePart.DOY))) {
+      functions.define(Names.fold(part.name()), 1, 1, args -> part(part, args.temporal(0)));
+    }
+    functions.define(
+        "dayofmonth,dayofweek,weekday,dayofyear,weekofyear",
+        1,
+        1,
+        args -> part(DatePart.named(args.function()), args.temporal(0)));
+    functions.define(
+        "dayname", 1, 1, args -> Functions.call("strftime", args.timestamp(0), Literal.of("%A")));
+    functions.define(
+        "monthname", 1, 1, args -> Functions.call("strftime", args.timestamp(0), Literal.of("%B")));
+    functions.define(
+        "last_day",
+        1,
+        1,
+        args -> Call.of(Function.LAST_DAY, Type.DATE, Coercion.to(Type.DATE, args.instant(0))));
+    functions.define(
+        "date_trunc,datetrunc",
+        2,
+        2,
+        args -> Call.of(Function.DATE_TRUNC, Type.TIMESTAMP, name(unit(args)), args.instant(1)));
+  }
+
+  private static void defineArithmetic(Functions functions) {
+    functions.define(
+        Dialect.INTERVAL_FUNCTION,
+        1,
+        2,
+        args ->
+            args.size() == 1
+                ? Intervals.parse(args.constantText(0))
+                : Intervals.of(args.number(0), DatePart.named(args.constantText(1))));
+    functions.define(
+        "to_years,to_months,to_weeks,to_days,to_hours,to_minutes,to_seconds,to_milliseconds,to_microseconds",
+        1,
+        1,
+        args ->
+            Intervals.of(
+                args.number(0), DatePart.named(args.function().substring("to_".length()))));
+    functions.define("date_add", 2, 2, args -> Arithmetic.add(args.instant(0), args.get(1)));
+    functions.define(
+        "add_months",
+        2,
+        2,
+        args ->
+            Call.of(Function.ADD_MONTHS, args.instant(0).type(), args.instant(0), args.integer(1)));
+    functions.define(
+        "date_diff,datediff",
+        3,
+        3,
+        args -> {
+          List<Expr> ends =
+              Coercion.unify(
+                  args.get(1).type().equals(Type.TIME)
+                      ? args.all().subList(1, 3)
+                      : List.of(args.instant(1), args.instant(2)));
+          return Call.of(
+              Function.DATE_DIFF, Type.BIGINT, name(unit(args)), ends.get(0), ends.get(1));
+        });
+    functions.define(
+        "date_sub,datesub",
+        3,
+        3,
+        args ->
+            Call.of(
+                Function.DATE_SUB,
+                Type.BIGINT,
+                name(unit(args)),
+                args.timestamp(1),
+                args.timestamp(2)));
+  }
+
+  private static void defineConversions(Functions functions) {
+    functions.define("date,to_date", 1, 1, args -> Coercion.explicit(args.get(0), Type.DATE));
+    functions.define(
+        "make_date",
+        3,
+        3,
+        args ->
+            Call.of(
+                Function.MAKE_DATE, Type.DATE, args.integer(0), args.integer(1), args.integer(2)));
+    functions.define(
+        "make_time",
+        3,
+        3,
+        args ->
+            Call.of(Function.MAKE_TIME, Type.TIME, args.integer(0), args.integer(1), args.real(2)));
+    functions.define(
+        "make_timestamp",
+        1,
+        6,
+        args -> {
+          if (args.size() == 1) {
+            return sinceEpoch(args.integer(0), 1);
+          }
+          args.expect(6, 6);
+          return Arithmetic.add(
+              Functions.call("make_date", args.all().subList(0, 3)),
+              Functions.call("make_time", args.all().subList(3, 6)));
+        });
+    functions.define(
+        "to_timestamp", 1, 1, args -> sinceEpoch(args.number(0), Intervals.MICROS_PER_SECOND));
+    functions.define(
+        "epoch_us", 1, 1, args -> Intervals.reinterpret(Type.BIGINT, args.timestamp(0)));
+    functions.define(
+        "epoch_ms",
+        1,
+        1,
+        args ->
+            Coercion.isWhole(args.get(0).type())
+                ? sinceEpoch(args.integer(0), 1000)
+                : Functions.call(
+                    "//", Functions.call("epoch_us", args.get(0)), Build.bigint(1000)));
+    functions.define(
+        "strftime",
+        2,
+        2,
+        args -> {
+          int format = Intervals.isInstant(args.get(1).type()) ? 0 : 1;
+          return Call.of(
+              Function.STRFTIME,
+              Type.VARCHAR,
+              args.timestamp(1 - format),
+              Literal.of(args.constantText(format)));
+        });
+    functions.define(
+        "strptime",
+        2,
+        2,
+        args ->
+            Call.of(
+                Function.STRPTIME, Type.TIMESTAMP, args.text(0), Literal.of(args.constantText(1))));
+    functions.define(
+        "try_strptime",
+        2,
+        2,
+        args ->
+            Call.of(
+                Function.TRY_STRPTIME,
+                Type.TIMESTAMP,
+                args.text(0),
+                Literal.of(args.constantText(1))));
+  }
+
+  private static DatePart unit(Arguments args) {
+    return DatePart.named(args.constantText(0));
+  }
+
+  private static Expr name(DatePart part) {
+    return Literal.of(part.name());
+  }
+
+  private static Expr part(DatePart part, Expr value) {
+    return Call.of(
+        Function.DATE_PART, part == DatePart.EPOCH ? Type.DOUBLE : Type.BIGINT, name(part), value);
+  }
+
+  private static Expr sinceEpoch(Expr amount, long microsEach) {
+    return Intervals.reinterpret(Type.TIMESTAMP, Intervals.scaled(amount, microsEach));
+  }
+}

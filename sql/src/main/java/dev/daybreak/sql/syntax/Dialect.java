@@ -1,0 +1,391 @@
+package dev.daybreak.sql.syntax;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.sql.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
+import org.apache.calcite.sql.parser.babel.Token;
+
+/**
+ * Rewrites the tokens of DuckDB's dialect into ones that Calcite's grammar reads with the same
+ * meaning. A new token has the position of the one that it stands for.
+ */
+public final class Dialect implements SqlBabelParserImplConstants {
+  /** {@code a // b} is parsed as {@code a % marker % b}, which has the same precedence. */
+  static final String INTEGER_DIVISION = "$divide";
+
+  /** {@code INTERVAL amount [unit]} is parsed as a call of this function. */
+  public static final String INTERVAL_FUNCTION = "$interval";
+
+  /** Stands for the ALL of GROUP BY ALL and ORDER BY ALL. */
+  private static final String EVERY_COLUMN = "$all";
+
+  /** The words that shape a query. Calcite's hundreds of other keywords are plain names here. */
+  private static final Set<Integer> KEYWORDS =
+      Set.of(
+          SELECT,
+          FROM,
+          WHERE,
+          GROUP,
+          BY,
+          HAVING,
+          WINDOW,
+          QUALIFY,
+          ORDER,
+          LIMIT,
+          OFFSET,
+          FETCH,
+          ONLY,
+          UNION,
+          INTERSECT,
+          EXCEPT,
+          ALL,
+          DISTINCT,
+          AS,
+          WITH,
+          RECURSIVE,
+          VALUES,
+          JOIN,
+          INNER,
+          OUTER,
+          FULL,
+          CROSS,
+          NATURAL,
+          ON,
+          USING,
+          LATERAL,
+          AND,
+          OR,
+          NOT,
+          IN,
+          IS,
+          NULL,
+          TRUE,
+          FALSE,
+          BETWEEN,
+          SYMMETRIC,
+          LIKE,
+          ILIKE,
+          RLIKE,
+          SIMILAR,
+          TO,
+          ESCAPE,
+          EXISTS,
+          ANY,
+          SOME,
+          CASE,
+          WHEN,
+          THEN,
+          ELSE,
+          END,
+          OVER,
+          UNBOUNDED,
+          PRECEDING,
+          FOLLOWING,
+          ASC,
+          DESC,
+          NULLS,
+          SETS,
+          FOR,
+          BOTH,
+          LEADING,
+          TRAILING,
+          WITHIN,
+          ASOF,
+          TABLESAMPLE,
+          PIVOT,
+          UNPIVOT);
+
+  /** Keywords only before a parenthesis. */
+  private static final Set<Integer> CALL_KEYWORDS =
+      Set.of(
+          CAST, TRY_CAST, EXTRACT, SUBSTRING, POSITION, FILTER, ROLLUP, CUBE, DECIMAL, NUMERIC,
+          VARCHAR, CHAR);
+
+  private static final Pattern INTERVAL_UNIT =
+      Pattern.compile(
+          "(millennium|decade|year|quarter|month|week|day|hour|minute|(milli|micro)?second)s?|century|centuries",
+          Pattern.CASE_INSENSITIVE);
+
+  private final SqlText text;
+  private final Map<String, String> parameters;
+  private final List<Token> in;
+  private final List<Token> out = new ArrayList<>();
+  private int next;
+
+  private Dialect(SqlText text, Map<String, String> parameters) {
+    this.text = text;
+    this.parameters = parameters;
+    this.in = Lexer.tokens(text);
+  }
+
+  static List<Token> tokens(SqlText text, Map<String, String> parameters) {
+    Dialect dialect = new Dialect(text, parameters);
+    while (dialect.next < dialect.in.size()) {
+      dialect.rewriteNext();
+    }
+    return dialect.out;
+  }
+
+  /** Whether this is the ALL of GROUP BY ALL or ORDER BY ALL. */
+  public static boolean isEveryColumn(SqlNode node) {
+    return isMarker(node, EVERY_COLUMN);
+  }
+
+  static boolean isMarker(SqlNode node, String marker) {
+    return node instanceof SqlIdentifier name && name.names.equals(List.of(marker));
+  }
+
+  /** Rewrites one token, or the construct that it starts. */
+  private void rewriteNext() {
+    Token token = in.get(next++);
+    int following = kind(0);
+    if (kind(-2) == DOT && isWord(token)) {
+      emit(token, IDENTIFIER, token.image);
+      return;
+    }
+    switch (token.kind) {
+      case LPAREN -> parentheses(token);
+      case INFIX_CAST -> infixCast(token);
+      case INTERVAL -> interval(token);
+      case LBRACKET -> throw unsupported(token, "A list or subscript");
+      case HOOK -> throw unsupported(token, "A parameter without a name (write $name)");
+      case SEMICOLON -> keepUnless(following == EOF, token);
+      case COMMA -> keepUnless(following == FROM, token);
+      case PRECISION -> keepUnless(kind(-2) == DOUBLE, token);
+      case NOT -> keepUnless(kind(-2) == AS && isWord(0, "materialized"), token);
+      case SLASH -> {
+        if (following == PERCENT_REMAINDER) {
+          emit(token, PERCENT_REMAINDER, "%");
+          emit(token, IDENTIFIER, INTEGER_DIVISION);
+        } else {
+          out.add(token);
+        }
+      }
+      case DATE, TIME, TIMESTAMP -> {
+        if (following == QUOTED_STRING || isParameter(peek(0))) {
+          emit(token, CAST, "CAST");
+          emit(token, LPAREN, "(");
+          rewriteNext();
+          emit(token, AS, "AS");
+          emit(token, IDENTIFIER, token.image);
+          emit(token, RPAREN, ")");
+        } else {
+          keep(token);
+        }
+      }
+      case SEMI, ANTI -> {
+        // Without LEFT, Calcite would take the word for an alias, and the join for an inner one.
+        if (following == JOIN && kind(-2) != LEFT) {
+          emit(token, LEFT, "LEFT");
+        }
+        keep(token);
+      }
+      case ALL -> {
+        if (kind(-2) == BY) {
+          emit(token, IDENTIFIER, EVERY_COLUMN);
+        } else {
+          keep(token);
+        }
+      }
+      default -> other(token);
+    }
+  }
+
+  private void other(Token token) {
+    if (isParameter(token)) {
+      parameter(token);
+    } else if (isWord(-1, "isnull") || isWord(-1, "notnull")) {
+      emit(token, IS, "IS");
+      if (isWord(-1, "notnull")) {
+        emit(token, NOT, "NOT");
+      }
+      emit(token, NULL, "NULL");
+    } else if (isWord(-1, "positional") && kind(0) == JOIN) {
+      throw unsupported(token, "POSITIONAL JOIN");
+    } else if (token.kind == IDENTIFIER && Character.isDigit(token.image.charAt(0))) {
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR, Lexer.position(token), "This is neither a number nor a name.");
+    } else {
+      keepUnless(isWord(-1, "materialized") && kind(0) == LPAREN, token);
+    }
+  }
+
+  /** Rewrites up to the closing parenthesis, and moves an IGNORE NULLS from before it to after. */
+  private void parentheses(Token open) {
+    out.add(open);
+    while (kind(0) != RPAREN && kind(0) != EOF) {
+      if ((kind(0) == IGNORE || kind(0) == RESPECT) && kind(1) == NULLS && kind(2) == RPAREN) {
+        out.addAll(List.of(peek(2), peek(0), peek(1)));
+        next += 3;
+        return;
+      }
+      rewriteNext();
+    }
+    if (kind(0) == RPAREN) {
+      out.add(in.get(next++));
+    }
+  }
+
+  /**
+   * Calcite applies {@code ::} to everything on its left. A subscript binds as tightly as {@code
+   * ::} should, so {@code x::T} becomes {@code x[CAST(NULL AS T)]}.
+   */
+  private void infixCast(Token token) {
+    if (!isWord(peek(0))) {
+      throw text.error(ErrorCode.SYNTAX_ERROR, Lexer.position(token), "A type must follow \"::\".");
+    }
+    emit(token, LBRACKET, "[");
+    emit(token, CAST, "CAST");
+    emit(token, LPAREN, "(");
+    emit(token, NULL, "NULL");
+    emit(token, AS, "AS");
+    keep(in.get(next++));
+    if (kind(0) == LPAREN || kind(0) == PRECISION) {
+      rewriteNext();
+    }
+    emit(token, RPAREN, ")");
+    emit(token, RBRACKET, "]");
+  }
+
+  private void interval(Token token) {
+    int amount = kind(0) == MINUS ? 1 : 0;
+    if (!Set.of(QUOTED_STRING, UNSIGNED_INTEGER_LITERAL, LPAREN).contains(kind(amount))
+        && !isParameter(peek(amount))) {
+      keep(token);
+      return;
+    }
+    emit(token, IDENTIFIER, INTERVAL_FUNCTION);
+    emit(token, LPAREN, "(");
+    for (int i = 0; i <= amount; i++) {
+      rewriteNext();
+    }
+    if (INTERVAL_UNIT.matcher(peek(0).image).matches()) {
+      Token unit = in.get(next++);
+      emit(unit, COMMA, ",");
+      emit(unit, QUOTED_STRING, "'" + unit.image + "'");
+    }
+    emit(token, RPAREN, ")");
+  }
+
+  /**
+   * A value becomes one literal token, whatever its text, so it cannot change the query's shape.
+   */
+  private void parameter(Token token) {
+    String name = token.image.substring(1);
+    String value = parameters.get(name);
+    if (value == null) {
+      throw text.unknown(Lexer.position(token), "parameter", name, parameters.keySet());
+    }
+    if ((kind(-2) == LIMIT || kind(-2) == OFFSET) && value.matches("[0-9]{1,18}")) {
+      emit(token, UNSIGNED_INTEGER_LITERAL, value);
+    } else {
+      emit(token, QUOTED_STRING, "'" + value.replace("'", "''") + "'");
+    }
+  }
+
+  private void keepUnless(boolean drop, Token token) {
+    if (!drop) {
+      keep(token);
+    }
+  }
+
+  /** Keeps the token that was read last, as a plain name unless it is a keyword where it stands. */
+  private void keep(Token token) {
+    if (isWord(token) && !isKeyword(token.kind)) {
+      emit(token, IDENTIFIER, token.image);
+    } else {
+      out.add(token);
+    }
+  }
+
+  private boolean isKeyword(int kind) {
+    int before = kind(-2);
+    int after = kind(0);
+    return switch (kind) {
+      case LEFT, RIGHT -> after != LPAREN;
+      case SEMI, ANTI -> after == JOIN;
+      case PARTITION -> after == BY;
+      case GROUPING -> after == SETS;
+      case CURRENT -> after == ROW;
+      case IGNORE, RESPECT -> after == NULLS;
+      case FIRST, LAST, NEXT -> before == NULLS || before == FETCH;
+      case UNKNOWN -> before == IS || (before == NOT && kind(-3) == IS);
+      case EXCLUDE, REPLACE ->
+          before == STAR
+              && (kind(-3) == SELECT
+                  || kind(-3) == DISTINCT
+                  || kind(-3) == COMMA
+                  || kind(-3) == DOT);
+      case ROW, ROWS, RANGE ->
+          before == CURRENT || after == ONLY || kind(-3) == OFFSET || startsFrame();
+      case TRIM -> after == LPAREN && holdsFrom();
+      default -> KEYWORDS.contains(kind) || (after == LPAREN && CALL_KEYWORDS.contains(kind));
+    };
+  }
+
+  private boolean startsFrame() {
+    return kind(0) == UNBOUNDED
+        || kind(0) == CURRENT
+        || kind(0) == UNSIGNED_INTEGER_LITERAL
+        || kind(0) == INTERVAL
+        || (kind(0) == BETWEEN && kind(-2) != WHERE && kind(-2) != AND && kind(-2) != OR);
+  }
+
+  /** Whether the parentheses that follow hold a FROM of their own. */
+  private boolean holdsFrom() {
+    int depth = 1;
+    for (int i = 1; depth > 0; i++) {
+      if (kind(i) == FROM && depth == 1) {
+        return true;
+      }
+      depth += kind(i) == LPAREN ? 1 : kind(i) == RPAREN ? -1 : 0;
+    }
+    return false;
+  }
+
+  /** The token so many places after the next one to read; before the start or past the end, EOF. */
+  private Token peek(int offset) {
+    int at = next + offset;
+    return at >= 0 && at < in.size() ? in.get(at) : in.getLast();
+  }
+
+  private int kind(int offset) {
+    return peek(offset).kind;
+  }
+
+  private boolean isWord(int offset, String word) {
+    return peek(offset).image.equalsIgnoreCase(word);
+  }
+
+  private static boolean isWord(Token token) {
+    return token.kind != EOF
+        && Character.isLetter(token.image.charAt(0))
+        && token.image.indexOf('\'') < 0;
+  }
+
+  private static boolean isParameter(Token token) {
+    return token.kind == IDENTIFIER && token.image.startsWith("$");
+  }
+
+  private SqlException unsupported(Token token, String what) {
+    return text.error(ErrorCode.NOT_SUPPORTED, Lexer.position(token), what + " is not supported.");
+  }
+
+  private void emit(Token at, int kind, String image) {
+    Token token = Token.newToken(kind);
+    token.kind = kind;
+    token.image = image;
+    token.beginLine = at.beginLine;
+    token.beginColumn = at.beginColumn;
+    token.endLine = at.endLine;
+    token.endColumn = at.endColumn;
+    out.add(token);
+  }
+}

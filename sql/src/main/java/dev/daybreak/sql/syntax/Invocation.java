@@ -1,0 +1,124 @@
+package dev.daybreak.sql.syntax;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelectKeyword;
+import org.apache.calcite.sql.SqlTypeNameSpec;
+import org.apache.calcite.sql.fun.SqlTrimFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator or a function with its arguments, whichever special syntax it was written in.
+ *
+ * @param name in lower case; an operator's is its symbol or its words, such as "is not null"
+ * @param window the window's name or definition, if there is an OVER
+ */
+public record Invocation(
+    String name,
+    List<SqlNode> args,
+    boolean distinct,
+    boolean ignoreNulls,
+    @Nullable SqlNode filter,
+    @Nullable SqlNode window) {
+
+  public static Invocation of(SqlCall call) {
+    List<SqlNode> args = Parser.children(call);
+    return switch (call.getKind()) {
+      case OVER -> of(call.<SqlCall>operand(0)).over(args.get(1));
+      case FILTER -> of(call.<SqlCall>operand(0)).filteredBy(args.get(1));
+      case IGNORE_NULLS -> of(call.<SqlCall>operand(0)).ignoringNulls();
+      case RESPECT_NULLS -> of(call.<SqlCall>operand(0));
+      case ITEM -> plain("cast", List.of(args.getFirst(), call.<SqlCall>operand(1).operand(1)));
+      case EXTRACT -> {
+        String unit = Objects.requireNonNull(call.<SqlIntervalQualifier>operand(0).timeFrameName);
+        yield plain(
+            "date_part",
+            List.of(SqlLiteral.createCharString(unit, call.getParserPosition()), args.get(1)));
+      }
+      case POSITION -> plain("strpos", args.reversed());
+      case TRIM -> {
+        String name =
+            switch (call.<SqlLiteral>operand(0).getValueAs(SqlTrimFunction.Flag.class)) {
+              case BOTH -> "trim";
+              case LEADING -> "ltrim";
+              case TRAILING -> "rtrim";
+            };
+        yield plain(name, args.subList(1, args.size()).reversed());
+      }
+      default -> general(call, args);
+    };
+  }
+
+  private static Invocation general(SqlCall call, List<SqlNode> args) {
+    String name = Names.fold(call.getOperator().getName());
+    if (name.equals("%")
+        && args.getFirst() instanceof SqlCall left
+        && left.getKind() == SqlKind.MOD
+        && Dialect.isMarker(left.operand(1), Dialect.INTEGER_DIVISION)) {
+      return plain("//", List.of(left.operand(0), args.get(1)));
+    }
+    if (name.equals("count")
+        && args.size() == 1
+        && args.getFirst() instanceof SqlIdentifier star
+        && star.isStar()
+        && star.names.size() == 1) {
+      return plain("count", List.of());
+    }
+    SqlLiteral quantifier = call.getFunctionQuantifier();
+    boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
+    return new Invocation(name.replace(" asymmetric", ""), args, distinct, false, null, null);
+  }
+
+  private static Invocation plain(String name, List<SqlNode> args) {
+    return new Invocation(name, args, false, false, null, null);
+  }
+
+  private Invocation over(SqlNode definition) {
+    return new Invocation(name, args, distinct, ignoreNulls, filter, definition);
+  }
+
+  private Invocation filteredBy(SqlNode condition) {
+    return new Invocation(name, args, distinct, ignoreNulls, condition, window);
+  }
+
+  private Invocation ignoringNulls() {
+    return new Invocation(name, args, distinct, true, filter, window);
+  }
+
+  /** The operands of a chain of one operator, such as AND. Any other node is a chain of one. */
+  public static List<SqlNode> chain(SqlNode node, SqlKind operator) {
+    Deque<SqlNode> operands = new ArrayDeque<>();
+    SqlNode rest = node;
+    while (rest instanceof SqlCall call && call.getKind() == operator) {
+      operands.addFirst(call.operand(1));
+      rest = call.operand(0);
+    }
+    operands.addFirst(rest);
+    return List.copyOf(operands);
+  }
+
+  /** The items of a list that may be absent. */
+  public static List<SqlNode> items(@Nullable SqlNode list) {
+    return list == null ? List.of() : Parser.children(list);
+  }
+
+  /** A type as it was written, such as {@code DECIMAL(12, 2)}. */
+  public static String typeName(SqlNode type) {
+    SqlTypeNameSpec spec = ((SqlDataTypeSpec) type).getTypeNameSpec();
+    String name = String.join(".", spec.getTypeName().names).toUpperCase(Locale.ROOT);
+    return spec instanceof SqlBasicTypeNameSpec basic && name.equals("DECIMAL")
+        ? "DECIMAL(%d, %d)".formatted(basic.getPrecision(), Math.max(0, basic.getScale()))
+        : name;
+  }
+}

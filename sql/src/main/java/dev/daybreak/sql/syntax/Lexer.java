@@ -1,0 +1,112 @@
+package dev.daybreak.sql.syntax;
+
+import dev.daybreak.plan.ErrorCode;
+import java.io.StringReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.parser.babel.SimpleCharStream;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImplTokenManager;
+import org.apache.calcite.sql.parser.babel.Token;
+import org.apache.calcite.sql.parser.babel.TokenMgrError;
+
+/** Cuts the text into Calcite's tokens, and checks its size and nesting. */
+final class Lexer implements SqlBabelParserImplConstants {
+  /** Quoted text and comments, which are kept, and what Calcite would misread outside them. */
+  private static final Pattern MISREAD =
+      Pattern.compile(
+          "'[^']*+'|\"[^\"]*+\"|--[^\r\n]*+|/\\*.*?(?:\\*/|\\z)|`[^`\"]*+`|//|==|\\x{FEFF}",
+          Pattern.DOTALL);
+
+  private Lexer() {}
+
+  /** All tokens, of which the last is EOF. Parentheses are balanced. */
+  static List<Token> tokens(SqlText text) {
+    if (text.sql().length() > Limits.CHARACTERS) {
+      throw text.error(
+          ErrorCode.LIMIT_EXCEEDED,
+          SqlParserPos.ZERO,
+          "The query has %d characters, and the limit is %d."
+              .formatted(text.sql().length(), Limits.CHARACTERS));
+    }
+    SimpleCharStream characters =
+        new SimpleCharStream(new StringReader(respell(text.sql()) + "\n")) {
+          {
+            setTabSize(1);
+          }
+        };
+    var source = new SqlBabelParserImplTokenManager(characters, DQID);
+    List<Token> tokens = new ArrayList<>();
+    try {
+      do {
+        tokens.add(source.getNextToken());
+      } while (tokens.getLast().kind != EOF);
+    } catch (TokenMgrError e) {
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR,
+          new SqlParserPos(characters.getBeginLine(), characters.getBeginColumn()),
+          "This cannot be read as SQL. Is a quote or a comment left open?");
+    }
+    checkNesting(tokens, text);
+    return tokens;
+  }
+
+  static SqlParserPos position(Token token) {
+    return new SqlParserPos(token.beginLine, token.beginColumn);
+  }
+
+  /** Every replacement keeps its length, so that positions hold for the original text. */
+  private static String respell(String sql) {
+    return MISREAD
+        .matcher(sql)
+        .replaceAll(match -> Matcher.quoteReplacement(respelt(match.group())));
+  }
+
+  private static String respelt(String found) {
+    return switch (found.charAt(0)) {
+      case '\'', '"', '-' -> found;
+      case '`' -> found.replace('`', '"');
+      case '=' -> "= ";
+      // To Calcite, two slashes start a comment, and some comments are hints.
+      case '/' ->
+          found.equals("//")
+              ? "/%"
+              : found.endsWith("*/") ? found.replaceAll("[^\r\n]", " ") : found;
+      default -> " ";
+    };
+  }
+
+  private static void checkNesting(List<Token> tokens, SqlText text) {
+    Deque<Token> open = new ArrayDeque<>();
+    int cases = 0;
+    for (Token token : tokens) {
+      switch (token.kind) {
+        case LPAREN -> open.push(token);
+        case RPAREN -> {
+          if (open.poll() == null) {
+            throw text.error(
+                ErrorCode.SYNTAX_ERROR, position(token), "This parenthesis closes nothing.");
+          }
+        }
+        case CASE -> cases++;
+        case END -> cases = Math.max(0, cases - 1);
+        default -> {}
+      }
+      if (open.size() + cases > Limits.NESTING) {
+        throw text.error(
+            ErrorCode.LIMIT_EXCEEDED,
+            position(token),
+            "Parentheses and CASE nest more than %d deep.".formatted(Limits.NESTING));
+      }
+    }
+    if (!open.isEmpty()) {
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR, position(open.pop()), "This parenthesis is never closed.");
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package dev.daybreak.sql.syntax;
+
+/** The sizes beyond which a query is refused. They bound the time and the stack of planning. */
+public final class Limits {
+  public static final int CHARACTERS = 256 * 1024;
+
+  /** Of parentheses and CASE expressions. */
+  public static final int NESTING = 64;
+
+  /** Of the parsed tree, in which a chain of operators is as deep as it is long. */
+  public static final int SYNTAX_DEPTH = 1000;
+
+  /** Of an expression, once functions are written in terms of kernels. */
+  public static final int EXPRESSION_DEPTH = 200;
+
+  public static final int PLAN_DEPTH = 500;
+
+  /** Operators and parts of expressions, with aliases and WITH queries written out at each use. */
+  public static final int PLAN_SIZE = 1_000_000;
+
+  public static final int COLUMNS = 4096;
+  public static final int GROUPING_SETS = 4096;
+
+  private Limits() {}
+}

@@ -1,0 +1,34 @@
+package dev.daybreak.sql.syntax;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Names match without regard to case, quoted or not. */
+public final class Names {
+  private Names() {}
+
+  /** The form under which equal names are equal strings. */
+  public static String fold(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+
+  /** The names, with a suffix on each that repeats an earlier one: a, a_1, a_2. */
+  public static List<String> distinct(List<String> names) {
+    Set<String> taken = new HashSet<>();
+    Map<String, Integer> repeats = new HashMap<>();
+    List<String> result = new ArrayList<>();
+    for (String name : names) {
+      String candidate = name;
+      while (!taken.add(fold(candidate))) {
+        candidate = name + "_" + repeats.merge(fold(name), 1, Integer::sum);
+      }
+      result.add(candidate);
+    }
+    return result;
+  }
+}
