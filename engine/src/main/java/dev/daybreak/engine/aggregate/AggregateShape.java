@@ -1,5 +1,6 @@
 package dev.daybreak.engine.aggregate;
 
+import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.Node;
@@ -51,6 +52,13 @@ final class AggregateShape {
 
   boolean readsStates(int call) {
     return inputIsStates || calls.get(call).step().readsStates();
+  }
+
+  /** The columns of an output batch, with the calls' yet to be set. */
+  Column[] newOutput(Column[] keys) {
+    Column[] columns = new Column[keys.length + calls.size()];
+    System.arraycopy(keys, 0, columns, 0, keys.length);
+    return columns;
   }
 
   Accumulator[] newAccumulators() {

@@ -5,7 +5,6 @@ import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.hash.KeyTable;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,9 +104,7 @@ final class Bypass {
 
   private Batch asStates(Batch batch) {
     int keyCount = shape.keyPositions.length;
-    Column[] columns =
-        Arrays.copyOf(
-            Columns.pick(batch.columns(), shape.keyPositions), keyCount + converters.length);
+    Column[] columns = shape.newOutput(Columns.pick(batch.columns(), shape.keyPositions));
     for (int call = 0; call < converters.length; call++) {
       Column[] args = Columns.pick(batch.columns(), shape.argPositions[call]);
       columns[keyCount + call] =

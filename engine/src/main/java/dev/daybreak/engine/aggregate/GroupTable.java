@@ -4,7 +4,6 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.hash.KeyTable;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Groups in memory: their keys, and each call's state. */
@@ -95,7 +94,7 @@ final class GroupTable {
       return null;
     }
     int keyCount = shape.keyPositions.length;
-    Column[] columns = Arrays.copyOf(keys.keys(emitted, count), keyCount + accumulators.length);
+    Column[] columns = shape.newOutput(keys.keys(emitted, count));
     for (int call = 0; call < accumulators.length; call++) {
       columns[keyCount + call] =
           allStates || shape.calls.get(call).step().writesStates()

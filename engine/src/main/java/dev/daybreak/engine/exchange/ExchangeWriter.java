@@ -1,0 +1,82 @@
+package dev.daybreak.engine.exchange;
+
+import dev.daybreak.engine.block.BlockSink;
+import dev.daybreak.engine.block.BlockWriter;
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.hash.KeyHash;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.StageSummary;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Writes a stream to the buckets of a run. A {@link BlockReader} reads them back. */
+public final class ExchangeWriter {
+  private ExchangeWriter() {}
+
+  /** Chooses each row's bucket, and notes what the planner should know of the rows. */
+  private interface Router {
+    void route(Batch batch, int[] buckets);
+  }
+
+  /**
+   * Writes all of a stream, which the caller closes, for a Hash, Range or Single sink. Rows keep
+   * their order within a bucket.
+   */
+  public static StageSummary write(
+      BatchStream rows, List<Symbol> layout, Sink sink, BlockSink blocks, TaskContext task) {
+    long[] bucketRows = new long[sink.buckets()];
+    long[] bucketBytes = new long[sink.buckets()];
+    BlockSink counted =
+        (bucket, count, bytes, offset, length) -> {
+          bucketRows[bucket] += count;
+          bucketBytes[bucket] += length;
+          blocks.append(bucket, count, bytes, offset, length);
+        };
+    HotKeys hotKeys = new HotKeys(sink instanceof Sink.Hash hash ? hash.keys() : List.of(), layout);
+    RowSampler sampler =
+        sink instanceof Sink.Single single
+            ? new RowSampler(single.sampled(), single.samples(), layout)
+            : new RowSampler(List.of(), 0, layout);
+    Router router = router(sink, layout, hotKeys, sampler);
+    int[] buckets = new int[Batch.MAX_ROWS];
+    try (var writer = new BlockWriter(Columns.types(layout), sink.buckets(), counted, task)) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        router.route(batch, buckets);
+        writer.write(batch, buckets);
+      }
+      writer.flush();
+      List<StageSummary.Bounds> bounds =
+          IntStream.range(0, layout.size())
+              .mapToObj(
+                  i ->
+                      layout.get(i).type().floating()
+                          ? StageSummary.Bounds.UNKNOWN
+                          : writer.bounds(i))
+              .toList();
+      return new StageSummary(
+          bucketRows, bucketBytes, bounds, sampler.samples(), hotKeys.hottest(), List.of());
+    }
+  }
+
+  private static Router router(
+      Sink sink, List<Symbol> layout, HotKeys hotKeys, RowSampler sampler) {
+    return switch (sink) {
+      case Sink.Hash(var keys, int count) -> {
+        KeyHash hash = KeyHash.routing(Columns.positions(keys, layout));
+        yield (batch, buckets) -> {
+          long[] hashes = hash.hash(batch);
+          hotKeys.observe(batch, hashes);
+          KeyHash.toBuckets(hashes, batch.rows(), count, buckets);
+        };
+      }
+      case Sink.Range _ -> throw new UnsupportedOperationException("Ranges are not routed yet");
+      case Sink.Single _ -> (batch, _) -> sampler.observe(batch);
+      case Sink.Encode _, Sink.Upload _ ->
+          throw new IllegalArgumentException("Not an exchange: " + sink);
+    };
+  }
+}

@@ -1,0 +1,134 @@
+package dev.daybreak.engine.join;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.plan.Node;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The right side of a join, indexed by key. It never changes, so any number of tasks may probe it
+ * at once.
+ */
+public final class JoinTable {
+  /** What the index adds for each row, at most, beside a copy of its keys. */
+  private static final int INDEX_BYTES_PER_ROW = 32;
+
+  /** A table this small is always built: cutting it would free nothing, and might never end. */
+  private static final long MIN_REFUSED_BYTES = 1 << 17;
+
+  final Column[] columns;
+  final int rowCount;
+  final KeyTable keys;
+
+  // The rows of key k are rowsByKey[firstOfKey[k] .. firstOfKey[k + 1]). Both are empty if the keys
+  // are unique: a key's id is then its row.
+  final int[] firstOfKey;
+  final int[] rowsByKey;
+
+  private final long retainedBytes;
+
+  private JoinTable(Node.Join join, RowBuffer rows) {
+    int[] keyPositions = Columns.positions(join.rightKeys(), join.right().outputs());
+    columns = rows.columns();
+    rowCount = rows.rowCount();
+    keys = new KeyTable(Columns.types(join.rightKeys()));
+    int[] keyOfRow = index(Columns.pick(columns, keyPositions));
+    firstOfKey = new int[unique() ? 0 : keys.size() + 1];
+    rowsByKey = new int[unique() ? 0 : rowCount];
+    if (!unique()) {
+      groupRows(keyOfRow);
+    }
+    retainedBytes =
+        rows.retainedBytes() + keys.retainedBytes() + 4L * (firstOfKey.length + rowsByKey.length);
+  }
+
+  /**
+   * Reads all of a join's right input, which the caller closes.
+   *
+   * @param memory is left holding the table's size
+   * @return null, with part of the input read and nothing reserved, if the table does not fit
+   */
+  public static @Nullable JoinTable tryBuild(
+      Node.Join join, BatchStream right, Reservation memory) {
+    RowBuffer rows = newBuffer(join);
+    if (fill(rows, right, memory)) {
+      return of(join, rows, memory);
+    }
+    memory.close();
+    return null;
+  }
+
+  public int rowCount() {
+    return rowCount;
+  }
+
+  public long retainedBytes() {
+    return retainedBytes;
+  }
+
+  static RowBuffer newBuffer(Node.Join join) {
+    return RowBuffer.keepingDictionaries(Columns.types(join.right().outputs()));
+  }
+
+  /** Buffers rows while there is memory to index them. Returns whether the input has ended. */
+  static boolean fill(RowBuffer rows, BatchStream right, Reservation memory) {
+    for (Batch batch = right.next(); batch != null; batch = right.next()) {
+      rows.append(batch);
+      long indexedBytes = 2 * rows.retainedBytes() + (long) INDEX_BYTES_PER_ROW * rows.rowCount();
+      if (!memory.tryResize(indexedBytes) && indexedBytes > MIN_REFUSED_BYTES) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static JoinTable of(Node.Join join, RowBuffer rows, Reservation memory) {
+    JoinTable table = new JoinTable(join, rows);
+    memory.resize(table.retainedBytes);
+    return table;
+  }
+
+  boolean unique() {
+    return keys.size() == rowCount;
+  }
+
+  /** Returns each row's key id, or nothing if every row turned out to have a key of its own. */
+  private int[] index(Column[] keyColumns) {
+    keys.prepareFor(keyColumns, rowCount);
+    BatchGatherer slicer = new BatchGatherer(keyColumns.length);
+    int[] ids = new int[Math.min(rowCount, Batch.MAX_ROWS)];
+    int[] keyOfRow = {};
+    for (int from = 0; from < rowCount; from += Batch.MAX_ROWS) {
+      int count = Math.min(Batch.MAX_ROWS, rowCount - from);
+      keys.insert(slicer.slice(keyColumns, from, count).columns(), count, ids);
+      if (keys.size() < from + count) {
+        if (keyOfRow.length == 0) {
+          keyOfRow = new int[rowCount];
+          for (int row = 0; row < from; row++) {
+            keyOfRow[row] = row;
+          }
+        }
+        System.arraycopy(ids, 0, keyOfRow, from, count);
+      }
+    }
+    return keyOfRow;
+  }
+
+  private void groupRows(int[] keyOfRow) {
+    for (int key : keyOfRow) {
+      firstOfKey[key]++;
+    }
+    for (int key = 1; key < firstOfKey.length; key++) {
+      firstOfKey[key] += firstOfKey[key - 1];
+    }
+    for (int row = rowCount - 1; row >= 0; row--) {
+      rowsByKey[--firstOfKey[keyOfRow[row]]] = row;
+    }
+  }
+}
