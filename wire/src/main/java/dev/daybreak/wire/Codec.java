@@ -2,7 +2,10 @@ package dev.daybreak.wire;
 
 import java.io.InputStream;
 import java.io.OutputStream;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.dataformat.smile.SmileFactory;
 import tools.jackson.dataformat.smile.SmileMapper;
 import tools.jackson.dataformat.smile.SmileWriteFeature;
 
@@ -12,8 +15,16 @@ import tools.jackson.dataformat.smile.SmileWriteFeature;
  * tools.jackson.core.JacksonException}.
  */
 public final class Codec {
+  // Plans nest as deeply as the SQL that they came from.
+  private static final int MAX_DEPTH = 5000;
   private static final SmileMapper MAPPER =
-      SmileMapper.builder()
+      SmileMapper.builder(
+              SmileFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                  .streamWriteConstraints(
+                      StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                  .build())
           .enable(SmileWriteFeature.CHECK_SHARED_STRING_VALUES)
           .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
           // A record's isSomething() method is written as a property, and has no component.

@@ -10,6 +10,9 @@ public interface Link<O> {
   /** Queues an immutable message, which is encoded on another thread. A closed link drops it. */
   void send(O message);
 
+  /** The name that the other end gave. */
+  String peer();
+
   void close();
 
   /**

@@ -9,10 +9,12 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Link} on an authenticated channel. It pings when idle, and closes after silence. */
 final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
@@ -25,6 +27,7 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
   private final Listener<I, O> listener;
   private final Queue<O> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushIsDue = new AtomicBoolean();
+  private volatile @Nullable String peer;
 
   private MessageLink(Channel channel, Class<I> incoming, Listener<I, O> listener) {
     this.channel = channel;
@@ -32,10 +35,17 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
     this.listener = listener;
   }
 
-  static <I, O> void attach(Channel channel, Class<I> incoming, Listener<I, O> listener) {
+  /** Each end's first frame is its name, and the link opens when the other's has come. */
+  static <I, O> void attach(
+      Channel channel, String name, Class<I> incoming, Listener<I, O> listener) {
     MessageLink<I, O> link = new MessageLink<>(channel, incoming, listener);
     channel.pipeline().addLast(new IdleStateHandler(SILENCE_SECONDS, PING_SECONDS, 0), link);
-    listener.opened(link);
+    var _ = channel.writeAndFlush(Frames.encode(channel.alloc(), name), channel.voidPromise());
+  }
+
+  @Override
+  public String peer() {
+    return Objects.requireNonNull(peer);
   }
 
   @Override
@@ -79,7 +89,14 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
     // Invariant: nothing is delivered after a message that failed, or there would be a gap.
     boolean intact = false;
     try {
-      for (I message; channel.isOpen() && (message = Frames.decode(in, incoming)) != null; ) {
+      if (peer == null) {
+        peer = Frames.decode(in, String.class);
+        if (peer != null) {
+          listener.opened(this);
+        }
+      }
+      for (I message;
+          peer != null && channel.isOpen() && (message = Frames.decode(in, incoming)) != null; ) {
         listener.received(this, message);
       }
       intact = true;
@@ -104,7 +121,9 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    listener.closed(this);
+    if (peer != null) {
+      listener.closed(this);
+    }
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -41,34 +42,43 @@ public final class Transport implements AutoCloseable {
   private static final int FIRST_RETRY_MILLIS = 50;
   private static final int LAST_RETRY_MILLIS = 800;
   private static final int BACKLOG = 4096;
+  // The codec recurses through a plan. Untouched stack costs nothing.
+  private static final long STACK_BYTES = 16 << 20;
 
   private final NodeCredentials credentials;
+  private final String name;
   private final EventLoopGroup threads;
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
 
-  /** Starts threads whose names begin with {@code name}. */
+  /** Starts the threads. The name is what the other ends of its links see. */
   public Transport(NodeCredentials credentials, String name, int threadCount) {
     this.credentials = credentials;
+    this.name = name;
     TlsFiles tls = credentials.tls();
     serverTls = tls == null ? null : tlsContext(tls, true);
     clientTls = tls == null ? null : tlsContext(tls, false);
     threads =
-        new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+        new MultiThreadIoEventLoopGroup(threadCount, threadsNamed(name), NioIoHandler.newFactory());
   }
 
   /** Accepts links until this transport closes, and returns the address that it listens on. */
   public <I, O> InetSocketAddress serve(
       InetSocketAddress bind, Class<I> incoming, Link.Listener<I, O> listener) {
-    return listen(bind, channel -> MessageLink.attach(channel, incoming, listener));
+    return listen(bind, channel -> MessageLink.attach(channel, name, incoming, listener));
   }
 
   /** Keeps a link to the address, and opens another whenever it closes. */
   public <I, O> void keepConnected(
       InetSocketAddress address, Class<I> incoming, Link.Listener<I, O> listener) {
+    keepConnected(name, address, incoming, listener);
+  }
+
+  /** The same under another name, for many nodes that share one transport. */
+  public <I, O> void keepConnected(
+      String as, InetSocketAddress address, Class<I> incoming, Link.Listener<I, O> listener) {
     credentials.requireTlsOffLoopback(address);
-    reconnect(address, channel -> MessageLink.attach(channel, incoming, listener), 0);
+    reconnect(address, channel -> MessageLink.attach(channel, as, incoming, listener), 0);
   }
 
   /** Hands over each accepted channel, on its own thread, once the other end is trusted. */
@@ -173,6 +183,15 @@ public final class Transport implements AutoCloseable {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
         channel.pipeline().addLast(new Handshake(credentials, server, whenTrusted));
+      }
+    };
+  }
+
+  private static DefaultThreadFactory threadsNamed(String name) {
+    return new DefaultThreadFactory(name, true) {
+      @Override
+      protected Thread newThread(Runnable task, String threadName) {
+        return new FastThreadLocalThread(null, task, threadName, STACK_BYTES);
       }
     };
   }

@@ -76,6 +76,7 @@ class TransportTest {
 
     for (int round = 0; round < 2; round++) {
       Link<ToWorker> link = server.opened.take();
+      assertThat(link.peer()).isEqualTo("test");
       for (int i = 0; i < 2000; i++) {
         link.send(new ToWorker.Ping(i, round));
       }
@@ -175,7 +176,12 @@ class TransportTest {
   }
 
   private void assertClosedBy(ByteBuf bytes) throws InterruptedException {
-    connect(ours, serve(ours), channel -> channel.writeAndFlush(bytes, channel.voidPromise()));
+    connect(
+        ours,
+        serve(ours),
+        channel ->
+            channel.writeAndFlush(
+                Unpooled.wrappedBuffer(frame("name"), bytes), channel.voidPromise()));
     assertThat(server.closed.take()).isSameAs(server.opened.take());
     assertThat(server.received).isEmpty();
   }

@@ -91,7 +91,7 @@ public final class Worker implements AutoCloseable {
     measureDisk();
     var _ = chores.scheduleWithFixedDelay(this::measureDisk, 1, 1, TimeUnit.SECONDS);
 
-    Transport links = new Transport(config.credentials(), "leader", 1);
+    Transport links = new Transport(config.credentials(), config.name(), 1);
     closers.push(links::close);
     closers.push(host::stop);
     config.coordinators().forEach(at -> links.keepConnected(at, ToWorker.class, leader));
