@@ -9,7 +9,6 @@ import dev.daybreak.worker.control.WorkerControl;
 import dev.daybreak.worker.transfer.Host;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: nothing blocks under the lock, or a slow disk would delay heartbeats.
  */
 final class ControlHost implements Host {
-  final CountDownLatch drained = new CountDownLatch(1);
-
   private final Consumer<Throwable> onBug;
   private @Nullable WorkerControl control;
   private Consumer<Command> commands = _ -> {};
@@ -45,9 +42,6 @@ final class ControlHost implements Host {
     if (control != null) {
       try {
         control.step(event).forEach(commands);
-        if (control.isDrained()) {
-          drained.countDown();
-        }
       } catch (RuntimeException | Error bug) {
         // Half a step leaves a state that no invariant describes. A dead worker is harmless.
         stop();

@@ -119,16 +119,6 @@ public final class Worker implements AutoCloseable {
     return registered.await(limit.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /**
-   * Asks the leader to move its work and its needed runs away, and waits until that is done.
-   *
-   * @return false if it was not done in time; stopping then costs some work, and no answer
-   */
-  public boolean drain(Duration limit) throws InterruptedException {
-    host.post(new Event.Drain());
-    return host.drained.await(limit.toNanos(), TimeUnit.NANOSECONDS);
-  }
-
   /** Waits until it is closed, or throws if it has stopped because of a fault of its own. */
   public void awaitClosed() {
     ended.join();

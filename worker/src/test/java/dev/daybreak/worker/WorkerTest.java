@@ -18,7 +18,6 @@ import dev.daybreak.worker.TestPool.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -174,20 +173,6 @@ class WorkerTest {
         assertThat(node.next(ToLeader.TaskReturned.class).task()).isEqualTo(task);
       }
       assertThat(node.files()).isEmpty();
-    }
-  }
-
-  @Test
-  void asksEveryLeaderToDrainItUntilOneHas() throws Exception {
-    try (TestPool pool = pool()) {
-      Node node = pool.start("a");
-      assertThat(node.worker.drain(Duration.ZERO)).isFalse();
-      node.next(ToLeader.Draining.class);
-      node.send(new ToWorker.Lead(2));
-      node.next(ToLeader.Register.class);
-      node.next(ToLeader.Draining.class);
-      node.send(new ToWorker.Drained());
-      assertThat(node.worker.drain(Duration.ofMinutes(1))).isTrue();
     }
   }
 

@@ -17,9 +17,6 @@ public sealed interface Event {
 
   record LinkClosed(long link) implements Event {}
 
-  /** The process is about to stop, and wants its work and its runs moved away first. */
-  record Drain() implements Event {}
-
   /** The disk has this much room left, whoever has used the rest. */
   record DiskMeasured(long freeBytes) implements Event {}
 

@@ -35,7 +35,6 @@ public final class WorkerControl {
   private final Copies copies;
   private final Summaries summaries;
   private int poolSize;
-  private boolean draining;
   private boolean drained;
 
   public WorkerControl(Identity self) {
@@ -56,10 +55,6 @@ public final class WorkerControl {
               run.range(), blobs.recover(file, holdings.stage(run.stage()), run.range(), bytes));
       case Event.Received(long link, ToWorker message) -> receive(link, message);
       case Event.LinkClosed(long link) -> out.closed(link);
-      case Event.Drain() -> {
-        draining = true;
-        out.tell(new ToLeader.Draining());
-      }
       case Event.DiskMeasured(long freeBytes) -> blobs.measured(freeBytes);
       case Event.Listed(long request, List<Range> ranges) -> gathering.listed(request, ranges);
       case Event.ListFailed(long request) -> gathering.listFailed(request);
@@ -158,9 +153,6 @@ public final class WorkerControl {
             holdings.jobNames(),
             holdings.inventory(),
             tasks.inventory()));
-    if (draining) {
-      out.tell(new ToLeader.Draining());
-    }
   }
 
   private void fetched(Event.Fetched fetched) {
