@@ -5,7 +5,9 @@ import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The API's routes, limits and JSON conventions. Each route names its request and its reply. */
@@ -64,6 +66,7 @@ public final class Api {
   public static final String METRICS = "/metrics";
   public static final String OPENAPI = "/openapi.json";
 
+  public static final String VERSION = "0.1.0";
   public static final String DEFAULT_TEAM = "default";
   public static final int MAX_REQUEST_BYTES = 1 << 20;
 
@@ -74,8 +77,8 @@ public final class Api {
   public static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(tools.jackson.databind.cfg.EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-          .enable(tools.jackson.databind.MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .withConfigOverride(List.class, lists -> lists.setNullHandling(emptyIfAbsent()))
           .withConfigOverride(Map.class, maps -> maps.setNullHandling(emptyIfAbsent()))

@@ -9,6 +9,6 @@ public record Explanation(String plan) {
   public record Request(
       String sql,
       Map<String, TableDefinition> tables,
-      Map<String, Parameter> parameters,
+      Map<String, String> parameters,
       @Nullable String team) {}
 }

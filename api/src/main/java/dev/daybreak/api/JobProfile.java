@@ -12,6 +12,6 @@ import java.util.List;
 public record JobProfile(String plan, List<StageProfile> stages, List<Redo> redone) {
   public static final JobProfile EMPTY = new JobProfile("", List.of(), List.of());
 
-  /** The splits of one stage that were lost with one worker. */
-  public record Redo(Instant at, String worker, int stage, int splits) {}
+  /** The loss of a worker that held some of the job, and a sentence on what it cost. */
+  public record Redo(Instant at, String worker, String text) {}
 }

@@ -29,4 +29,26 @@ public record JobStatus(
     long splits,
     long splitsDone,
     int tasksRunning,
-    SlotSeconds slotS) {}
+    SlotSeconds slotS) {
+
+  public JobStatus withReason(String other) {
+    return new JobStatus(
+        id,
+        name,
+        team,
+        state,
+        other,
+        errorCode,
+        output,
+        submittedAt,
+        startedAt,
+        finishedAt,
+        deadline,
+        forecast,
+        progress,
+        splits,
+        splitsDone,
+        tasksRunning,
+        slotS);
+  }
+}

@@ -24,8 +24,7 @@ public record NodeStatus(
   /** Whether a node can be used. */
   public enum State {
     UP,
-    /** A coordinator that does not vote yet. */
-    JOINING,
+
     /** A silent worker, whose work goes elsewhere until it returns. */
     SUSPECT,
     DRAINING,

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A job, as a client asks for it. Local paths must be absolute.
  *
  * @param tables by the names that the SQL uses; these hide the team's named tables
- * @param parameters values for the SQL's {@code :name} placeholders
+ * @param parameters the value of each {@code $name}, typed as a string literal would be
  * @param output its extension gives the format
  * @param team by default the token's, or {@code default} for an operator
  * @param name a label for people
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Submission(
     String sql,
     Map<String, TableDefinition> tables,
-    Map<String, Parameter> parameters,
+    Map<String, String> parameters,
     String output,
     boolean overwrite,
     @Nullable String team,

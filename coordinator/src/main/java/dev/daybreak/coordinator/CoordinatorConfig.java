@@ -1,11 +1,11 @@
 package dev.daybreak.coordinator;
 
+import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How to run one coordinator. The same configuration is right whether {@code dir} is intact, empty
@@ -13,24 +13,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name which of the members this is
  * @param state the folder in the store where the cluster keeps its own records
- * @param nodeSecret shared by all nodes, which prove to each other that they have it
+ * @param credentials the folder that {@link NodeCredentials#create} wrote
  * @param allowed the local folders that jobs may read and write
- * @param denied folders, local or in the store, that they may not, besides dir and state
- * @param tls a folder of credentials, which is required off loopback
+ * @param denied folders and files, local or in the store, that they may not, besides those above
  */
 public record CoordinatorConfig(
     String name,
     Path dir,
     List<Member> members,
     String state,
-    String nodeSecret,
+    Path credentials,
     String operatorToken,
     List<String> allowed,
-    List<String> denied,
-    @Nullable Path tls) {
-
-  /** One coordinator's addresses. It listens on these only. */
-  public record Member(String name, String host, int raftPort, int workerPort, int httpPort) {}
+    List<String> denied) {
 
   public CoordinatorConfig {
     List<String> names = members.stream().map(Member::name).toList();
@@ -40,18 +35,14 @@ public record CoordinatorConfig(
           "The coordinators %s must have different names, and one must be %s."
               .formatted(names, name));
     }
+    state = state.replaceFirst("/+$", "");
   }
 
   public Member self() {
-    return members.stream().filter(member -> member.name.equals(name)).findAny().orElseThrow();
+    return members.stream().filter(member -> member.name().equals(name)).findAny().orElseThrow();
   }
 
-  /** Where a member serves the API. */
-  public String url(Member member) {
-    return "%s://%s:%d".formatted(tls == null ? "http" : "https", member.host, member.httpPort);
-  }
-
-  /** Leaves out the secrets. */
+  /** Leaves out the token. */
   @Override
   public String toString() {
     return "coordinator " + name;

@@ -14,10 +14,16 @@ public enum ErrorCode {
   TABLE_NOT_FOUND(Fault.USER),
   INPUT_CHANGED(Fault.USER),
   OUTPUT_EXISTS(Fault.USER),
+  JOB_NOT_FOUND(Fault.USER),
+  UPSTREAM_FAILED(Fault.USER),
+  UNAUTHENTICATED(Fault.USER),
   ACCESS_DENIED(Fault.USER),
   CANCELLED(Fault.USER),
+  /** Trying the task again cannot help, so it is reported at once, and the leader uploads anew. */
+  UPLOAD_GONE(Fault.USER),
 
   STORE_UNAVAILABLE(Fault.ENVIRONMENT),
+  NO_LEADER(Fault.ENVIRONMENT),
   NODE_FAILED(Fault.ENVIRONMENT),
   DISK_FULL(Fault.ENVIRONMENT),
   DISK_FAILED(Fault.ENVIRONMENT),

@@ -1,6 +1,5 @@
 package dev.daybreak.cli.command;
 
-import dev.daybreak.api.Parameter;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.cli.io.UserFiles;
 import java.util.ArrayList;
@@ -25,8 +24,8 @@ final class QueryOptions {
 
   @Option(
       names = "--param",
-      paramLabel = "NAME[:TYPE]=VALUE",
-      description = "The value of the SQL's :NAME, such as day:DATE=2026-01-31.")
+      paramLabel = "NAME=VALUE",
+      description = "The value of the SQL's $$NAME, such as day=2026-01-31.")
   private Map<String, String> parameters = new LinkedHashMap<>();
 
   Map<String, TableDefinition> tables() {
@@ -54,13 +53,7 @@ final class QueryOptions {
     return definitions;
   }
 
-  Map<String, Parameter> parameters() {
-    Map<String, Parameter> bound = new LinkedHashMap<>();
-    parameters.forEach(
-        (declaration, value) -> {
-          String[] parts = declaration.split(":", 2);
-          bound.put(parts[0], new Parameter(parts.length < 2 ? null : parts[1], value));
-        });
-    return bound;
+  Map<String, String> parameters() {
+    return parameters;
   }
 }

@@ -11,7 +11,7 @@ import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.node.NodeJvm;
 import dev.daybreak.cli.node.PoolConfig;
 import dev.daybreak.cli.node.Size;
-import dev.daybreak.coordinator.CoordinatorConfig.Member;
+import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.File;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.coordinator.CoordinatorConfig;
-import dev.daybreak.coordinator.CoordinatorConfig.Member;
+import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.wire.NodeCredentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,11 +119,10 @@ public record PoolConfig(
         dir,
         coordinators,
         state,
-        secrets.derive("node"),
+        Path.of(credentials),
         secrets.derive("operator token"),
         allowed,
-        Stream.concat(denied.stream(), Stream.of(credentials)).toList(),
-        null);
+        denied);
   }
 
   List<InetSocketAddress> coordinatorsForWorkers() {
@@ -136,7 +134,7 @@ public record PoolConfig(
   /** What an operator's client needs. */
   public ClusterFile clusterFile(@Nullable String authority, List<ClusterFile.Node> nodes) {
     CoordinatorConfig any = coordinator(coordinators.getFirst().name(), Path.of(credentials));
-    List<String> urls = coordinators.stream().map(any::url).toList();
+    List<String> urls = coordinators.stream().map(member -> member.url(authority != null)).toList();
     return new ClusterFile(ClusterFile.VERSION, urls, any.operatorToken(), authority, nodes);
   }
 }

@@ -1,0 +1,105 @@
+package dev.daybreak.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.plan.ErrorCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commit protocol of one job, under one leader. Each move is chosen from the logged {@link
+ * Upload} alone, so a new leader carries on from wherever the last one stopped.
+ *
+ * <pre>
+ * open -> log the id -> workers upload -> log the decision -> witness -> publish -> log success
+ *   ^                         | upload gone                                | any failure
+ *   +---- log the drop <------+------------ abort, then look at the key <--+
+ * </pre>
+ */
+final class Commit {
+  /** What the protocol can do. */
+  interface Context {
+    void run(Errand errand);
+
+    /** Runs the errand after a pause that grows with the number of failures. */
+    void runAfterFailures(Errand errand, int failures);
+
+    void log(Change change);
+
+    void succeed();
+
+    void fail(ErrorCode code, String message);
+  }
+
+  private final String job;
+  private final String url;
+  private final Context context;
+
+  /** The logged state that has been acted on. Nothing more is done until the log moves on. */
+  private @Nullable Upload handled;
+
+  Commit(String job, String url, Context context) {
+    this.job = job;
+    this.url = url;
+    this.context = context;
+  }
+
+  /**
+   * Makes the next move, if it is the leader's.
+   *
+   * @param witnessed whether the witness holds this state of the upload
+   * @param keyIsClean whether no ended job has yet to abort its uploads to the same key
+   */
+  void advance(Upload upload, boolean witnessed, boolean keyIsClean) {
+    if (upload.equals(handled)) {
+      return;
+    }
+    if (upload.id() == null && keyIsClean) {
+      handled = upload;
+      context.runAfterFailures(new Errand.Open(job, url), upload.attempt());
+    } else if (upload.publishable() && witnessed) {
+      // Invariant: nothing is published before the witness holds the decision. Otherwise an old
+      // disk could forget it, and the job be cancelled with its output in place.
+      handled = upload;
+      context.run(new Errand.Publish(job, url, upload));
+    }
+  }
+
+  void opened(Upload upload, String uploadId) {
+    context.log(new Change.UploadOpened(job, upload.attempt(), uploadId));
+  }
+
+  /** Workers have uploaded every part of the current attempt. */
+  void uploaded(Upload upload, List<String> etags) {
+    if (!upload.equals(handled) && !upload.publishable()) {
+      handled = upload;
+      context.log(new Change.CommitDecided(job, upload.attempt(), etags));
+    }
+  }
+
+  /** A worker has found that the current attempt's upload is no longer open. */
+  void gone(Upload upload) {
+    if (!upload.equals(handled) && !upload.publishable()) {
+      handled = upload;
+      context.run(new Errand.Settle(job, url, requireNonNull(upload.id())));
+    }
+  }
+
+  void published() {
+    context.succeed();
+  }
+
+  void unpublished(Upload upload, @Nullable String etagAtKey) {
+    context.log(new Change.UploadDropped(job, upload.attempt(), etagAtKey == null));
+    if (etagAtKey != null && !etagAtKey.equals(upload.replaces())) {
+      context.fail(
+          ErrorCode.OUTPUT_EXISTS,
+          """
+          Cannot write %s: another writer put an object there while the job ran. \
+          Choose another output, or submit again with --overwrite."""
+              .formatted(url));
+    }
+  }
+}

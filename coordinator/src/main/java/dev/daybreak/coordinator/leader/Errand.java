@@ -1,0 +1,83 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.stage.Step;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Work for one job that blocks or takes long, so the leader's loop does not do it. */
+public sealed interface Errand {
+  String job();
+
+  /** Pins a job's input and plans its query. */
+  record Pin(String job, Submission submission, Instant at) implements Errand {}
+
+  /** Reads a job's logged plan. */
+  record Load(String job, Blob query, List<Blob> steps) implements Errand {}
+
+  /** Asks the stager for the next step; without a remainder, for the first. */
+  record Advance(
+      String job,
+      Query query,
+      @Nullable Remainder remainder,
+      Map<Integer, StageSummary> complete,
+      PoolShape pool)
+      implements Errand {}
+
+  record Open(String job, String url) implements Errand {}
+
+  /** Completes the upload. If that fails in any way, it goes on as {@link Settle}. */
+  record Publish(String job, String url, Upload upload) implements Errand {}
+
+  /** Aborts the upload, so that it can no longer be published, then looks at the key. */
+  record Settle(String job, String url, String uploadId) implements Errand {}
+
+  /** Removes an ended job's open uploads, logged or not, and its plans from the state store. */
+  record Clean(String job, String url, @Nullable String uploadId, boolean hasStoredPlans)
+      implements Errand {}
+
+  /** What came of an errand. */
+  sealed interface Result {}
+
+  record Pinned(Blob query) implements Result {}
+
+  record Loaded(Query query, String plan, List<PlannedStep> steps) implements Result {}
+
+  /** The next step, or null if no stage can start yet. */
+  record Advanced(@Nullable PlannedStep step) implements Result {}
+
+  record Opened(String uploadId) implements Result {}
+
+  /** The object at the key is this job's. */
+  record Published() implements Result {}
+
+  /**
+   * The upload is aborted, and the key does not hold this job's output.
+   *
+   * @param etag of what it holds, if anything
+   */
+  record Unpublished(@Nullable String etag, String cause) implements Result {}
+
+  record Cleaned() implements Result {}
+
+  record Failed(ErrorCode code, String message) implements Result {}
+
+  /**
+   * A step, with what the log and people see of it.
+   *
+   * @param outlines in the order of its stages
+   */
+  record PlannedStep(Step step, Blob blob, List<Outline> outlines) {}
+
+  /** A stage without its splits. */
+  record Outline(int id, String label, String plan, List<Integer> inputs, int splits) {}
+}

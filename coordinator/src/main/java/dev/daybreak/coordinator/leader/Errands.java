@@ -1,0 +1,168 @@
+package dev.daybreak.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.Stager;
+import dev.daybreak.plan.stage.Step;
+import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectContent;
+import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does errands, with blocking calls. It keeps no state, so any number can run at once. */
+public final class Errands {
+  private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
+  private static final int MAX_LOGGED_BYTES = 64 << 10;
+
+  private final ObjectStore store;
+  private final String stateUrl;
+  private final Planning planning;
+
+  public Errands(ObjectStore store, String stateUrl, Planning planning) {
+    this.store = store;
+    this.stateUrl = stateUrl;
+    this.planning = planning;
+  }
+
+  /** Never throws: a failure is a result. */
+  public Errand.Result run(Errand errand) {
+    try {
+      return switch (errand) {
+        case Errand.Pin pin ->
+            new Errand.Pinned(keep(pin.job(), planning.compile(pin.submission(), pin.at())));
+        case Errand.Load load -> load(load);
+        case Errand.Advance advance -> advance(advance);
+        case Errand.Open(String job, String url) -> new Errand.Opened(store.createUpload(url, job));
+        case Errand.Publish publish -> publish(publish);
+        case Errand.Settle(String job, String url, String uploadId) ->
+            settle(job, url, uploadId, "The upload was ended by someone else.");
+        case Errand.Clean clean -> clean(clean);
+      };
+    } catch (JobException e) {
+      return new Errand.Failed(e.code(), e.getMessage());
+    } catch (StoreException e) {
+      boolean refused = e.kind() == StoreException.Kind.REFUSED;
+      return new Errand.Failed(
+          refused ? ErrorCode.ACCESS_DENIED : ErrorCode.STORE_UNAVAILABLE,
+          String.valueOf(e.getMessage()));
+    } catch (RuntimeException | StackOverflowError | AssertionError e) {
+      LOG.error("Job {}: {} failed", errand.job(), errand.getClass().getSimpleName(), e);
+      return new Errand.Failed(ErrorCode.INTERNAL_ERROR, "A fault in the coordinator: " + e);
+    }
+  }
+
+  /** Encodes a value for the log. If it is large, it is in the state store when this returns. */
+  public Blob keep(String job, Object value) {
+    Blob blob = Blob.of(value);
+    if (blob.size() <= MAX_LOGGED_BYTES) {
+      return blob;
+    }
+    store.put(plansOf(job) + blob.digest(), requireNonNull(blob.bytes()), Condition.ALWAYS);
+    return new Blob(blob.digest(), null);
+  }
+
+  /** Deletes what {@link #keep} stored for a job. */
+  public void discardPlans(String job) {
+    store.list(plansOf(job), Integer.MAX_VALUE).forEach(object -> store.delete(object.url()));
+  }
+
+  private <T> T read(String job, Blob blob, Class<T> type) {
+    if (blob.bytes() != null) {
+      return blob.decode(type);
+    }
+    String url = plansOf(job) + blob.digest();
+    return store
+        .get(url)
+        .map(ObjectContent::bytes)
+        .filter(bytes -> Stored.digest(bytes).equals(blob.digest()))
+        .map(bytes -> Stored.decode(bytes, type))
+        .orElseThrow(
+            () ->
+                new JobException(
+                    ErrorCode.INTERNAL_ERROR,
+                    "The job's plan at %s is missing or damaged. Submit it again.".formatted(url)));
+  }
+
+  private String plansOf(String job) {
+    return stateUrl + "/plans/" + job + "/";
+  }
+
+  private Errand.Loaded load(Errand.Load load) {
+    Query query = read(load.job(), load.query(), Query.class);
+    List<Errand.PlannedStep> steps =
+        load.steps().stream()
+            .map(blob -> outlined(read(load.job(), blob, Step.class), blob))
+            .toList();
+    return new Errand.Loaded(query, planning.explain(query), steps);
+  }
+
+  private Errand.Advanced advance(Errand.Advance advance) {
+    Stager stager = planning.stager();
+    Remainder before = advance.remainder();
+    Remainder remainder = before == null ? stager.start(advance.query()) : before;
+    Step step = stager.advance(advance.query(), remainder, advance.complete(), advance.pool());
+    return new Errand.Advanced(
+        step.stages().isEmpty() ? null : outlined(step, keep(advance.job(), step)));
+  }
+
+  private Errand.PlannedStep outlined(Step step, Blob blob) {
+    List<Errand.Outline> outlines =
+        step.stages().stream()
+            .map(
+                stage ->
+                    new Errand.Outline(
+                        stage.id(),
+                        stage.label(),
+                        planning.explain(stage),
+                        stage.inputs(),
+                        stage.splits().size()))
+            .toList();
+    return new Errand.PlannedStep(step, blob, outlines);
+  }
+
+  private Errand.Result publish(Errand.Publish publish) {
+    Upload upload = publish.upload();
+    String id = requireNonNull(upload.id());
+    String replaces = upload.replaces();
+    Condition condition = replaces == null ? Condition.IF_ABSENT : new Condition.IfMatch(replaces);
+    try {
+      store.completeUpload(publish.url(), id, upload.etags(), condition);
+      return new Errand.Published();
+    } catch (StoreException e) {
+      // Even a refusal proves nothing: this call, or an earlier leader's, may have published.
+      return settle(publish.job(), publish.url(), id, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Errand.Result settle(String job, String url, String uploadId, String cause) {
+    store.abortUpload(url, uploadId);
+    ObjectInfo found = store.head(url).orElse(null);
+    if (found != null && job.equals(found.owner())) {
+      return new Errand.Published();
+    }
+    return new Errand.Unpublished(found == null ? null : found.etag(), cause);
+  }
+
+  private Errand.Cleaned clean(Errand.Clean clean) {
+    if (clean.hasStoredPlans()) {
+      discardPlans(clean.job());
+    }
+    if (clean.uploadId() != null) {
+      store.abortUpload(clean.url(), clean.uploadId());
+    }
+    // A lost reply or a crash leaves an upload whose id was never logged.
+    store.listUploads(clean.url()).forEach(id -> store.abortUpload(clean.url(), id));
+    return new Errand.Cleaned();
+  }
+}

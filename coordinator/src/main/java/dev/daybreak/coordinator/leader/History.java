@@ -1,0 +1,66 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Ending;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how much of the past the log keeps. */
+final class History {
+  static final Duration KEPT_FOR = Duration.ofDays(35);
+
+  /** Spared whatever their age, so that a clock that jumps ahead erases no recent job or key. */
+  static final int MIN_JOBS = 10_000;
+
+  private static final long MAX_BYTES = 256 << 20;
+  private static final int BYTES_OF_ANY_JOB = 1500;
+
+  private History() {}
+
+  /** The change that drops the oldest jobs, if any are due to go. */
+  static Change.@Nullable Forgotten due(JobLog log, Instant now) {
+    Collection<LoggedJob> jobs = log.jobs().values();
+    long bytes = jobs.stream().mapToLong(History::bytesOf).sum();
+    int count = jobs.size();
+    Change.Forgotten due = null;
+    for (LoggedJob job : jobs) {
+      Ending ending = job.ending();
+      if (ending == null || !job.cleaned()) {
+        break;
+      }
+      boolean expired = count > MIN_JOBS && ending.at().isBefore(now.minus(KEPT_FOR));
+      if (!expired && bytes <= MAX_BYTES) {
+        break;
+      }
+      bytes -= bytesOf(job);
+      count--;
+      due = new Change.Forgotten(job.number());
+    }
+    return due;
+  }
+
+  private static long bytesOf(LoggedJob job) {
+    Ending ending = job.ending();
+    return BYTES_OF_ANY_JOB
+        + bytesOf(job.submission())
+        + (ending == null ? 0 : ending.profile().size());
+  }
+
+  /** Roughly what the parts of a submission that can be large take. */
+  static long bytesOf(Submission submission) {
+    long bytes = submission.sql().length();
+    for (TableDefinition table : submission.tables().values()) {
+      bytes += table.path().length() + 40L * table.columns().size();
+    }
+    for (String value : submission.parameters().values()) {
+      bytes += value.length();
+    }
+    return bytes;
+  }
+}

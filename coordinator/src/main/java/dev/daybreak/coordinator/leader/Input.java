@@ -1,0 +1,24 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.scheduler.Event;
+import java.util.List;
+
+/** What the host tells the leader. */
+public sealed interface Input {
+  /** A worker has connected, disconnected or sent a message. */
+  record FromPool(Event event) implements Input {}
+
+  /** A client wants these logged together. The answer is the verdict on the first. */
+  record Proposed(long request, List<Change> changes) implements Input {}
+
+  record CancelAsked(long request, String job, String reason) implements Input {}
+
+  /** The last {@link Effect.Append} is committed. If it fails, the host drops this leader. */
+  record Appended() implements Input {}
+
+  /** The witness holds the job log up to this version. */
+  record Witnessed(long version) implements Input {}
+
+  record ErrandDone(Errand errand, Errand.Result result) implements Input {}
+}

@@ -1,0 +1,339 @@
+package dev.daybreak.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.api.JobProfile;
+import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Ending;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.scheduler.Event;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Drives one job, from its submission until nothing of it is left to clean up. */
+final class JobRun implements Commit.Context {
+  /** What a job needs of its leader. */
+  interface Context {
+    JobLog log();
+
+    Moment now();
+
+    long witnessed();
+
+    /** Has the job driven again once the witness holds all that is logged. */
+    void awaitWitness(JobRun run);
+
+    /** The pool, or null if it cannot be planned for yet; the job is driven again when it can. */
+    @Nullable PoolShape poolFor(JobRun run);
+
+    boolean keyIsClean(String url);
+
+    void propose(Change change);
+
+    void run(Errand errand, int failures);
+
+    void schedule(Event event);
+
+    Ending ending(JobRun run, JobState state, @Nullable ErrorCode code, @Nullable String reason);
+  }
+
+  private enum Phase {
+    /** For other jobs, or for its turn. */
+    WAITING,
+    PINNING,
+    LOADING,
+    RUNNING,
+    /** Its end is logged, and may not be witnessed yet. */
+    ENDED,
+    CLEANING
+  }
+
+  private static final int MAX_REDOS_KEPT = 200;
+
+  private final String id;
+  private final Context leader;
+  private final Commit commit;
+  private final List<JobProfile.Redo> redone = new ArrayList<>();
+  private Phase phase;
+  private boolean admitted;
+  private @Nullable Staging staging;
+
+  /** Whether the stager is at work, or its step is on the way to the log. */
+  private boolean stepping;
+
+  private Errand.@Nullable PlannedStep proposedStep;
+  private int errandsOut;
+  private int failures;
+  private @Nullable String trouble;
+  private @Nullable Instant deadline;
+
+  /** A failure that has to wait until it is known that the output was not published. */
+  private Errand.@Nullable Failed failure;
+
+  private boolean endProposed;
+
+  JobRun(LoggedJob job, Context leader) {
+    this.id = job.id();
+    this.leader = leader;
+    this.commit = new Commit(id, job.output(), this);
+    this.phase = job.ending() == null ? Phase.WAITING : Phase.ENDED;
+    this.deadline = job.submission().deadline();
+  }
+
+  LoggedJob logged() {
+    return leader.log().get(id);
+  }
+
+  void admit() {
+    admitted = true;
+  }
+
+  /** Does whatever the log and the job's own state now call for. It is safe at any time. */
+  void drive() {
+    LoggedJob job = logged();
+    if (job.ending() != null) {
+      windUp(job);
+      return;
+    }
+    if (failure != null && !job.upload().publishable() && !endProposed) {
+      end(JobState.FAILED, failure.code(), failure.message());
+    }
+    if (!admitted || endProposed) {
+      return;
+    }
+    Blob query = job.query();
+    if (query == null) {
+      if (phase == Phase.WAITING) {
+        phase = Phase.PINNING;
+        run(new Errand.Pin(id, job.submission(), job.submitted().at()));
+      }
+      return;
+    }
+    if (phase == Phase.WAITING || phase == Phase.PINNING) {
+      phase = Phase.LOADING;
+      run(new Errand.Load(id, query, job.steps()));
+    }
+    if (staging != null) {
+      stage(job, staging);
+    }
+    boolean witnessed = job.version() <= leader.witnessed();
+    if (job.upload().publishable() && !witnessed) {
+      leader.awaitWitness(this);
+    }
+    commit.advance(job.upload(), witnessed, leader.keyIsClean(job.output()));
+  }
+
+  private void stage(LoggedJob job, Staging plan) {
+    plan.aimAt(job.output(), job.upload());
+    Event.StagesAdded news = plan.news(job.upload());
+    if (news != null) {
+      leader.schedule(news);
+    }
+    PoolShape pool = plan.canAdvance() && !stepping ? leader.poolFor(this) : null;
+    if (pool != null) {
+      stepping = true;
+      run(plan.advance(pool));
+    }
+  }
+
+  private void windUp(LoggedJob job) {
+    if (phase == Phase.CLEANING) {
+      return;
+    }
+    phase = Phase.ENDED;
+    if (job.version() > leader.witnessed()) {
+      // Until the end is witnessed an old disk could undo it, and the job would need its plans.
+      leader.awaitWitness(this);
+    } else if (errandsOut == 0) {
+      // An errand that is still out could open an upload, or store a plan, after the sweep.
+      phase = Phase.CLEANING;
+      boolean published = job.state() == JobState.SUCCEEDED;
+      boolean stored =
+          !published
+              || Stream.concat(Stream.ofNullable(job.query()), job.steps().stream())
+                  .anyMatch(blob -> blob.bytes() == null);
+      run(new Errand.Clean(id, job.output(), published ? null : job.upload().id(), stored));
+    }
+  }
+
+  /** One of this job's changes has been applied. */
+  void applied(Change.OfJob change, boolean accepted) {
+    if (change instanceof Change.Stepped && accepted) {
+      // Invariant: the scheduler hears of a stage only from here, or from a loaded log.
+      requireNonNull(staging).add(requireNonNull(proposedStep));
+      proposedStep = null;
+      stepping = false;
+    } else if (change instanceof Change.Ended(_, Ending ending)
+        && ending.state() != JobState.CANCELLED) {
+      endProposed = accepted;
+    }
+  }
+
+  void errandDone(Errand errand, Errand.Result result) {
+    errandsOut--;
+    LoggedJob job = logged();
+    if (job.ending() != null && !(errand instanceof Errand.Clean)) {
+      return;
+    }
+    if (!(result instanceof Errand.Failed)) {
+      failures = 0;
+      trouble = null;
+    }
+    switch (result) {
+      case Errand.Pinned(Blob query) -> log(new Change.Pinned(id, query));
+      case Errand.Loaded loaded -> start(job, loaded);
+      case Errand.Advanced advanced -> {
+        proposedStep = advanced.step();
+        stepping = proposedStep != null;
+        if (proposedStep != null) {
+          log(new Change.Stepped(id, job.steps().size(), proposedStep.blob(), leader.now().wall()));
+        }
+      }
+      case Errand.Opened(String uploadId) -> commit.opened(job.upload(), uploadId);
+      case Errand.Published() -> commit.published();
+      case Errand.Unpublished unpublished -> {
+        trouble = unpublished.cause();
+        commit.unpublished(job.upload(), unpublished.etag());
+      }
+      case Errand.Cleaned() -> log(new Change.Cleaned(id));
+      case Errand.Failed failed -> errandFailed(job, errand, failed);
+    }
+  }
+
+  private void start(LoggedJob job, Errand.Loaded loaded) {
+    phase = Phase.RUNNING;
+    staging = new Staging(id, requireNonNull(job.query()), loaded);
+    Long due = deadline == null ? null : leader.now().microsAt(deadline);
+    leader.schedule(new Event.JobAdded(id, job.team(), due, !loaded.steps().isEmpty()));
+  }
+
+  private void errandFailed(LoggedJob job, Errand errand, Errand.Failed failed) {
+    boolean ofCommit =
+        errand instanceof Errand.Publish
+            || errand instanceof Errand.Settle
+            || (errand instanceof Errand.Open && job.upload().committing());
+    if (ofCommit || failed.code().fault() == ErrorCode.Fault.ENVIRONMENT) {
+      trouble = failed.message();
+      runAfterFailures(errand, ++failures);
+    } else if (errand instanceof Errand.Clean) {
+      log(new Change.Cleaned(id));
+    } else {
+      phase = errand instanceof Errand.Load ? Phase.RUNNING : phase;
+      fail(failed.code(), failed.message());
+    }
+  }
+
+  void stageComplete(int stage, StageSummary summary) {
+    Staging plan = requireNonNull(staging);
+    plan.completed(stage, summary);
+    Upload upload = logged().upload();
+    if (plan.uploadsTo(stage, upload) && failure == null) {
+      commit.uploaded(upload, summary.results().stream().map(StageSummary.Result::etag).toList());
+    }
+  }
+
+  void stageFailed(int stage, ErrorCode code, String message) {
+    Staging plan = requireNonNull(staging);
+    Upload upload = logged().upload();
+    if (code != ErrorCode.UPLOAD_GONE || !plan.uploads(stage)) {
+      fail(code, message);
+    } else if (plan.uploadsTo(stage, upload)) {
+      commit.gone(upload);
+    }
+  }
+
+  /** Takes on a dependent job's deadline if that is earlier, and says whether it was. */
+  boolean inherit(Instant other) {
+    if (deadline != null && !other.isBefore(deadline)) {
+      return false;
+    }
+    deadline = other;
+    if (staging != null) {
+      leader.schedule(new Event.DeadlineSet(id, leader.now().microsAt(other)));
+    }
+    return true;
+  }
+
+  void noteRedo(JobProfile.Redo redo) {
+    if (redone.size() < MAX_REDOS_KEPT) {
+      redone.add(redo);
+    }
+  }
+
+  @Override
+  public void run(Errand errand) {
+    runAfterFailures(errand, 0);
+  }
+
+  @Override
+  public void runAfterFailures(Errand errand, int count) {
+    errandsOut++;
+    leader.run(errand, count);
+  }
+
+  @Override
+  public void log(Change change) {
+    leader.propose(change);
+  }
+
+  @Override
+  public void succeed() {
+    end(JobState.SUCCEEDED, null, null);
+  }
+
+  @Override
+  public void fail(ErrorCode code, String message) {
+    failure = requireNonNullElse(failure, new Errand.Failed(code, message));
+  }
+
+  private void end(JobState state, @Nullable ErrorCode code, @Nullable String reason) {
+    endProposed = true;
+    log(new Change.Ended(id, leader.ending(this, state, code, reason)));
+  }
+
+  /** Whether the job's end, if it has one, can be told to clients. */
+  boolean endStands() {
+    LoggedJob job = logged();
+    return job.state() == JobState.SUCCEEDED
+        || (job.ending() != null && job.version() <= leader.witnessed());
+  }
+
+  boolean isLoading() {
+    return phase == Phase.LOADING;
+  }
+
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  String id() {
+    return id;
+  }
+
+  @Nullable Instant deadline() {
+    return deadline;
+  }
+
+  @Nullable String trouble() {
+    return trouble;
+  }
+
+  @Nullable Staging staging() {
+    return staging;
+  }
+
+  List<JobProfile.Redo> redone() {
+    return List.copyOf(redone);
+  }
+}

@@ -1,0 +1,380 @@
+package dev.daybreak.coordinator.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.api.JobProfile;
+import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Ending;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Tally;
+import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Command;
+import dev.daybreak.scheduler.Event;
+import dev.daybreak.scheduler.Policy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of one leader: inputs in, effects out, with no clock, thread or I/O of its own. It logs
+ * decisions, acts on them once they are committed, and hosts the scheduler.
+ */
+public final class LeaderCore {
+  private static final long FIRST_RETRY_MICROS = 50_000;
+  private static final long LAST_RETRY_MICROS = 5_000_000;
+  private static final long TALLY_EVERY_MICROS = 1_000_000;
+  private static final long FORGET_EVERY_MICROS = 60_000_000;
+
+  private record Retry(long atMicros, long order, Errand errand) {}
+
+  private record HeldAnswer(long version, Effect.Answer answer) {}
+
+  private final long epoch;
+  private final JobLog log;
+  private final Outbox outbox;
+  private final Admission admission;
+  private final Pool pool;
+  private final Host host = new Host();
+
+  /** The jobs that are not cleaned yet. */
+  private final Map<String, JobRun> runs = new LinkedHashMap<>();
+
+  /** By output, how many ended jobs are not cleaned yet. */
+  private final Map<String, Integer> unclean = new HashMap<>();
+
+  private final Set<JobRun> finished = new HashSet<>();
+  private final SequencedSet<JobRun> toDrive = new LinkedHashSet<>();
+  private final Set<JobRun> awaitingWitness = new LinkedHashSet<>();
+  private final Set<JobRun> awaitingPool = new LinkedHashSet<>();
+  private final Deque<HeldAnswer> heldAnswers = new ArrayDeque<>();
+  private final Queue<Retry> retries =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Retry::atMicros).thenComparingLong(Retry::order));
+  private long retriesMade;
+  private List<Effect> effects = new ArrayList<>();
+  private Moment now;
+  private long witnessed;
+  private long witnessWanted;
+  private long witnessAsked;
+  private long tallyAtMicros;
+  private long forgetAtMicros;
+
+  /**
+   * Takes over.
+   *
+   * @param log this leader's own copy of all that was committed before it, which the witness holds
+   */
+  public LeaderCore(String name, long epoch, JobLog log, Policy policy, Moment now) {
+    this.epoch = epoch;
+    this.log = log;
+    this.now = now;
+    outbox = new Outbox(epoch);
+    admission = new Admission(log, toDrive::add);
+    pool = new Pool(name, epoch, policy, log.tally(), now);
+    witnessed = log.position().version();
+    tallyAtMicros = now.micros();
+    forgetAtMicros = now.micros() + FORGET_EVERY_MICROS;
+    log.settings().weights().forEach((team, w) -> pool.tell(new Event.TeamWeighted(team, w)));
+    log.settings().draining().forEach(worker -> pool.tell(new Event.Drain(worker, true)));
+    log.jobs().values().stream().filter(job -> !job.cleaned()).forEach(this::adopt);
+  }
+
+  /** Call it with all the inputs that are waiting, and at least every 100 ms. */
+  public List<Effect> step(Moment moment, List<Input> inputs) {
+    now = moment;
+    inputs.forEach(this::take);
+    keepTime();
+    do {
+      driveAll();
+      // The scheduler deletes runs that it has no stage for, so it first hears of every job.
+      if (pool.isOpen() || runs.values().stream().noneMatch(JobRun::isLoading)) {
+        pool.step(now).forEach(this::obey);
+      }
+      if (!awaitingPool.isEmpty() && pool.shape() != null) {
+        toDrive.addAll(awaitingPool);
+        awaitingPool.clear();
+      }
+    } while (!toDrive.isEmpty());
+    while (!heldAnswers.isEmpty() && heldAnswers.getFirst().version() <= witnessed) {
+      effects.add(heldAnswers.removeFirst().answer());
+    }
+    Batch batch = outbox.next();
+    if (batch != null) {
+      effects.add(new Effect.Append(batch));
+    }
+    if (witnessWanted > Math.max(witnessAsked, witnessed)) {
+      witnessAsked = witnessWanted;
+      effects.add(new Effect.Testify());
+    }
+    List<Effect> done = effects;
+    effects = new ArrayList<>();
+    return done;
+  }
+
+  /** The state as clients may see it, until the next step. */
+  public Reports reports() {
+    return new Reports(log, runs, admission, pool, now);
+  }
+
+  private void take(Input input) {
+    switch (input) {
+      case Input.FromPool(Event event) -> pool.hear(event);
+      case Input.Proposed(long request, List<Change> changes) -> proposed(request, changes);
+      case Input.CancelAsked cancel -> cancel(cancel);
+      case Input.Appended() -> outbox.committed().forEach(this::apply);
+      case Input.Witnessed(long version) -> witnessed(version);
+      case Input.ErrandDone(Errand errand, Errand.Result result) -> {
+        JobRun run = requireNonNull(runs.get(errand.job()));
+        if (result instanceof Errand.Failed failed) {
+          note(run, errand.getClass().getSimpleName() + " failed: " + failed.message());
+        }
+        run.errandDone(errand, result);
+        toDrive.add(run);
+      }
+    }
+  }
+
+  private void proposed(long request, List<Change> changes) {
+    if (changes.getFirst() instanceof Change.Submitted submitted) {
+      String team = requireNonNull(submitted.submission().team());
+      String refusal = pool.refusal(team);
+      String key = submitted.submission().key();
+      if (refusal != null && log.repeatOf(team, key, submitted.fingerprint()) == null) {
+        var verdict = new Verdict.Refused(ErrorCode.LIMIT_EXCEEDED, refusal);
+        effects.add(new Effect.Answer(request, verdict));
+        return;
+      }
+    }
+    outbox.add(new Outbox.Proposal(changes, request));
+  }
+
+  private void cancel(Input.CancelAsked cancel) {
+    JobRun run = runs.get(cancel.job());
+    Change change =
+        run == null || run.logged().ending() != null
+            ? new Change.Barrier()
+            : new Change.Ended(
+                run.id(),
+                host.ending(run, JobState.CANCELLED, ErrorCode.CANCELLED, cancel.reason()));
+    outbox.add(new Outbox.Proposal(List.of(change), cancel.request()));
+  }
+
+  private void apply(Outbox.Proposal proposal) {
+    List<Verdict> verdicts = new ArrayList<>();
+    for (Change change : proposal.changes()) {
+      Verdict verdict = log.apply(new Batch(epoch, List.of(change))).getFirst();
+      verdicts.add(verdict);
+      react(change, verdict instanceof Verdict.Accepted);
+    }
+    Long request = proposal.request();
+    if (request != null) {
+      // Invariant: a client hears nothing that the witness does not hold.
+      witnessWanted = log.position().version();
+      heldAnswers.add(
+          new HeldAnswer(witnessWanted, new Effect.Answer(request, verdicts.getFirst())));
+    }
+  }
+
+  private void react(Change change, boolean accepted) {
+    switch (change) {
+      case Change.Submitted submitted when accepted ->
+          note(adopt(log.get(submitted.job())), "submitted.");
+      case Change.OfJob ofJob -> {
+        JobRun run = runs.get(ofJob.job());
+        if (run != null) {
+          jobChanged(run, ofJob, accepted);
+        }
+      }
+      case Change.WeightSet(String team, double weight) ->
+          pool.tell(new Event.TeamWeighted(team, weight));
+      case Change.DrainSet(String worker, boolean draining) ->
+          pool.tell(new Event.Drain(worker, draining));
+      default -> {}
+    }
+  }
+
+  private JobRun adopt(LoggedJob job) {
+    var run = new JobRun(job, host);
+    runs.put(job.id(), run);
+    if (job.ending() == null) {
+      admission.add(run);
+    } else {
+      unclean.merge(job.output(), 1, Integer::sum);
+      finished.add(run);
+      toDrive.add(run);
+    }
+    return run;
+  }
+
+  private void jobChanged(JobRun run, Change.OfJob change, boolean accepted) {
+    run.applied(change, accepted);
+    toDrive.add(run);
+    String output = run.logged().output();
+    if (accepted && change instanceof Change.Ended) {
+      unclean.merge(output, 1, Integer::sum);
+      pool.tell(new Event.JobEnded(run.id()));
+      awaitingPool.remove(run);
+    } else if (accepted && change instanceof Change.Cleaned) {
+      runs.remove(run.id());
+      finished.remove(run);
+      toDrive.remove(run);
+      awaitingWitness.remove(run);
+      unclean.compute(output, (_, n) -> n == null || n == 1 ? null : n - 1);
+      String owner = log.ownerOf(output);
+      if (owner != null) {
+        toDrive.add(requireNonNull(runs.get(owner)));
+      }
+    }
+  }
+
+  private void witnessed(long version) {
+    witnessed = Math.max(witnessed, version);
+
+    toDrive.addAll(awaitingWitness);
+    awaitingWitness.clear();
+  }
+
+  private void driveAll() {
+    while (!toDrive.isEmpty()) {
+      JobRun run = toDrive.removeFirst();
+      run.drive();
+      Ending ending = run.logged().ending();
+      if (ending != null && run.endStands() && finished.add(run)) {
+        admission.remove(run);
+        effects.add(new Effect.Finished(run.id()));
+        note(run, ending.state() + (ending.reason() == null ? "." : ": " + ending.reason()));
+      }
+    }
+  }
+
+  private void obey(Command command) {
+    switch (command) {
+      case Command.Send(String worker, List<ToWorker> messages) ->
+          effects.add(new Effect.Send(worker, messages));
+      case Command.StageComplete(String job, int stage, StageSummary summary) ->
+          withUnfinished(job, run -> run.stageComplete(stage, summary));
+      case Command.StageFailed(String job, int stage, ErrorCode code, String message) ->
+          withUnfinished(job, run -> run.stageFailed(stage, code, message));
+      case Command.HandOver(String reason) -> effects.add(new Effect.HandOver(reason));
+      case Command.Notice notice -> {
+        effects.add(new Effect.Note(notice.text()));
+        pool.record(notice, now);
+        var redo = new JobProfile.Redo(now.wall(), notice.worker(), notice.text());
+        notice.jobs().forEach(job -> withUnfinished(job, run -> run.noteRedo(redo)));
+      }
+    }
+  }
+
+  private void withUnfinished(String job, Consumer<JobRun> action) {
+    JobRun run = runs.get(job);
+    if (run != null && run.logged().ending() == null) {
+      action.accept(run);
+      toDrive.add(run);
+    }
+  }
+
+  private void keepTime() {
+    while (!retries.isEmpty() && retries.element().atMicros() <= now.micros()) {
+      effects.add(new Effect.Run(retries.remove().errand()));
+    }
+    if (now.micros() >= tallyAtMicros && pool.isOpen()) {
+      Tally tally = pool.tally();
+      if (log.unfinished() > 0 || !tally.events().equals(log.tally().events())) {
+        host.propose(new Change.Tallied(tally));
+      }
+      tallyAtMicros = now.micros() + TALLY_EVERY_MICROS;
+    }
+    if (now.micros() >= forgetAtMicros) {
+      forgetAtMicros = now.micros() + FORGET_EVERY_MICROS;
+      Optional.ofNullable(History.due(log, now.wall())).ifPresent(host::propose);
+    }
+  }
+
+  private void note(JobRun run, String text) {
+    effects.add(new Effect.Note("Job " + run.id() + " " + text));
+  }
+
+  private final class Host implements JobRun.Context {
+    @Override
+    public JobLog log() {
+      return log;
+    }
+
+    @Override
+    public Moment now() {
+      return now;
+    }
+
+    @Override
+    public long witnessed() {
+      return witnessed;
+    }
+
+    @Override
+    public void awaitWitness(JobRun run) {
+      awaitingWitness.add(run);
+      witnessWanted = Math.max(witnessWanted, run.logged().version());
+    }
+
+    @Override
+    public @Nullable PoolShape poolFor(JobRun run) {
+      PoolShape shape = pool.shape();
+      if (shape == null) {
+        awaitingPool.add(run);
+      }
+      return shape;
+    }
+
+    @Override
+    public boolean keyIsClean(String url) {
+      return !unclean.containsKey(url);
+    }
+
+    @Override
+    public void propose(Change change) {
+      outbox.add(new Outbox.Proposal(List.of(change), null));
+    }
+
+    @Override
+    public void run(Errand errand, int failures) {
+      if (failures == 0) {
+        effects.add(new Effect.Run(errand));
+      } else {
+        long pause = Math.min(LAST_RETRY_MICROS, FIRST_RETRY_MICROS << Math.min(failures - 1, 10));
+        retries.add(new Retry(now.micros() + pause, retriesMade++, errand));
+      }
+    }
+
+    @Override
+    public void schedule(Event event) {
+      pool.tell(event);
+    }
+
+    @Override
+    public Ending ending(
+        JobRun run, JobState state, @Nullable ErrorCode code, @Nullable String reason) {
+      return reports().ending(run, state, code, reason);
+    }
+  }
+}

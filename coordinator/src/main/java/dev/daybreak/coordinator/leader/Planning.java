@@ -1,0 +1,19 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.stage.Stager;
+import java.time.Instant;
+
+/** All that the leader needs of SQL. */
+public interface Planning {
+  /** Pins the tables and plans the query, whose clock stands at the time of submission. */
+  Query compile(Submission submission, Instant at);
+
+  Stager stager();
+
+  String explain(Query query);
+
+  String explain(Stage stage);
+}

@@ -1,0 +1,150 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.scheduler.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One job's plan as the leader holds it: the logged steps, and what the next one needs. */
+final class Staging {
+  private static final int DIGEST_LENGTH = 16;
+
+  /** What a complete stage wrote. */
+  record Written(long rows, long bytes, List<StageSummary.HotKey> hotKeys) {}
+
+  private final String job;
+  private final Query query;
+  private final String plan;
+  private final List<Errand.Outline> outlines = new ArrayList<>();
+  private final Map<Integer, StageSummary> complete = new TreeMap<>();
+  private final Map<Integer, Written> written = new TreeMap<>();
+  private final List<Event.LoggedStage> untold = new ArrayList<>();
+  private List<Integer> toldWanted = List.of();
+
+  /** Of the query and every step so far, so that a run of any other history has another name. */
+  private String digest;
+
+  private @Nullable Remainder remainder;
+
+  /** The last step's stage, which has no target. Each upload attempt is a copy of it. */
+  private @Nullable Stage layout;
+
+  private int toldAttempt = -1;
+
+  /** Whether the stager has yet to hear of something. */
+  private boolean hasNews;
+
+  Staging(String job, Blob queryBlob, Errand.Loaded loaded) {
+    this.job = job;
+    this.query = loaded.query();
+    this.plan = loaded.plan();
+    this.digest = queryBlob.digest();
+    loaded.steps().forEach(this::add);
+    hasNews = loaded.steps().isEmpty();
+  }
+
+  /** Takes in a step that has been logged. */
+  void add(Errand.PlannedStep planned) {
+    digest = extend(planned.blob().digest());
+    outlines.addAll(planned.outlines());
+    remainder = planned.step().remainder();
+    if (remainder == null) {
+      layout = planned.step().stages().getFirst();
+    } else {
+      planned.step().stages().forEach(stage -> untold.add(new Event.LoggedStage(stage, digest)));
+    }
+    complete.keySet().retainAll(remainderInputs());
+  }
+
+  private String extend(String decision) {
+    return Stored.digest(digest + decision).substring(0, DIGEST_LENGTH);
+  }
+
+  private List<Integer> remainderInputs() {
+    return remainder == null
+        ? List.of()
+        : remainder.inputs().stream().map(Remainder.Input::stage).toList();
+  }
+
+  void completed(int stage, StageSummary summary) {
+    written.put(outlineOf(stage), new Written(summary.rows(), summary.bytes(), summary.hotKeys()));
+    if (remainderInputs().contains(stage)) {
+      complete.put(stage, summary);
+      hasNews = true;
+    }
+  }
+
+  boolean canAdvance() {
+    return hasNews && layout == null;
+  }
+
+  Errand.Advance advance(PoolShape pool) {
+    hasNews = false;
+    return new Errand.Advance(job, query, remainder, new TreeMap<>(complete), pool);
+  }
+
+  /** What the scheduler has not been told yet, if anything. */
+  Event.@Nullable StagesAdded news(Upload upload) {
+    List<Integer> wanted = remainderInputs();
+    if (layout != null && upload.id() == null) {
+      wanted = outlines.getLast().inputs();
+    } else if (layout != null && !upload.publishable()) {
+      wanted = List.of(layout.id() + upload.attempt());
+    }
+    if (untold.isEmpty() && wanted.equals(toldWanted)) {
+      return null;
+    }
+    long laterCost = remainder == null ? 0 : remainder.costMicros();
+    var news = new Event.StagesAdded(job, List.copyOf(untold), wanted, laterCost);
+    untold.clear();
+    toldWanted = wanted;
+    return news;
+  }
+
+  /** Makes the stage that writes to an open upload, once the output's layout is known. */
+  void aimAt(String url, Upload upload) {
+    String id = upload.id();
+    if (layout != null && id != null && toldAttempt != upload.attempt()) {
+      toldAttempt = upload.attempt();
+      Stage stage = layout.forUpload(layout.id() + toldAttempt, new Sink.Target(url, id));
+      untold.add(new Event.LoggedStage(stage, extend(id)));
+    }
+  }
+
+  /** Whether this stage is a copy of the layout, for any attempt. */
+  boolean uploads(int stage) {
+    return layout != null && stage >= layout.id();
+  }
+
+  boolean uploadsTo(int stage, Upload upload) {
+    return layout != null && upload.id() != null && stage == layout.id() + upload.attempt();
+  }
+
+  /** The id of the outline that describes a stage. */
+  int outlineOf(int stage) {
+    return layout == null ? stage : Math.min(stage, layout.id());
+  }
+
+  String plan() {
+    return plan;
+  }
+
+  List<Errand.Outline> outlines() {
+    return outlines;
+  }
+
+  @Nullable Written written(int outline) {
+    return written.get(outline);
+  }
+}

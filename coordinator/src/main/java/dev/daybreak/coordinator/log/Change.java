@@ -1,0 +1,76 @@
+package dev.daybreak.coordinator.log;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.Token;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One record of the log. Whether it takes effect is decided when it is applied. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Change {
+  /** A change to a job that has been submitted. */
+  sealed interface OfJob extends Change {
+    String job();
+  }
+
+  /** A change to the settings. */
+  sealed interface OfSettings extends Change {}
+
+  /**
+   * A new job.
+   *
+   * @param submission with its team, and with the named tables that it uses written out
+   * @param fingerprint a digest of the request, which tells a retry from a reused key
+   * @param replaces the ETag of the object that the output may overwrite
+   */
+  record Submitted(
+      String job, Submission submission, String fingerprint, @Nullable String replaces, Instant at)
+      implements Change {}
+
+  /** The job's {@link dev.daybreak.plan.Query}, and so its input. */
+  record Pinned(String job, Blob query) implements OfJob {}
+
+  /** The job's next {@link dev.daybreak.plan.stage.Step}, counting from 0. */
+  record Stepped(String job, int number, Blob step, Instant at) implements OfJob {}
+
+  record UploadOpened(String job, int attempt, String uploadId) implements OfJob {}
+
+  /** The decision to publish these parts. It wins over any later cancellation. */
+  record CommitDecided(String job, int attempt, List<String> etags) implements OfJob {}
+
+  /**
+   * The upload has been aborted, and was not published.
+   *
+   * @param keyAbsent whether the output's key was then free
+   */
+  record UploadDropped(String job, int attempt, boolean keyAbsent) implements OfJob {}
+
+  record Ended(String job, Ending ending) implements OfJob {}
+
+  /** Nothing of the ended job is left in the store but its output. */
+  record Cleaned(String job) implements OfJob {}
+
+  /** Drops the history of the cleaned jobs up to this number. */
+  record Forgotten(long upToNumber) implements Change {}
+
+  record WeightSet(String team, double weight) implements OfSettings {}
+
+  record TokenIssued(String digest, Token token) implements OfSettings {}
+
+  record TokenRevoked(String id) implements OfSettings {}
+
+  /** Defines a team's named table, or drops it if there is no definition. */
+  record TableSet(String team, String name, @Nullable TableDefinition table)
+      implements OfSettings {}
+
+  record DrainSet(String worker, boolean draining) implements OfSettings {}
+
+  /** The pool's record so far, which the next leader adds to. */
+  record Tallied(Tally tally) implements Change {}
+
+  /** Changes nothing. Logging it proves that the leader's view was current. */
+  record Barrier() implements Change {}
+}

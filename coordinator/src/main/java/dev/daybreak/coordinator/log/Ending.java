@@ -1,0 +1,22 @@
+package dev.daybreak.coordinator.log;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.SlotSeconds;
+import dev.daybreak.plan.ErrorCode;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a job ended.
+ *
+ * @param profile a {@link JobProfile}, always in the log itself
+ */
+public record Ending(
+    JobState state,
+    @Nullable ErrorCode code,
+    @Nullable String reason,
+    Instant at,
+    long splits,
+    long splitsDone,
+    SlotSeconds slotS,
+    Blob profile) {}

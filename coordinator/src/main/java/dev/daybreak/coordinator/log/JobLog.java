@@ -1,0 +1,228 @@
+package dev.daybreak.coordinator.log;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.plan.ErrorCode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that the log's changes add up to. Every coordinator applies the same changes in the
+ * same order, and so holds the same state and reaches the same verdicts. Not thread-safe.
+ */
+public final class JobLog {
+  public static final int MAX_UNFINISHED_JOBS = 20_000;
+  public static final int MAX_UNFINISHED_JOBS_OF_TEAM = 10_000;
+
+  private record Key(String team, String key) {}
+
+  /** By id, the least recently changed first. */
+  private final SequencedMap<String, LoggedJob> jobs = new LinkedHashMap<>();
+
+  private final NavigableMap<Long, LoggedJob> byNumber = new TreeMap<>();
+  private final Map<Key, String> byKey = new HashMap<>();
+
+  /** By output, the job that has not ended. Invariant: there is at most one. */
+  private final Map<String, String> owners = new HashMap<>();
+
+  private final Map<String, Integer> unfinishedByTeam = new TreeMap<>();
+  private Position position = new Position(0, 0);
+  private long forgottenUpTo;
+  private Settings settings = Settings.EMPTY;
+  private Tally tally = Tally.EMPTY;
+
+  public static JobLog of(Snapshot snapshot) {
+    var log = new JobLog();
+    log.absorb(snapshot);
+    return log;
+  }
+
+  /** Applies the changes in order, and gives the verdict on each. */
+  public List<Verdict> apply(Batch batch) {
+    List<Verdict> verdicts = new ArrayList<>();
+    for (Change change : batch.changes()) {
+      position = new Position(batch.epoch(), position.version() + 1);
+      verdicts.add(apply(change, position.version()));
+    }
+    return verdicts;
+  }
+
+  private Verdict apply(Change change, long now) {
+    switch (change) {
+      case Change.Submitted submitted -> {
+        Verdict verdict = judge(submitted);
+        if (verdict instanceof Verdict.Accepted) {
+          put(LoggedJob.of(submitted, now));
+        }
+        return verdict;
+      }
+      case Change.OfJob ofJob -> {
+        LoggedJob job = jobs.get(ofJob.job());
+        LoggedJob changed = job == null ? null : job.after(ofJob, now);
+        if (changed == null) {
+          return Verdict.TOO_LATE;
+        }
+        put(changed);
+      }
+      case Change.OfSettings ofSettings -> settings = settings.after(ofSettings, now);
+      case Change.Forgotten(long upToNumber) -> forget(upToNumber);
+      case Change.Tallied(Tally latest) -> tally = latest;
+      case Change.Barrier() -> {}
+    }
+    return Verdict.ACCEPTED;
+  }
+
+  private Verdict judge(Change.Submitted submitted) {
+    Submission submission = submitted.submission();
+    String team = requireNonNull(submission.team());
+    Verdict repeat = repeatOf(team, submission.key(), submitted.fingerprint());
+    if (repeat != null) {
+      return repeat;
+    }
+    if (jobs.containsKey(submitted.job())) {
+      return new Verdict.Refused(ErrorCode.INTERNAL_ERROR, "The job's id is taken. Submit again.");
+    }
+    String owner = owners.get(submission.output());
+    if (owner != null) {
+      return new Verdict.Refused(
+          ErrorCode.OUTPUT_EXISTS,
+          "Cannot write %s: job %s is writing it. Choose another output, or wait for that job."
+              .formatted(submission.output(), owner));
+    }
+    for (String upstream : submission.after()) {
+      if (!jobs.containsKey(upstream)) {
+        return new Verdict.Refused(
+            ErrorCode.JOB_NOT_FOUND, "Cannot wait for job %s: there is none.".formatted(upstream));
+      }
+    }
+    int ofTeam = unfinishedByTeam.getOrDefault(team, 0);
+    if (owners.size() >= MAX_UNFINISHED_JOBS || ofTeam >= MAX_UNFINISHED_JOBS_OF_TEAM) {
+      return new Verdict.Refused(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Too many unfinished jobs: %d of team %s (limit %d), %d in all (limit %d). Submit later."
+              .formatted(
+                  ofTeam, team, MAX_UNFINISHED_JOBS_OF_TEAM, owners.size(), MAX_UNFINISHED_JOBS));
+    }
+    return Verdict.ACCEPTED;
+  }
+
+  /** The verdict on a submission whose key has been used; null if it has not. */
+  public @Nullable Verdict repeatOf(String team, @Nullable String key, String fingerprint) {
+    String earlier = key == null ? null : byKey.get(new Key(team, key));
+    if (earlier == null) {
+      return null;
+    }
+    return get(earlier).submitted().fingerprint().equals(fingerprint)
+        ? new Verdict.Repeated(earlier)
+        : new Verdict.Refused(
+            ErrorCode.INVALID_ARGUMENT,
+            "This key belongs to job %s, whose SQL, tables or output differ. Use a new key."
+                .formatted(earlier));
+  }
+
+  private void put(LoggedJob job) {
+    remove(job.id());
+    jobs.put(job.id(), job);
+    byNumber.put(job.number(), job);
+    String key = job.submission().key();
+    if (key != null) {
+      byKey.put(new Key(job.team(), key), job.id());
+    }
+    if (job.ending() == null) {
+      owners.put(job.output(), job.id());
+      unfinishedByTeam.merge(job.team(), 1, Integer::sum);
+    }
+  }
+
+  private void remove(String id) {
+    LoggedJob job = jobs.remove(id);
+    if (job == null) {
+      return;
+    }
+    byNumber.remove(job.number());
+    String key = job.submission().key();
+    if (key != null) {
+      byKey.remove(new Key(job.team(), key), id);
+    }
+    if (job.ending() == null) {
+      owners.remove(job.output(), id);
+      unfinishedByTeam.compute(job.team(), (_, n) -> n == null || n == 1 ? null : n - 1);
+    }
+  }
+
+  private void forget(long upToNumber) {
+    forgottenUpTo = Math.max(forgottenUpTo, upToNumber);
+    List<LoggedJob> old = List.copyOf(byNumber.headMap(forgottenUpTo, true).values());
+    old.forEach(job -> remove(job.id()));
+  }
+
+  /** What has changed after the given version. */
+  public Snapshot since(long version) {
+    List<LoggedJob> changed =
+        jobs.reversed().values().stream().takeWhile(job -> job.version() > version).toList();
+    return new Snapshot(
+        position,
+        changed.reversed(),
+        forgottenUpTo,
+        settings.version() > version ? settings : null,
+        tally);
+  }
+
+  /** Catches up with a snapshot taken since this log's version, or an earlier one. */
+  public void absorb(Snapshot snapshot) {
+    snapshot.jobs().forEach(this::put);
+    forget(snapshot.forgottenUpTo());
+    position = snapshot.position();
+    settings = requireNonNullElse(snapshot.settings(), settings);
+    tally = snapshot.tally();
+  }
+
+  public @Nullable LoggedJob find(String id) {
+    return jobs.get(id);
+  }
+
+  /** A job that is known to be here. */
+  public LoggedJob get(String id) {
+    return requireNonNull(jobs.get(id), id);
+  }
+
+  /** The unfinished job that writes to this URL. */
+  public @Nullable String ownerOf(String output) {
+    return owners.get(output);
+  }
+
+  /** Every job, by number. */
+  public NavigableMap<Long, LoggedJob> jobs() {
+    return Collections.unmodifiableNavigableMap(byNumber);
+  }
+
+  public Map<String, Integer> unfinishedByTeam() {
+    return Collections.unmodifiableMap(unfinishedByTeam);
+  }
+
+  public int unfinished() {
+    return owners.size();
+  }
+
+  public Position position() {
+    return position;
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+}

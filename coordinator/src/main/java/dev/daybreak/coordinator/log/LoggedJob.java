@@ -1,0 +1,124 @@
+package dev.daybreak.coordinator.log;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.Submission;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the log knows of one job.
+ *
+ * @param number its place in the order of submission
+ * @param version the log's version when this last changed
+ */
+public record LoggedJob(
+    long number,
+    long version,
+    Change.Submitted submitted,
+    @Nullable Blob query,
+    List<Blob> steps,
+    @Nullable Instant startedAt,
+    Upload upload,
+    @Nullable Ending ending,
+    boolean cleaned) {
+
+  static LoggedJob of(Change.Submitted submitted, long version) {
+    var upload = new Upload(0, null, List.of(), false, submitted.replaces());
+    return new LoggedJob(version, version, submitted, null, List.of(), null, upload, null, false);
+  }
+
+  public String id() {
+    return submitted.job();
+  }
+
+  public Submission submission() {
+    return submitted.submission();
+  }
+
+  public String team() {
+    return requireNonNull(submission().team());
+  }
+
+  public String output() {
+    return submission().output();
+  }
+
+  public JobState state() {
+    if (ending != null) {
+      return ending.state();
+    }
+    if (upload.committing()) {
+      return JobState.COMMITTING;
+    }
+    return steps.isEmpty() ? JobState.WAITING : JobState.RUNNING;
+  }
+
+  /** The job after a change, or null if the change has come too late. */
+  @Nullable LoggedJob after(Change.OfJob change, long now) {
+    if (ending != null) {
+      return change instanceof Change.Cleaned && !cleaned
+          ? new LoggedJob(number, now, submitted, null, List.of(), startedAt, upload, ending, true)
+          : null;
+    }
+    return switch (change) {
+      case Change.Pinned pinned ->
+          query == null
+              ? new LoggedJob(
+                  number, now, submitted, pinned.query(), steps, startedAt, upload, null, false)
+              : null;
+      case Change.Stepped stepped ->
+          query != null && stepped.number() == steps.size() ? withStep(stepped, now) : null;
+      case Change.UploadOpened(_, int attempt, String id) ->
+          attempt == upload.attempt() && upload.id() == null
+              ? with(
+                  new Upload(attempt, id, List.of(), upload.committing(), upload.replaces()), now)
+              : null;
+      case Change.CommitDecided(_, int attempt, List<String> etags) ->
+          attempt == upload.attempt() && upload.id() != null && !upload.publishable()
+              ? with(new Upload(attempt, upload.id(), etags, true, upload.replaces()), now)
+              : null;
+      case Change.UploadDropped dropped ->
+          dropped.attempt() == upload.attempt() ? withoutUpload(dropped.keyAbsent(), now) : null;
+      case Change.Ended(_, Ending proposed) ->
+          mayEnd(proposed.state()) ? ended(proposed, now) : null;
+      case Change.Cleaned _ -> null;
+    };
+  }
+
+  // Invariant: a job whose output can still appear ends only in success. Otherwise a paused
+  // leader could publish the output of a job that has been reported cancelled or failed.
+  private boolean mayEnd(JobState state) {
+    return switch (state) {
+      case SUCCEEDED -> upload.committing();
+      case FAILED -> !upload.publishable();
+      case CANCELLED -> !upload.committing();
+      case WAITING, RUNNING, COMMITTING -> false;
+    };
+  }
+
+  private LoggedJob withStep(Change.Stepped stepped, long now) {
+    List<Blob> longer = Stream.concat(steps.stream(), Stream.of(stepped.step())).toList();
+    Instant started = requireNonNullElse(startedAt, stepped.at());
+    return new LoggedJob(number, now, submitted, query, longer, started, upload, null, false);
+  }
+
+  private LoggedJob withoutUpload(boolean keyAbsent, long now) {
+    String replaces = keyAbsent ? null : upload.replaces();
+    return with(
+        new Upload(upload.attempt() + 1, null, List.of(), upload.committing(), replaces), now);
+  }
+
+  private LoggedJob with(Upload next, long now) {
+    return new LoggedJob(number, now, submitted, query, steps, startedAt, next, null, false);
+  }
+
+  private LoggedJob ended(Ending how, long now) {
+    var closed = new Upload(upload.attempt(), upload.id(), List.of(), upload.committing(), null);
+    return new LoggedJob(number, now, submitted, query, steps, startedAt, closed, how, false);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.daybreak.coordinator.log;
+
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.Token;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * What operators and teams have set.
+ *
+ * @param version the log's version when this last changed
+ * @param tokens by the digest of their secret
+ * @param tables by team, then by name
+ */
+public record Settings(
+    long version,
+    Map<String, Double> weights,
+    Map<String, Token> tokens,
+    Map<String, Map<String, TableDefinition>> tables,
+    List<String> draining) {
+
+  static final Settings EMPTY = new Settings(0, Map.of(), Map.of(), Map.of(), List.of());
+
+  public double weight(String team) {
+    return weights.getOrDefault(team, 1.0);
+  }
+
+  public Map<String, TableDefinition> tablesOf(String team) {
+    return tables.getOrDefault(team, Map.of());
+  }
+
+  Settings after(Change.OfSettings change, long now) {
+    var newWeights = new TreeMap<>(weights);
+    var newTokens = new TreeMap<>(tokens);
+    var newTables = new TreeMap<>(tables);
+    var newDraining = new TreeSet<>(draining);
+    switch (change) {
+      case Change.WeightSet(String team, double weight) -> newWeights.put(team, weight);
+      case Change.TokenIssued(String digest, Token token) -> newTokens.put(digest, token);
+      case Change.TokenRevoked(String id) ->
+          newTokens.values().removeIf(token -> token.id().equals(id));
+      case Change.TableSet set -> {
+        var ofTeam = new TreeMap<>(tablesOf(set.team()));
+        ofTeam.compute(set.name(), (_, _) -> set.table());
+        newTables.put(set.team(), ofTeam);
+      }
+      case Change.DrainSet set when set.draining() -> newDraining.add(set.worker());
+      case Change.DrainSet set -> newDraining.remove(set.worker());
+    }
+    return new Settings(now, newWeights, newTokens, newTables, List.copyOf(newDraining));
+  }
+}

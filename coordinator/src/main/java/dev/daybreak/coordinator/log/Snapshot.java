@@ -1,0 +1,16 @@
+package dev.daybreak.coordinator.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of a job log that have changed since some version. Since version 0, that is all of it.
+ *
+ * @param settings null if unchanged
+ */
+public record Snapshot(
+    Position position,
+    List<LoggedJob> jobs,
+    long forgottenUpTo,
+    @Nullable Settings settings,
+    Tally tally) {}

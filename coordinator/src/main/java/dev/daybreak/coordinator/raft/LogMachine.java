@@ -1,0 +1,145 @@
+package dev.daybreak.coordinator.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.Settings;
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.witness.Generation;
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Keeps this member's copy of the job log, and its snapshots. */
+final class LogMachine extends BaseStateMachine {
+  static final Message APPLIED = Message.valueOf("applied");
+
+  /** What has changed, and the last entry that it reflects. */
+  record Applied(Snapshot changes, TermIndex entry) {}
+
+  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private final Generation generation;
+  private final Runnable onRoleChange;
+  private JobLog log;
+  private volatile Settings settings;
+
+  LogMachine(Generation generation, Snapshot base, Runnable onRoleChange) {
+    this.generation = generation;
+    this.onRoleChange = onRoleChange;
+    this.log = JobLog.of(base);
+    this.settings = log.settings();
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    getLifeCycle()
+        .startAndTransition(
+            () -> {
+              super.initialize(server, group, storage);
+              snapshots.init(storage);
+              load();
+            },
+            IOException.class);
+  }
+
+  /** Ratis pauses a member to which the leader has sent a snapshot, then has it reinitialised. */
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::load, IOException.class);
+  }
+
+  private synchronized void load() throws IOException {
+    SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+    if (latest != null) {
+      log =
+          JobLog.of(Stored.decode(Files.readAllBytes(latest.getFile().getPath()), Snapshot.class));
+      settings = log.settings();
+      setLastAppliedTermIndex(latest.getTermIndex());
+    }
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    Batch batch = Stored.decode(bytes, Batch.class);
+    // A server that has lost the lead and won it again can append what its former self decided.
+    boolean current = batch.epoch() == generation.epoch(entry.getTerm());
+    synchronized (this) {
+      if (current) {
+        log.apply(batch);
+        settings = log.settings();
+      }
+      updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    }
+    return CompletableFuture.completedFuture(current ? APPLIED : Message.EMPTY);
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    Applied all = since(0);
+    File file = snapshots.getSnapshotFile(all.entry().getTerm(), all.entry().getIndex());
+    try (var out = new AtomicFileOutputStream(file)) {
+      out.write(Stored.encode(all.changes()));
+    }
+    // Ratis is about to purge the entries that this file replaces, so its name must be durable.
+    try (var folder = FileChannel.open(requireNonNull(file.toPath().getParent()))) {
+      folder.force(true);
+    }
+    var info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(info, all.entry()));
+    return all.entry().getIndex();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    onRoleChange.run();
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+    onRoleChange.run();
+  }
+
+  synchronized Applied since(long version) {
+    return new Applied(log.since(version), getLastAppliedTermIndex());
+  }
+
+  Settings settings() {
+    return settings;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.daybreak.coordinator.raft;
+
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.witness.Generation;
+import dev.daybreak.coordinator.witness.Mark;
+import dev.daybreak.coordinator.witness.Testimony;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A coordinator's Raft files, as they can be judged before Ratis starts and lets them vote. */
+public final class RaftDisk {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftDisk.class);
+  private static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("32MB");
+
+  private final Path root;
+
+  public RaftDisk(Path dir) {
+    this.root = dir.resolve("raft");
+  }
+
+  Path folderOf(Generation generation) {
+    return root.resolve(generation.number() + "-" + generation.group());
+  }
+
+  public boolean isEmpty() {
+    return children(root).isEmpty();
+  }
+
+  /** Whether the files can be read, and hold all that the witness knows this member had. */
+  public boolean bearsOut(Testimony testimony, String member) {
+    Mark mark = testimony.marks().get(member);
+    try {
+      Optional<Mark> last = lastEntry(folderOf(testimony.generation()));
+      if (mark == null || last.filter(entry -> entry.compareTo(mark) >= 0).isPresent()) {
+        return true;
+      }
+      LOG.warn(
+          "This disk is {}: the witness saw {} on it.", last.isEmpty() ? "empty" : "old", mark);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("This disk's Raft files are damaged: {}", e.toString());
+    }
+    return false;
+  }
+
+  private static Optional<Mark> lastEntry(Path folder) throws IOException {
+    List<Mark> ends = new ArrayList<>();
+    for (Path group : children(folder)) {
+      for (Path file : children(group.resolve("sm"))) {
+        String name = String.valueOf(file.getFileName());
+        if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(name).matches()) {
+          var _ = Stored.decode(Files.readAllBytes(file), Snapshot.class);
+          TermIndex entry = SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile());
+          ends.add(new Mark(entry.getTerm(), entry.getIndex()));
+        }
+      }
+      for (Path file : children(group.resolve("current"))) {
+        LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
+        if (segment != null) {
+          LogSegment.readSegmentFile(
+              file.toFile(),
+              segment.getStartEnd(),
+              MAX_ENTRY,
+              RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
+              null,
+              entry -> ends.add(new Mark(entry.getTerm(), entry.getIndex())));
+        }
+      }
+    }
+    return ends.stream().max(Comparator.naturalOrder());
+  }
+
+  /** Deletes the files of all other generations. */
+  void keepOnly(Generation generation) throws IOException {
+    for (Path folder : children(root)) {
+      if (!folder.equals(folderOf(generation))) {
+        FileUtils.deleteFully(folder);
+      }
+    }
+  }
+
+  private static List<Path> children(Path folder) {
+    File[] files = folder.toFile().listFiles();
+    return files == null ? List.of() : Arrays.stream(files).map(File::toPath).toList();
+  }
+}

@@ -1,0 +1,232 @@
+package dev.daybreak.coordinator.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.Settings;
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.witness.Generation;
+import dev.daybreak.coordinator.witness.Mark;
+import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Testifier;
+import dev.daybreak.wire.NodeCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This coordinator's member of one generation's Raft group. Thread-safe. */
+public final class RaftNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+  private static final long HAND_OVER_MILLIS = 2000;
+  private static final long SILENT_MILLIS = 2000;
+
+  private final Generation generation;
+  private final LogMachine machine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RaftGroupId group;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+
+  /** Starts the member, on a disk that {@link RaftDisk#bearsOut} the witness. */
+  public RaftNode(
+      Member self,
+      Generation generation,
+      Snapshot base,
+      RaftDisk disk,
+      NodeCredentials credentials,
+      Runnable onRoleChange)
+      throws IOException {
+    this.generation = generation;
+    machine = new LogMachine(generation, base, onRoleChange);
+    // Every message must name the group, so only nodes with the credentials can send one.
+    String secret = credentials.derive("raft group " + generation.group());
+    group = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(secret.getBytes(UTF_8)));
+    disk.keepOnly(generation);
+    Path folder = Files.createDirectories(disk.folderOf(generation));
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(self.name()))
+            .setGroup(
+                RaftGroup.valueOf(
+                    group, generation.members().stream().map(RaftNode::peer).toList()))
+            .setStateMachine(machine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.properties(self, folder))
+            .setParameters(RatisSettings.parameters(credentials.tls()))
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(group);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  private static RaftPeer peer(Member member) {
+    return RaftPeer.newBuilder()
+        .setId(member.name())
+        .setAddress(member.host() + ":" + member.raftPort())
+        .build();
+  }
+
+  public Generation generation() {
+    return generation;
+  }
+
+  /** False once Ratis has shut itself down, as it does when the disk fails. */
+  public boolean isAlive() {
+    return division.getInfo().isAlive();
+  }
+
+  /** The epoch in which this member leads, with all earlier entries applied; 0 if it does not. */
+  public long leadingEpoch() {
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
+    return info.isLeaderReady() && info.getCurrentTerm() == term ? generation.epoch(term) : 0;
+  }
+
+  /** The member that this one last heard from as leader. */
+  public Optional<Member> leader() {
+    String name = String.valueOf(division.getInfo().getLeaderId());
+    return generation.members().stream().filter(member -> member.name().equals(name)).findAny();
+  }
+
+  /** The settings as far as this member has applied the log. */
+  public Settings settings() {
+    return machine.settings();
+  }
+
+  public Snapshot state() {
+    return machine.since(0).changes();
+  }
+
+  /** Completes once the batch is committed and applied. After a failure it may yet be. */
+  public CompletableFuture<Void> append(Batch batch) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(group)
+            .setCallId(calls.incrementAndGet())
+            .setMessage(Message.valueOf(ByteString.copyFrom(Stored.encode(batch))))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      return server.submitClientRequestAsync(request).thenAccept(RaftNode::requireApplied);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static void requireApplied(RaftClientReply reply) {
+    if (!reply.isSuccess()
+        || !reply.getMessage().getContent().equals(LogMachine.APPLIED.getContent())) {
+      throw new IllegalStateException("The log did not take a batch", reply.getException());
+    }
+  }
+
+  /** What has been applied after a version, and which members have all of it on their disks. */
+  public Testifier.Evidence evidence(long epoch, long version) {
+    LogMachine.Applied applied = machine.since(version);
+    var mark = new Mark(applied.entry().getTerm(), applied.entry().getIndex());
+    Map<String, Mark> marks = new TreeMap<>();
+    if (division.getRaftLog().getFlushIndex() >= mark.index()) {
+      marks.put(server.getId().toString(), mark);
+    }
+    while (true) {
+      List<String> before = List.copyOf(followerSilences().keySet());
+      long[] matched = division.getInfo().getFollowerMatchIndices();
+      if (matched == null || leadingEpoch() != epoch) {
+        throw new IllegalStateException("This coordinator no longer leads");
+      }
+      // Ratis gives the indices without names, in an order that changes when it reconnects.
+      if (matched.length == before.size()
+          && before.equals(List.copyOf(followerSilences().keySet()))) {
+        for (int i = 0; i < matched.length; i++) {
+          if (matched[i] >= mark.index()) {
+            marks.put(before.get(i), mark);
+          }
+        }
+        return new Testifier.Evidence(applied.changes(), marks);
+      }
+    }
+  }
+
+  private Map<String, Long> followerSilences() {
+    Map<String, Long> millis = new LinkedHashMap<>();
+    for (var follower :
+        division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList()) {
+      millis.put(follower.getId().getId().toStringUtf8(), follower.getLastRpcElapsedTimeMs());
+    }
+    return millis;
+  }
+
+  /** The followers that answer this leader. */
+  public List<String> liveFollowers() {
+    return followerSilences().entrySet().stream()
+        .filter(follower -> follower.getValue() < SILENT_MILLIS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Passes the lead to a follower, or else just gives it up. */
+  public void handOver() {
+    List<String> followers = new ArrayList<>(liveFollowers());
+    Collections.shuffle(followers);
+    if (followers.isEmpty() || !transfer(RaftPeerId.valueOf(followers.getFirst()))) {
+      transfer(null);
+    }
+  }
+
+  private boolean transfer(@Nullable RaftPeerId to) {
+    var request =
+        new TransferLeadershipRequest(
+            client, server.getId(), group, calls.incrementAndGet(), to, HAND_OVER_MILLIS);
+    try {
+      return server.transferLeadership(request).isSuccess();
+    } catch (IOException e) {
+      LOG.warn("Could not pass the lead on: {}", e.toString());
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      server.close();
+    } catch (IOException e) {
+      LOG.warn("Ratis did not close cleanly", e);
+    }
+  }
+}

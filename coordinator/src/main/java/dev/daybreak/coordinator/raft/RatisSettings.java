@@ -1,0 +1,86 @@
+package dev.daybreak.coordinator.raft;
+
+import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.wire.TlsFiles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
+
+/** How Ratis is set up. */
+final class RatisSettings {
+  static final long SNAPSHOT_EVERY_ENTRIES = 4096;
+  private static final String PEER_SERVICE = "ratis.grpc.RaftServerProtocolService";
+
+  private RatisSettings() {}
+
+  static RaftProperties properties(Member self, Path folder) {
+    var p = new RaftProperties();
+    RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
+    GrpcConfigKeys.Server.setHost(p, self.host());
+    GrpcConfigKeys.Server.setPort(p, self.raftPort());
+
+    RaftServerConfigKeys.Rpc.setTimeoutMin(p, millis(500));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(p, millis(1000));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(p, millis(200));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(p, millis(600));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, millis(1500));
+    // By default a member that was away is tried only every five seconds.
+    p.set(RaftServerConfigKeys.Log.Appender.RETRY_POLICY_KEY, "1ms,10, 200ms,2000000000");
+    RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+
+    // Logging the commit index would cost a second sync for each batch.
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(p, false);
+    RaftServerConfigKeys.Log.Appender.setWaitTimeMin(p, TimeDuration.ZERO);
+
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(p, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(p, SNAPSHOT_EVERY_ENTRIES);
+    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(p, false);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(p, 2);
+    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(p, true);
+    RaftServerConfigKeys.Log.setSegmentSizeMax(p, SizeInBytes.valueOf("8MB"));
+    return p;
+  }
+
+  static Parameters parameters(@Nullable TlsFiles tls) {
+    var parameters = new Parameters();
+    // Ratis also serves clients and administrators, and would tell anyone the group's id.
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters, (server, _) -> server.intercept(new PeersOnly()));
+    if (tls != null) {
+      GrpcConfigKeys.TLS.setConf(
+          parameters,
+          new GrpcTlsConfig(
+              tls.key().toFile(), tls.certificate().toFile(), tls.authority().toFile(), true));
+    }
+    return parameters;
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+
+  private static final class PeersOnly implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      if (PEER_SERVICE.equals(call.getMethodDescriptor().getServiceName())) {
+        return next.startCall(call, headers);
+      }
+      call.close(Status.PERMISSION_DENIED, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+  }
+}

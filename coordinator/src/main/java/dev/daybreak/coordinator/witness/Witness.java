@@ -1,0 +1,173 @@
+package dev.daybreak.coordinator.witness;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.Position;
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectContent;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the witness. Calls block, and fail with {@link StoreException}. */
+public final class Witness {
+  private final ObjectStore store;
+  private final String testimonies;
+  private final String bases;
+
+  public Witness(ObjectStore store, String stateUrl) {
+    this.store = store;
+    this.testimonies = stateUrl + "/witness/";
+    this.bases = stateUrl + "/generations/";
+  }
+
+  /** The last testimony; empty before the cluster's first start. */
+  public Optional<Testimony> latest() {
+    return numbersIn(testimonies).stream().max(Long::compare).map(this::read);
+  }
+
+  /**
+   * The generation that a member should run in, which this begins if need be.
+   *
+   * @param members as the member's own configuration has them; null to accept any
+   * @param trusted whether the member's disk is good for the generation of a testimony
+   */
+  public Generation join(@Nullable List<Member> members, Predicate<Testimony> trusted) {
+    Testimony last = latest().orElse(null);
+    UUID writer = UUID.randomUUID();
+    while (last == null
+        || !(last.writer().equals(writer) || (sameMembers(last, members) && trusted.test(last)))) {
+      last = append(founding(last, writer, members));
+    }
+    return last.generation();
+  }
+
+  private static boolean sameMembers(Testimony last, @Nullable List<Member> members) {
+    return members == null || Set.copyOf(members).equals(Set.copyOf(last.generation().members()));
+  }
+
+  private static Testimony founding(
+      @Nullable Testimony last, UUID writer, @Nullable List<Member> members) {
+    if (last == null) {
+      var first = new Generation(1, writer, 1, requireNonNull(members));
+      return new Testimony(1, first, writer, first.epoch(0), Map.of(), new Position(0, 0), 1, null);
+    }
+    long number = last.number() + 1;
+    Generation old = last.generation();
+    var next =
+        new Generation(
+            old.number() + 1, writer, number, requireNonNullElse(members, old.members()));
+    return new Testimony(
+        number, next, writer, next.epoch(0), Map.of(), last.position(), last.checkpoint(), null);
+  }
+
+  /** The job log that a generation starts from. Having it read announces the generation. */
+  public Snapshot base(Generation generation) {
+    String url = bases + nameOf(generation.number());
+    Optional<ObjectContent> saved = store.get(url);
+    if (saved.isPresent()) {
+      return Stored.decode(saved.get().bytes(), Snapshot.class);
+    }
+    var log = new JobLog();
+    long founded = generation.foundedAt();
+    try (var readers = Executors.newFixedThreadPool(16)) {
+      LongStream.range(read(founded).checkpoint(), founded)
+          .mapToObj(number -> CompletableFuture.supplyAsync(() -> read(number), readers))
+          .toList()
+          .stream()
+          .map(reading -> reading.join().changes())
+          .filter(Objects::nonNull)
+          .forEach(changes -> log.absorb(changes.decode(Snapshot.class)));
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    Snapshot base = log.since(0);
+    // Whoever else writes this has read the same testimonies.
+    store.put(url, Stored.encode(base), Condition.ALWAYS);
+    return base;
+  }
+
+  public boolean isSuperseded(Generation generation) {
+    return numbersIn(bases).stream().anyMatch(number -> number > generation.number());
+  }
+
+  /** Offers the next testimony, and returns it, or else a later one than its predecessor. */
+  Testimony append(Testimony next) {
+    try {
+      store.put(urlOf(next.number()), Stored.encode(next), Condition.IF_ABSENT);
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
+        throw e;
+      }
+      return read(next.number());
+    }
+    // A number is also free once it has been pruned. Pruning goes in order, so the one before
+    // has gone too, and a writer that slept through it all learns here that it is late.
+    if (next.number() > 1 && store.head(urlOf(next.number() - 1)).isEmpty()) {
+      return latest().filter(last -> last.number() > next.number()).orElseThrow(this::erased);
+    }
+    return next;
+  }
+
+  /** Deletes what a checkpoint has made needless, but for the testimony just before it. */
+  public void prune(Testimony last) {
+    for (long number : numbersIn(testimonies)) {
+      if (number < last.checkpoint() - 1) {
+        store.delete(urlOf(number));
+      }
+    }
+    for (long number : numbersIn(bases)) {
+      if (number < last.generation().number()) {
+        store.delete(bases + nameOf(number));
+      }
+    }
+  }
+
+  /** The failure of finding no records where some must be. */
+  public StoreException erased() {
+    return new StoreException(
+        StoreException.Kind.REFUSED,
+        "The cluster's records under %s have been deleted. Restore them.".formatted(testimonies));
+  }
+
+  private Testimony read(long number) {
+    String url = urlOf(number);
+    ObjectContent content =
+        store
+            .get(url)
+            .orElseThrow(() -> new StoreException(StoreException.Kind.CHANGED, url + " is gone."));
+    return Stored.decode(content.bytes(), Testimony.class);
+  }
+
+  private List<Long> numbersIn(String folder) {
+    return store.list(folder, Integer.MAX_VALUE).stream()
+        .map(object -> object.url().substring(object.url().lastIndexOf('/') + 1))
+        .filter(name -> name.chars().allMatch(Character::isDigit) && !name.isEmpty())
+        .map(Long::valueOf)
+        .toList();
+  }
+
+  private String urlOf(long number) {
+    return testimonies + nameOf(number);
+  }
+
+  private static String nameOf(long number) {
+    return String.format(Locale.ROOT, "%015d", number);
+  }
+}
