@@ -60,9 +60,7 @@ public final class StatusCommand implements Runnable {
       }
     }
     for (JobProfile.Redo redo : profile.redone()) {
-      Terminal.print(
-          "At %s, the loss of %s cost %d splits of stage %d."
-              .formatted(Words.time(redo.at()), redo.worker(), redo.splits(), redo.stage()));
+      Terminal.print(redo.text());
     }
   }
 
