@@ -77,7 +77,9 @@ public final class Reports {
           ending.at(),
           job.submission().deadline(),
           null,
-          state == JobState.SUCCEEDED ? 1 : ending.splitsDone() / Math.max(1.0, ending.splits()),
+          state == JobState.SUCCEEDED
+              ? 1
+              : (double) ending.splitsDone() / Math.max(1, ending.splits()),
           ending.splits(),
           ending.splitsDone(),
           0,

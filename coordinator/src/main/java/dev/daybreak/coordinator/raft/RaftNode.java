@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -131,8 +130,8 @@ public final class RaftNode implements AutoCloseable {
     return machine.since(0).changes();
   }
 
-  /** Completes once the batch is committed and applied. After a failure it may yet be. */
-  public CompletableFuture<Void> append(Batch batch) {
+  /** Returns once the batch is committed and applied. After a failure it may yet be. */
+  public void append(Batch batch) throws IOException {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)
@@ -142,17 +141,10 @@ public final class RaftNode implements AutoCloseable {
             .setMessage(Message.valueOf(ByteString.copyFrom(Stored.encode(batch))))
             .setType(RaftClientRequest.writeRequestType())
             .build();
-    try {
-      return server.submitClientRequestAsync(request).thenAccept(RaftNode::requireApplied);
-    } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
-    }
-  }
-
-  private static void requireApplied(RaftClientReply reply) {
+    RaftClientReply reply = server.submitClientRequest(request);
     if (!reply.isSuccess()
         || !reply.getMessage().getContent().equals(LogMachine.APPLIED.getContent())) {
-      throw new IllegalStateException("The log did not take a batch", reply.getException());
+      throw new IOException("Raft did not take it: " + reply.getException());
     }
   }
 

@@ -14,7 +14,6 @@ import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the witness. Calls block, and fail with {@link StoreException}. */
@@ -91,8 +91,7 @@ public final class Witness {
           .mapToObj(number -> CompletableFuture.supplyAsync(() -> read(number), readers))
           .toList()
           .stream()
-          .map(reading -> reading.join().changes())
-          .filter(Objects::nonNull)
+          .flatMap(reading -> Stream.ofNullable(reading.join().changes()))
           .forEach(changes -> log.absorb(changes.decode(Snapshot.class)));
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
