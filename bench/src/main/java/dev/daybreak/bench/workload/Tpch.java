@@ -57,6 +57,7 @@ public final class Tpch {
             Resources.getResource(TpchTable.class, "queries/q" + query + ".sql"), UTF_8)
         .replaceFirst("(?s)CREATE OR REPLACE VIEW (\\w+) AS(.*?);", "WITH $1 AS ($2)")
         .replaceAll("date\\(('[-0-9]+')\\)", "DATE $1")
+        .replaceAll("decimal '([.0-9]+)'", "$1")
         .replace("* 0.0001", "* " + stockShare.toPlainString())
         .replace(";", "");
   }

@@ -12,7 +12,7 @@ final class InProcess {
     throw new JobException(ErrorCode.NOT_SUPPORTED, "The reference run is not built yet.");
   }
 
-  static void run(Explanation.Request request, String output, boolean overwrite) {
+  static void run(Explanation.Request request, String output) {
     throw new JobException(ErrorCode.NOT_SUPPORTED, "The reference run is not built yet.");
   }
 }

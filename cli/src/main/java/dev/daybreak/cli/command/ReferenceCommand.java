@@ -22,13 +22,10 @@ public final class ReferenceCommand implements Runnable {
       description = "The .parquet or .csv object to write.")
   String output;
 
-  @Option(names = "--overwrite", description = "Replace the output if it exists.")
-  boolean overwrite;
-
   @Override
   public void run() {
     String sql = UserFiles.readText(sqlFile);
     var request = new Explanation.Request(sql, query.tables(), query.parameters(), null);
-    InProcess.run(request, UserFiles.absolute(output), overwrite);
+    InProcess.run(request, UserFiles.absolute(output));
   }
 }

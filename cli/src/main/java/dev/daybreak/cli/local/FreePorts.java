@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Finds loopback ports for coordinators, which keep theirs across restarts. */
-final class FreePorts {
+public final class FreePorts {
   // Below the ephemeral range, so no outgoing connection takes the port of a node that is down.
   private static final int FIRST = 20_000;
   private static final int END = 32_000;
 
   private FreePorts() {}
 
-  static List<Integer> find(int count) throws IOException {
+  public static List<Integer> find(int count) throws IOException {
     List<Integer> ports =
         ThreadLocalRandom.current()
             .ints(1000, FIRST, END)

@@ -35,7 +35,6 @@ public final class LocalCluster {
   private static final int MAX_WORKERS = 1000;
   private static final Duration RESTART_WAIT = Duration.ofSeconds(28);
   private static final Duration FIRST_START_WAIT = Duration.ofSeconds(90);
-  private static final Duration STOP_WAIT = Duration.ofSeconds(3);
 
   /** What {@code up} was asked for. What is null stays as it is, or takes its default. */
   public record Shape(
@@ -87,13 +86,10 @@ public final class LocalCluster {
       throw invalid("%s holds no cluster.".formatted(dir));
     }
     List<Node> nodes = nodes();
-    nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
-    long killAtNanos = System.nanoTime() + STOP_WAIT.toNanos();
+    // Nodes are built to be killed, and a worker has nobody to hand its runs to.
+    nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
     while (nodes.stream().anyMatch(node -> node.process().isPresent())) {
-      Thread.sleep(20);
-      if (System.nanoTime() - killAtNanos > 0) {
-        nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
-      }
+      Thread.sleep(10);
     }
   }
 

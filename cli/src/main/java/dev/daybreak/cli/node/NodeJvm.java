@@ -1,7 +1,6 @@
 package dev.daybreak.cli.node;
 
 import dev.daybreak.api.NodeStatus.Role;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,16 +53,13 @@ public final class NodeJvm {
     command.addAll(options);
     String extra = System.getenv().getOrDefault("DAYBREAK_" + role.name() + "_OPTS", "");
     Pattern.compile("\\s+").splitAsStream(extra).filter(s -> !s.isEmpty()).forEach(command::add);
-    command.addAll(List.of("-cp", classPath(), NodeMain.class.getName(), role.name()));
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("java.class.path", ""),
+            NodeMain.class.getName(),
+            role.name()));
     arguments.forEach(argument -> command.add(argument.toString()));
     return command;
-  }
-
-  /** The launcher's short form if there is one: a process's first 4 kB of arguments identify it. */
-  private static String classPath() {
-    String home = System.getProperty("daybreak.home");
-    return home == null
-        ? System.getProperty("java.class.path", "")
-        : String.join(File.separator, home, "lib", "*");
   }
 }

@@ -112,7 +112,7 @@ public record PoolConfig(
     return NodeCredentials.load(Path.of(credentials));
   }
 
-  CoordinatorConfig coordinator(String name, Path dir) {
+  public CoordinatorConfig coordinator(String name, Path dir) {
     NodeCredentials secrets = loadCredentials();
     return new CoordinatorConfig(
         name,
@@ -125,7 +125,7 @@ public record PoolConfig(
         denied);
   }
 
-  List<InetSocketAddress> coordinatorsForWorkers() {
+  public List<InetSocketAddress> coordinatorsForWorkers() {
     return coordinators.stream()
         .map(member -> new InetSocketAddress(member.host(), member.workerPort()))
         .toList();
