@@ -6,6 +6,12 @@ import java.util.Arrays;
 public final class ValueOrder {
   private ValueOrder() {}
 
+  /** 1 or 0, without a branch: the sign of the difference, corrected where that overflows. */
+  public static long less(long left, long right) {
+    long difference = left - right;
+    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
+  }
+
   /** Compares two values that are not null. */
   public static int compare(Column left, int leftRow, Column right, int rightRow, boolean real) {
     if (left instanceof LongColumn a && right instanceof LongColumn b) {

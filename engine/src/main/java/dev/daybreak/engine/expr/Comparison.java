@@ -6,6 +6,7 @@ import dev.daybreak.engine.column.Int128;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.ValueOrder;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
@@ -68,19 +69,13 @@ final class Comparison implements Kernel {
 
   private static void less(long[] left, long[] right, long[] out, int rows, long negate) {
     for (int row = 0; row < rows; row++) {
-      out[row] = less(left[row], right[row]) ^ negate;
+      out[row] = ValueOrder.less(left[row], right[row]) ^ negate;
     }
-  }
-
-  /** 1 or 0, without a branch: the sign of the difference, corrected where that overflows. */
-  static long less(long left, long right) {
-    long difference = left - right;
-    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
   }
 
   private static void lessReals(long[] left, long[] right, long[] out, int rows, long negate) {
     for (int row = 0; row < rows; row++) {
-      out[row] = less(Reals.ordered(left[row]), Reals.ordered(right[row])) ^ negate;
+      out[row] = ValueOrder.less(Reals.ordered(left[row]), Reals.ordered(right[row])) ^ negate;
     }
   }
 

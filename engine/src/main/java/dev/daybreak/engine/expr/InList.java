@@ -80,7 +80,7 @@ final class InList implements Kernel {
     for (int span = size; span > 1; span -= span / 2) {
       int half = span / 2;
       for (int row = 0; row < rows; row++) {
-        found[row] += half & (Comparison.less(values[row], members[(int) found[row] + half]) - 1);
+        found[row] += half & (ValueOrder.less(values[row], members[(int) found[row] + half]) - 1);
       }
     }
     for (int row = 0; row < rows; row++) {

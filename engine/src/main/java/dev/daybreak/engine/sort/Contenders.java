@@ -1,0 +1,232 @@
+package dev.daybreak.engine.sort;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.Dictionary;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
+import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.ValueOrder;
+import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.spill.SpillFile;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that may yet be among the first of their groups.
+ *
+ * <p>Each group has a bar: the abbreviated key of a row that enough others are known not to come
+ * after. A row beyond its bar is never copied. Now and then the held rows are cut down, which
+ * lowers the bars. With a limit of one every row lowers its bar as it comes, so cutting needs no
+ * sort unless many rows tie.
+ */
+final class Contenders {
+  private static final int MIN_ROWS_BEFORE_CUT = Batch.MAX_ROWS;
+  private static final int NO_ROW = -1;
+
+  private final int width;
+  private final int limit;
+  private final RowOrder order;
+  private final Abbreviator abbreviator;
+  private final BatchGatherer gatherer;
+  private final List<Type> heldTypes;
+  private final int[] picked = new int[Batch.MAX_ROWS];
+  private final long[] pickedGroups = new long[Batch.MAX_ROWS];
+  private final long[] pickedWords = new long[Batch.MAX_ROWS];
+
+  /** The input's columns, then each row's group and abbreviated key. */
+  private RowBuffer held;
+
+  private long[] bars = {};
+
+  /** For a group that was full at the last sort, the held row that was its last. Else empty. */
+  private int[] lastRows = {};
+
+  private int groupCount;
+  private long rowsAfterCut;
+
+  Contenders(List<Type> types, RowOrder order, int limit) {
+    this.width = types.size();
+    this.limit = limit;
+    this.order = order;
+    abbreviator = new Abbreviator(order);
+    gatherer = new BatchGatherer(width);
+    heldTypes = Stream.concat(types.stream(), Stream.of(Type.BIGINT, Type.BIGINT)).toList();
+    held = RowBuffer.keepingDictionaries(heldTypes);
+  }
+
+  /** Includes what a cut needs for a moment. */
+  long retainedBytes() {
+    return 2 * held.retainedBytes()
+        + (long) RowSorter.BYTES_PER_ROW * held.rowCount()
+        + (long) Long.BYTES * bars.length
+        + (long) Integer.BYTES * lastRows.length;
+  }
+
+  /** Offers the listed rows of a batch. {@code groups} is indexed by row. */
+  void offer(Batch batch, int[] rows, int count, int[] groups, int groupsSoFar) {
+    groupCount = groupsSoFar;
+    if (bars.length < groupCount) {
+      int before = bars.length;
+      bars = Arrays.copyOf(bars, Math.max(groupCount, 2 * before));
+      Arrays.fill(bars, before, bars.length, Long.MAX_VALUE);
+    }
+    long[] words = abbreviator.abbreviate(batch.columns(), batch.rows());
+    int kept = pickWithinBars(rows, count, groups, words);
+    kept = lastRows.length == 0 ? kept : dropLosersOfTies(batch, kept, groups, words);
+    if (kept == 0) {
+      return;
+    }
+    for (int i = 0; i < kept; i++) {
+      pickedGroups[i] = groups[picked[i]];
+      pickedWords[i] = words[picked[i]];
+    }
+    Column[] columns =
+        Columns.concat(gatherer.gather(batch.columns(), picked, kept).columns(), new LongColumn(pickedGroups, null), new LongColumn(pickedWords, null));
+    held.append(new Batch(kept, columns));
+    if (held.rowCount() > MIN_ROWS_BEFORE_CUT + Math.max(3 * rowsAfterCut, slack())) {
+      cut();
+    }
+  }
+
+  /** How many rows may be held before cutting is worth its cost. */
+  private long slack() {
+    return (limit == 1 ? 5L : 2L * limit) * groupCount;
+  }
+
+  /** Drops the rows that have been beaten since they came. */
+  void cut() {
+    int[] rows = limit == 1 ? rowsAtBars() : null;
+    if (rows == null || rows.length > groupCount + groupCount / 2) {
+      rows = firstOfEachGroup();
+    } else {
+      lastRows = new int[0];
+    }
+    RowBuffer survivors = RowBuffer.keepingDictionaries(heldTypes);
+    BatchStream stream = new SortedRows.InMemory(held.columns(), rows).stream();
+    for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
+      survivors.append(batch);
+    }
+    held = survivors;
+    rowsAfterCut = rows.length;
+  }
+
+  /** Exactly the first rows of each group. Nothing may be offered afterwards. */
+  BatchStream finish() {
+    int[] rows = limit == 1 ? bestOfEachGroup(rowsAtBars()) : firstOfEachGroup();
+    return new SortedRows.InMemory(Columns.pick(held.columns(), IntStream.range(0, width).toArray()), rows).stream();
+  }
+
+  private int pickWithinBars(int[] rows, int count, int[] groups, long[] words) {
+    long[] barOfGroup = bars;
+    long lowers = limit == 1 ? -1 : 0;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      long bar = barOfGroup[groups[row]];
+      long within = ValueOrder.less(bar, words[row]) ^ 1;
+      barOfGroup[groups[row]] = bar ^ ((bar ^ words[row]) & -within & lowers);
+      picked[kept] = row;
+      kept += (int) within;
+    }
+    return kept;
+  }
+
+  private int dropLosersOfTies(Batch batch, int count, int[] groups, long[] words) {
+    Column[] columns = held.columns();
+    long[] heldWords = ((LongColumn) columns[width + 1]).values();
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = picked[i];
+      int last = groups[row] < lastRows.length ? lastRows[groups[row]] : NO_ROW;
+      if (last == NO_ROW
+          || words[row] < heldWords[last]
+          || order.compare(batch.columns(), row, columns, last) < 0) {
+        picked[kept++] = row;
+      }
+    }
+    return kept;
+  }
+
+  private int[] rowsAtBars() {
+    long[] groups = heldLongs(width);
+    long[] words = heldLongs(width + 1);
+    int[] rows = new int[held.rowCount()];
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count += (int) ValueOrder.less(bars[(int) groups[row]], words[row]) ^ 1;
+    }
+    return Arrays.copyOf(rows, count);
+  }
+
+  private int[] bestOfEachGroup(int[] rows) {
+    if (rows.length == groupCount) {
+      return rows;
+    }
+    Column[] columns = held.columns();
+    long[] groups = heldLongs(width);
+    int[] slots = new int[groupCount];
+    Arrays.fill(slots, NO_ROW);
+    int count = 0;
+    for (int row : rows) {
+      int group = (int) groups[row];
+      if (slots[group] == NO_ROW) {
+        slots[group] = count;
+        rows[count++] = row;
+      } else if (order.compare(columns, row, columns, rows[slots[group]]) < 0) {
+        rows[slots[group]] = row;
+      }
+    }
+    return Arrays.copyOf(rows, count);
+  }
+
+  /** Sorts the held rows, and sets the bars. {@code lastRows} then refers to the result. */
+  private int[] firstOfEachGroup() {
+    long[] groups = heldLongs(width);
+    long[] words = heldLongs(width + 1);
+    RowOrder byGroup = order.withGroupNumbers(0, width);
+    int[] rows = new RowSorter(byGroup, held.columns(), held.rowCount()).sort();
+    lastRows = new int[groupCount];
+    Arrays.fill(lastRows, NO_ROW);
+    int count = 0;
+    int current = -1;
+    int taken = 0;
+    for (int row : rows) {
+      taken = groups[row] == current ? taken + 1 : 1;
+      current = (int) groups[row];
+      if (taken == limit) {
+        bars[current] = words[row];
+        lastRows[current] = count;
+      }
+      rows[count] = row;
+      count += taken <= limit ? 1 : 0;
+    }
+    return Arrays.copyOf(rows, count);
+  }
+
+  private long[] heldLongs(int column) {
+    return ((LongColumn) held.column(column)).values();
+  }
+}

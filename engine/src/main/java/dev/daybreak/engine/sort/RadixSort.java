@@ -1,0 +1,150 @@
+package dev.daybreak.engine.sort;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.Dictionary;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
+import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.ValueOrder;
+import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.spill.SpillFile;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts longs that are not negative by a field of their bits, above which they all agree.
+ *
+ * <p>A stretch that is too long for the cache, or has too many bits, is first cut by its top digit.
+ * The rest are sorted from the lowest digit up, which has no branch to mispredict.
+ */
+final class RadixSort {
+  private static final int MAX_INSERTED = 24;
+  private static final int MAX_CACHED = 1 << 17;
+  private static final int MAX_DIGIT_BITS = 12;
+  private static final int MAX_PASSES = 4;
+
+  private int[] counts = {};
+
+  /** Sorts a stretch by the {@code bits} above its {@code lowBits}. Ties end in any order. */
+  void sort(long[] values, long[] scratch, int from, int to, int lowBits, int bits) {
+    int count = to - from;
+    if (count <= MAX_INSERTED) {
+      insertionSort(values, from, to);
+      return;
+    }
+    int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+    int passes = Math.ceilDiv(bits, Math.min(countBits, MAX_DIGIT_BITS));
+    if (passes <= 1 || (passes <= MAX_PASSES && count <= MAX_CACHED)) {
+      fromLowestDigit(values, scratch, from, to, lowBits, bits, passes);
+    } else {
+      int wanted = count <= MAX_CACHED ? countBits : countBits - 12;
+      int digitBits = Math.min(Math.min(wanted, MAX_DIGIT_BITS), bits);
+      fromTopDigit(values, scratch, from, to, lowBits, bits - digitBits, digitBits);
+    }
+  }
+
+  private void fromTopDigit(
+      long[] values, long[] scratch, int from, int to, int lowBits, int restBits, int digitBits) {
+    int[] ends = new int[1 << digitBits];
+    if (distribute(values, scratch, from, to, lowBits + restBits, digitBits, ends)) {
+      System.arraycopy(scratch, from, values, from, to - from);
+    } else {
+      sort(values, scratch, from, to, lowBits, restBits);
+      return;
+    }
+    // Neighbouring short buckets are already in order among themselves, so one pass sorts them all.
+    int unsorted = from;
+    int start = from;
+    for (int end : ends) {
+      if (end - start > MAX_INSERTED) {
+        insertionSort(values, unsorted, start);
+        sort(values, scratch, start, end, lowBits, restBits);
+        unsorted = end;
+      }
+      start = end;
+    }
+    insertionSort(values, unsorted, to);
+  }
+
+  private void fromLowestDigit(
+      long[] values, long[] scratch, int from, int to, int lowBits, int bits, int passes) {
+    long[] source = values;
+    long[] target = scratch;
+    for (int pass = 0, done = 0; pass < passes; pass++) {
+      int digitBits = (bits - done) / (passes - pass);
+      if (counts.length < 1 << digitBits) {
+        counts = new int[1 << digitBits];
+      }
+      Arrays.fill(counts, 0, 1 << digitBits, 0);
+      if (distribute(source, target, from, to, lowBits + done, digitBits, counts)) {
+        long[] sorted = target;
+        target = source;
+        source = sorted;
+      }
+      done += digitBits;
+    }
+    if (source != values) {
+      System.arraycopy(source, from, values, from, to - from);
+    }
+  }
+
+  /**
+   * Copies the values in order of one digit, keeping the order of ties, and turns the zeros in
+   * {@code ends} into the end of each digit's stretch.
+   *
+   * @return false, having copied nothing, if all values have the same digit
+   */
+  private static boolean distribute(
+      long[] source, long[] target, int from, int to, int shift, int digitBits, int[] ends) {
+    int mask = (1 << digitBits) - 1;
+    for (int i = from; i < to; i++) {
+      ends[(int) (source[i] >>> shift) & mask]++;
+    }
+    if (ends[(int) (source[from] >>> shift) & mask] == to - from) {
+      return false;
+    }
+    for (int digit = 0, next = from; digit <= mask; digit++) {
+      int count = ends[digit];
+      ends[digit] = next;
+      next += count;
+    }
+    for (int i = from; i < to; i++) {
+      long value = source[i];
+      target[ends[(int) (value >>> shift) & mask]++] = value;
+    }
+    return true;
+  }
+
+  private static void insertionSort(long[] values, int from, int to) {
+    for (int i = from + 1; i < to; i++) {
+      long value = values[i];
+      int at = i;
+      for (; at > from && values[at - 1] > value; at--) {
+        values[at] = values[at - 1];
+      }
+      values[at] = value;
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.daybreak.engine.sort;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.Dictionary;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
+import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.ValueOrder;
+import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.spill.SpillFile;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Sorter} has made of its input. It lasts until the sorter is closed. */
+public sealed interface SortedRows {
+  /** The rows in order. It may be called once. */
+  BatchStream stream();
+
+  /**
+   * Rows that stay where they are.
+   *
+   * @param order the number of the row at each position
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record InMemory(Column[] columns, int[] order) implements SortedRows {
+    @Override
+    public BatchStream stream() {
+      return new BatchStream() {
+        private final BatchGatherer gatherer = new BatchGatherer(columns.length);
+        private final int[] rows = new int[Math.min(order.length, Batch.MAX_ROWS)];
+        private int emitted;
+
+        @Override
+        public @Nullable Batch next() {
+          int count = Math.min(rows.length, order.length - emitted);
+          if (count == 0) {
+            return null;
+          }
+          System.arraycopy(order, emitted, rows, 0, count);
+          emitted += count;
+          return gatherer.gather(columns, rows, count);
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+  }
+
+  /** Rows that are merged from disk as they are read. */
+  record Merged(BatchStream stream, long rowCount) implements SortedRows {}
+}

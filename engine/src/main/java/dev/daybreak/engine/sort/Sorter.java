@@ -1,0 +1,169 @@
+package dev.daybreak.engine.sort;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.Dictionary;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
+import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.ValueOrder;
+import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.spill.SpillFile;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts any number of rows: in memory while the pool allows, and otherwise by merging runs. */
+public final class Sorter implements AutoCloseable {
+  private static final int MIN_FAN_IN = 4;
+  private static final int MAX_FAN_IN = 128;
+
+  /** Each run keeps a file open. */
+  private static final int MAX_RUNS = 256;
+
+  private final List<Type> types;
+  private final RowOrder order;
+  private final int groupKeys;
+  private final TaskContext task;
+  private final Reservation memory;
+  private final RowBuffer buffer;
+  private final List<SpillFile> runs = new ArrayList<>();
+  private @Nullable BatchStream merge;
+  private long rowCount;
+  private int fanIn = MIN_FAN_IN;
+
+  /**
+   * An empty sorter.
+   *
+   * @param groupKeys how many of the order's first keys only have to bring equal values together
+   */
+  public Sorter(List<Type> types, RowOrder order, int groupKeys, TaskContext task) {
+    this.types = types;
+    this.order = order;
+    this.groupKeys = groupKeys;
+    this.task = task;
+    memory = task.newReservation();
+    buffer = RowBuffer.keepingDictionaries(types);
+  }
+
+  /** Reads all that is left of a stream, and sorts it with the rows added so far. */
+  public SortedRows sort(BatchStream input) {
+    for (Batch batch = input.next(); batch != null; batch = input.next()) {
+      add(batch);
+    }
+    if (runs.isEmpty()) {
+      Column[] columns = buffer.columns();
+      int[] sorted = groupKeys == 0 ? sortBuffer(order, columns) : sortByGroupNumbers(columns);
+      memory.resize(buffer.retainedBytes() + (long) Integer.BYTES * sorted.length);
+      return new SortedRows.InMemory(columns, sorted);
+    }
+    spill();
+    while (runs.size() > fanIn) {
+      mergeShortestRuns(Math.min(fanIn, runs.size() - fanIn + 1));
+    }
+    merge = new RunMerge(runs, types, order, task);
+    return new SortedRows.Merged(merge, rowCount);
+  }
+
+  void add(Batch batch) {
+    buffer.append(batch);
+    rowCount += batch.rows();
+    if (!memory.tryResize(bytesToSort())) {
+      spill();
+      if (runs.size() >= MAX_RUNS) {
+        mergeShortestRuns(fanIn);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (merge != null) {
+      merge.close();
+    }
+    runs.forEach(SpillFile::close);
+    runs.clear();
+    buffer.release();
+    memory.close();
+  }
+
+  private long bytesToSort() {
+    return buffer.retainedBytes() + (long) RowSorter.BYTES_PER_ROW * buffer.rowCount();
+  }
+
+  private int[] sortBuffer(RowOrder by, Column[] columns) {
+    return new RowSorter(by, columns, buffer.rowCount()).sort();
+  }
+
+  /** A group's number has fewer bits than its key, which leaves room for the order within it. */
+  private int[] sortByGroupNumbers(Column[] columns) {
+    int count = buffer.rowCount();
+    int[] positions = IntStream.range(0, groupKeys).map(i -> order.key(i).position()).toArray();
+    Column[] keys = Columns.pick(columns, positions);
+    KeyTable table = new KeyTable(Arrays.stream(positions).mapToObj(types::get).toList());
+    BatchGatherer slicer = new BatchGatherer(groupKeys);
+    int[] ids = new int[Batch.MAX_ROWS];
+    long[] numbers = new long[count];
+    for (int from = 0; from < count; from += Batch.MAX_ROWS) {
+      int rows = Math.min(Batch.MAX_ROWS, count - from);
+      table.insert(slicer.slice(keys, from, rows).columns(), rows, ids);
+      for (int i = 0; i < rows; i++) {
+        numbers[from + i] = ids[i];
+      }
+      if (!memory.tryResize(bytesToSort() + (long) Long.BYTES * count + table.retainedBytes())) {
+        return sortBuffer(order, columns);
+      }
+    }
+    Column[] numbered = Columns.concat(columns, new LongColumn(numbers, null));
+    return sortBuffer(order.withGroupNumbers(groupKeys, columns.length), numbered);
+  }
+
+  private void spill() {
+    if (buffer.rowCount() > 0) {
+      // A merge holds about two batches of each run, in the memory that one run took.
+      fanIn = Math.clamp(buffer.rowCount() / (2 * Batch.MAX_ROWS), fanIn, MAX_FAN_IN);
+      Column[] columns = buffer.columns();
+      writeRun(new SortedRows.InMemory(columns, sortBuffer(order, columns)).stream());
+    }
+    buffer.release();
+    memory.resize(0);
+  }
+
+  private void mergeShortestRuns(int count) {
+    runs.sort(Comparator.comparingLong(SpillFile::rowCount));
+    writeRun(new RunMerge(runs.subList(0, count), types, order, task));
+    runs.subList(0, count).forEach(SpillFile::close);
+    runs.subList(0, count).clear();
+  }
+
+  private void writeRun(BatchStream sorted) {
+    SpillFile run = new SpillFile(task, types);
+    runs.add(run);
+    try (sorted) {
+      for (Batch batch = sorted.next(); batch != null; batch = sorted.next()) {
+        run.write(batch);
+      }
+    }
+    run.finish();
+  }
+}
