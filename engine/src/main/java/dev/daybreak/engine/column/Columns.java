@@ -47,6 +47,13 @@ public final class Columns {
     return picked;
   }
 
+  public static Column[] concat(Column[] first, Column... second) {
+    Column[] both = new Column[first.length + second.length];
+    System.arraycopy(first, 0, both, 0, first.length);
+    System.arraycopy(second, 0, both, first.length, second.length);
+    return both;
+  }
+
   /** A full batch of nulls. */
   public static Column nulls(Type type) {
     return type.bytes() ? NULL_STRINGS : NULL_NUMBERS;

@@ -3,35 +3,16 @@ package dev.daybreak.engine.sort;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
-import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
-import dev.daybreak.engine.column.Dictionary;
-import dev.daybreak.engine.column.DictionaryColumn;
-import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.LongColumn;
-import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.RowBuffer;
-import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.ValueOrder;
-import dev.daybreak.engine.column.WideColumn;
-import dev.daybreak.engine.expr.Constants;
-import dev.daybreak.engine.hash.KeyTable;
-import dev.daybreak.engine.memory.Reservation;
-import dev.daybreak.engine.memory.TaskContext;
-import dev.daybreak.engine.spill.SpillFile;
-import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.Node;
-import dev.daybreak.plan.SortKey;
-import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that may yet be among the first of their groups.
@@ -103,7 +84,10 @@ final class Contenders {
       pickedWords[i] = words[picked[i]];
     }
     Column[] columns =
-        Columns.concat(gatherer.gather(batch.columns(), picked, kept).columns(), new LongColumn(pickedGroups, null), new LongColumn(pickedWords, null));
+        Columns.concat(
+            gatherer.gather(batch.columns(), picked, kept).columns(),
+            new LongColumn(pickedGroups, null),
+            new LongColumn(pickedWords, null));
     held.append(new Batch(kept, columns));
     if (held.rowCount() > MIN_ROWS_BEFORE_CUT + Math.max(3 * rowsAfterCut, slack())) {
       cut();
@@ -135,7 +119,9 @@ final class Contenders {
   /** Exactly the first rows of each group. Nothing may be offered afterwards. */
   BatchStream finish() {
     int[] rows = limit == 1 ? bestOfEachGroup(rowsAtBars()) : firstOfEachGroup();
-    return new SortedRows.InMemory(Columns.pick(held.columns(), IntStream.range(0, width).toArray()), rows).stream();
+    return new SortedRows.InMemory(
+            Columns.pick(held.columns(), IntStream.range(0, width).toArray()), rows)
+        .stream();
   }
 
   private int pickWithinBars(int[] rows, int count, int[] groups, long[] words) {

@@ -1,37 +1,7 @@
 package dev.daybreak.engine.sort;
 
-import dev.daybreak.engine.column.Batch;
-import dev.daybreak.engine.column.BatchGatherer;
-import dev.daybreak.engine.column.BatchStream;
-import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
-import dev.daybreak.engine.column.Columns;
-import dev.daybreak.engine.column.Dictionary;
-import dev.daybreak.engine.column.DictionaryColumn;
-import dev.daybreak.engine.column.Gatherer;
-import dev.daybreak.engine.column.LongColumn;
-import dev.daybreak.engine.column.Reals;
-import dev.daybreak.engine.column.RowBuffer;
-import dev.daybreak.engine.column.StringColumn;
-import dev.daybreak.engine.column.ValueOrder;
-import dev.daybreak.engine.column.WideColumn;
-import dev.daybreak.engine.expr.Constants;
-import dev.daybreak.engine.hash.KeyTable;
-import dev.daybreak.engine.memory.Reservation;
-import dev.daybreak.engine.memory.TaskContext;
-import dev.daybreak.engine.spill.SpillFile;
-import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.Node;
-import dev.daybreak.plan.SortKey;
-import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.Type;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts the numbers of rows in memory, without moving the rows.

@@ -1,0 +1,147 @@
+package dev.daybreak.engine.window;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.expr.Projection;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.sort.SortedRows;
+import dev.daybreak.engine.spill.PagedSpill;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A window's sorted input, read by position. Whether it lies in memory or on disk, everything above
+ * it works a batch at a time, so no partition has to fit in memory.
+ */
+final class OrderedRows implements AutoCloseable {
+  private final List<Symbol> layout;
+  private final SortedRows sorted;
+  private final @Nullable PagedSpill pages;
+  private final long count;
+
+  OrderedRows(List<Symbol> layout, SortedRows sorted, TaskContext task) {
+    this.layout = layout;
+    this.sorted = sorted;
+    switch (sorted) {
+      case SortedRows.InMemory rows -> {
+        count = rows.order().length;
+        pages = null;
+      }
+      case SortedRows.Merged rows -> {
+        count = rows.rowCount();
+        pages = new PagedSpill(task, Columns.types(layout), rows.stream(), count);
+      }
+    }
+  }
+
+  long count() {
+    return count;
+  }
+
+  /** A reader of some columns, or literals, that is independent of all others. */
+  RowReader reader(List<? extends Expr> exprs) {
+    List<Symbol> symbols =
+        exprs.stream().filter(Symbol.class::isInstance).map(Symbol.class::cast).toList();
+    int[] positions = Columns.positions(symbols, layout);
+    RowReader reader =
+        pages == null
+            ? new InMemory((SortedRows.InMemory) sorted, positions)
+            : new OnDisk(pages, positions, Columns.types(symbols));
+    if (symbols.size() == exprs.size()) {
+      return reader;
+    }
+    Projection projection = new Projection(exprs, symbols);
+    return new RowReader() {
+      @Override
+      Column[] pick(long[] rows, int count) {
+        return projection.apply(new Batch(count, reader.pick(rows, count))).columns();
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    if (pages != null) {
+      pages.close();
+    }
+  }
+
+  private static final class InMemory extends RowReader {
+    private final Column[] columns;
+    private final int[] order;
+    private final BatchGatherer gatherer;
+    private final int[] picked = new int[Batch.MAX_ROWS];
+
+    InMemory(SortedRows.InMemory rows, int[] positions) {
+      columns = Columns.pick(rows.columns(), positions);
+      order = rows.order();
+      gatherer = new BatchGatherer(positions.length);
+    }
+
+    @Override
+    Column[] pick(long[] rows, int count) {
+      for (int i = 0; i < count; i++) {
+        picked[i] = order[(int) rows[i]];
+      }
+      return gatherer.gather(columns, picked, count).columns();
+    }
+
+    @Override
+    Column[] range(long first, int count) {
+      System.arraycopy(order, (int) first, picked, 0, count);
+      return gatherer.gather(columns, picked, count).columns();
+    }
+  }
+
+  /** Keeps the last odd and the last even page, which is enough for reads that move forward. */
+  private static final class OnDisk extends RowReader {
+    private final PagedSpill pages;
+    private final int[] positions;
+    private final RowBuffer[] loaded;
+    private final int[] loadedPages = {-1, -1};
+    private final RowBuffer result;
+    private final int[] picked = new int[Batch.MAX_ROWS];
+
+    OnDisk(PagedSpill pages, int[] positions, List<Type> types) {
+      this.pages = pages;
+      this.positions = positions;
+      loaded = new RowBuffer[] {new RowBuffer(types), new RowBuffer(types)};
+      result = new RowBuffer(types);
+    }
+
+    @Override
+    Column[] pick(long[] rows, int count) {
+      result.clear();
+      for (int i = 0; i < count && positions.length > 0; ) {
+        long page = rows[i] / Batch.MAX_ROWS;
+        int taken = 0;
+        for (; i < count && rows[i] / Batch.MAX_ROWS == page; i++) {
+          picked[taken++] = (int) (rows[i] % Batch.MAX_ROWS);
+        }
+        result.appendRows(load((int) page), picked, taken);
+      }
+      return result.columns();
+    }
+
+    private Batch load(int page) {
+      RowBuffer buffer = loaded[page % 2];
+      if (loadedPages[page % 2] != page) {
+        loadedPages[page % 2] = page;
+        buffer.clear();
+        try (BatchStream stream = pages.read(page)) {
+          for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
+            buffer.append(new Batch(batch.rows(), Columns.pick(batch.columns(), positions)));
+          }
+        }
+      }
+      return new Batch(buffer.rowCount(), buffer.columns());
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.daybreak.engine.window;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.ValueOrder;
+import dev.daybreak.plan.Symbol;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The runs of rows with equal keys: partitions, or groups of peers. It reads ahead as far as the
+ * end of the batch's last run, however long that is, and remembers only where runs begin.
+ */
+final class Runs {
+  /** For each row of the batch, its run's first position, and the position after its last. */
+  final long[] starts = new long[Batch.MAX_ROWS];
+
+  final long[] ends = new long[Batch.MAX_ROWS];
+
+  private final RowReader keys;
+  private final long rowCount;
+  private final long[] differs = new long[Batch.MAX_ROWS];
+  private final long[] boundaries = new long[Batch.MAX_ROWS];
+  private int boundaryCount;
+  private int boundariesUsed;
+
+  /** Every boundary up to this position has been found. */
+  private long scanned;
+
+  private long start;
+  private long end;
+
+  Runs(OrderedRows rows, List<Symbol> keySymbols) {
+    keys = rows.reader(keySymbols);
+    rowCount = rows.count();
+    scanned = keySymbols.isEmpty() ? rowCount : 0;
+  }
+
+  /** Moves to the next batch. */
+  void advance(long first, int count) {
+    for (int row = 0; row < count; ) {
+      if (first + row == end) {
+        start = end;
+        end = nextBoundary();
+      }
+      for (int limit = (int) Math.min(count, end - first); row < limit; row++) {
+        starts[row] = start;
+        ends[row] = end;
+      }
+    }
+  }
+
+  private long nextBoundary() {
+    while (boundariesUsed == boundaryCount) {
+      if (scanned >= rowCount - 1) {
+        return rowCount;
+      }
+      scan();
+    }
+    return boundaries[boundariesUsed++];
+  }
+
+  private void scan() {
+    int count = (int) Math.min(Batch.MAX_ROWS, rowCount - scanned);
+    Arrays.fill(differs, 0, count, 0);
+    for (Column column : keys.range(scanned, count)) {
+      markChanges(column, count);
+    }
+    int found = 0;
+    for (int row = 1; row < count; row++) {
+      boundaries[found] = scanned + row;
+      found += (int) ((differs[row] | -differs[row]) >>> 63);
+    }
+    boundaryCount = found;
+    boundariesUsed = 0;
+    scanned += count - 1;
+  }
+
+  private void markChanges(Column column, int count) {
+    boolean[] nulls = column.nulls();
+    for (int row = 1; nulls != null && row < count; row++) {
+      differs[row] |= nulls[row] != nulls[row - 1] ? 1 : 0;
+    }
+    if (column instanceof LongColumn(var values, _)) {
+      for (int row = 1; row < count; row++) {
+        differs[row] |= values[row] ^ values[row - 1];
+      }
+      return;
+    }
+    int[] codes = column instanceof DictionaryColumn coded ? coded.codes() : null;
+    for (int row = 1; row < count; row++) {
+      if (differs[row] == 0
+          && (codes == null || codes[row] != codes[row - 1])
+          && !column.isNull(row)) {
+        differs[row] = ValueOrder.compare(column, row - 1, column, row, false);
+      }
+    }
+  }
+}

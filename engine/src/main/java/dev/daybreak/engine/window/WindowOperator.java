@@ -1,0 +1,105 @@
+package dev.daybreak.engine.window;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.sort.RowOrder;
+import dev.daybreak.engine.sort.SortedRows;
+import dev.daybreak.engine.sort.Sorter;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.WindowCall;
+import dev.daybreak.plan.WindowCall.Frame;
+import dev.daybreak.plan.WindowCall.Side;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts its input by partition and order, and emits it with a column for each window call. */
+public final class WindowOperator implements BatchStream {
+  private record Prepared(Outline outline, RowReader columns, List<WindowKernel> kernels) {}
+
+  private final Node.Window node;
+  private final BatchStream input;
+  private final TaskContext task;
+  private final Sorter sorter;
+  private final Reservation memory;
+  private @Nullable Prepared prepared;
+  private long emitted;
+
+  public WindowOperator(Node.Window node, BatchStream input, TaskContext task) {
+    this.node = node;
+    this.input = input;
+    this.task = task;
+    List<Symbol> layout = node.input().outputs();
+    List<SortKey> keys = RowOrder.grouped(node.partition(), node.order());
+    RowOrder order =
+        node.calls().stream().anyMatch(WindowOperator::seesTies)
+            ? RowOrder.total(keys, layout)
+            : RowOrder.of(keys, layout);
+    sorter = new Sorter(Columns.types(layout), order, node.partition().size(), task);
+    memory = task.newReservation();
+  }
+
+  /** Whether a call's values can depend on the order among peers. */
+  private static boolean seesTies(WindowCall call) {
+    Frame frame = call.frame();
+    return switch (call.function()) {
+      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
+      case AGGREGATE ->
+          frame.rows()
+              && (frame.start().side() != Side.UNBOUNDED_PRECEDING
+                  || frame.end().side() != Side.UNBOUNDED_FOLLOWING);
+      default -> true;
+    };
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    task.checkCancelled();
+    if (prepared == null) {
+      prepared = prepare();
+    }
+    int count = (int) Math.min(Batch.MAX_ROWS, prepared.outline.rows().count() - emitted);
+    if (count == 0) {
+      return null;
+    }
+    prepared.outline.advance(emitted, count);
+    Column[] computed = new Column[prepared.kernels.size()];
+    long retained = 0;
+    for (int i = 0; i < computed.length; i++) {
+      computed[i] = prepared.kernels.get(i).compute(emitted, count);
+      retained += prepared.kernels.get(i).retainedBytes();
+    }
+    memory.resize(retained);
+    Column[] columns = Columns.concat(prepared.columns.range(emitted, count), computed);
+    emitted += count;
+    return new Batch(count, columns);
+  }
+
+  @Override
+  public void close() {
+    if (prepared != null) {
+      prepared.outline.rows().close();
+    }
+    sorter.close();
+    memory.close();
+    input.close();
+  }
+
+  private Prepared prepare() {
+    List<Symbol> layout = node.input().outputs();
+    SortedRows sorted = sorter.sort(input);
+    OrderedRows rows = new OrderedRows(layout, sorted, task);
+    if (sorted instanceof SortedRows.Merged) {
+      sorter.close();
+    }
+    Outline outline = new Outline(node, rows);
+    List<WindowKernel> kernels =
+        node.calls().stream().map(call -> WindowKernel.of(call, outline)).toList();
+    return new Prepared(outline, rows.reader(layout), kernels);
+  }
+}
