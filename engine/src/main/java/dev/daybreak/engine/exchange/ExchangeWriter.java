@@ -7,6 +7,7 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.hash.KeyHash;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.sort.RangeFinder;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.StageSummary;
@@ -73,7 +74,7 @@ public final class ExchangeWriter {
           KeyHash.toBuckets(hashes, batch.rows(), count, buckets);
         };
       }
-      case Sink.Range _ -> throw new UnsupportedOperationException("Ranges are not routed yet");
+      case Sink.Range(var order, var bounds) -> new RangeFinder(order, layout, bounds)::find;
       case Sink.Single _ -> (batch, _) -> sampler.observe(batch);
       case Sink.Encode _, Sink.Upload _ ->
           throw new IllegalArgumentException("Not an exchange: " + sink);
