@@ -8,6 +8,17 @@ import java.util.Map;
  *
  * @param rows an estimate
  * @param stats by column name
+ * @param layout the row groups of the files whose footers were read, packed by the storage module;
+ *     may be empty
  */
 public record PinnedTable(
-    TableSchema schema, List<PinnedFile> files, long rows, Map<String, ColumnStats> stats) {}
+    TableSchema schema,
+    List<PinnedFile> files,
+    long rows,
+    Map<String, ColumnStats> stats,
+    String layout) {
+  public PinnedTable(
+      TableSchema schema, List<PinnedFile> files, long rows, Map<String, ColumnStats> stats) {
+    this(schema, files, rows, stats, "");
+  }
+}

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.store;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import org.jspecify.annotations.Nullable;
 
 /** A store call that failed, and what the caller may conclude from it. */
@@ -35,6 +37,19 @@ public final class StoreException extends RuntimeException {
 
   public Kind kind() {
     return kind;
+  }
+
+  /** The same failure as a job sees it. */
+  public JobException asJobException() {
+    ErrorCode code =
+        switch (kind) {
+          case CONDITION_FAILED -> ErrorCode.OUTPUT_EXISTS;
+          case CHANGED -> ErrorCode.INPUT_CHANGED;
+          case UPLOAD_GONE -> ErrorCode.UPLOAD_GONE;
+          case DOUBTFUL, TRY_AGAIN -> ErrorCode.STORE_UNAVAILABLE;
+          case REFUSED -> ErrorCode.ACCESS_DENIED;
+        };
+    return new JobException(code, String.valueOf(getMessage()), this);
   }
 
   static StoreException changed(String url) {

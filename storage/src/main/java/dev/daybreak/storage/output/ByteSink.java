@@ -1,0 +1,102 @@
+package dev.daybreak.storage.output;
+
+import dev.daybreak.storage.source.LittleEndian;
+import java.io.OutputStream;
+import java.util.Arrays;
+
+/** A growing array of bytes, with the number formats of Parquet pages. */
+final class ByteSink extends OutputStream {
+  private byte[] bytes = new byte[256];
+  private int size;
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  int size() {
+    return size;
+  }
+
+  void resize(int newSize) {
+    size = newSize;
+  }
+
+  byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  /** Makes room for so many more bytes, and a word beyond them. */
+  void reserve(int more) {
+    int needed = Math.addExact(size + Long.BYTES, more);
+    if (needed > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length * 2));
+    }
+  }
+
+  @Override
+  public void write(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+  }
+
+  @Override
+  public void write(byte[] source, int start, int length) {
+    reserve(length);
+    System.arraycopy(source, start, bytes, size, length);
+    size += length;
+  }
+
+  /** The low {@code width} bytes of a value, lowest first. */
+  void writeFixed(long value, int width) {
+    reserve(width);
+    LittleEndian.putLong(bytes, size, value);
+    size += width;
+  }
+
+  void writeVarint(long value) {
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      write((int) rest | 0x80);
+    }
+    write((int) rest);
+  }
+
+  void writeZigzag(long value) {
+    writeVarint((value << 1) ^ (value >> 63));
+  }
+
+  /** Packs values that each fit {@code width} bits, lowest bit first, filling the last byte. */
+  void writePacked(long[] values, int from, int count, int width) {
+    int length = (int) (((long) count * width + 7) / 8);
+    reserve(length);
+    int at = size;
+    long word = 0;
+    int used = 0;
+    for (int i = from; i < from + count; i++) {
+      word |= values[i] << used;
+      used += width;
+      if (used >= Long.SIZE) {
+        LittleEndian.putLong(bytes, at, word);
+        at += Long.BYTES;
+        used -= Long.SIZE;
+        word = used == 0 ? 0 : values[i] >>> (width - used);
+      }
+    }
+    LittleEndian.putLong(bytes, at, word);
+    size += length;
+  }
+
+  /**
+   * Writes values as one run of the RLE and bit-packing hybrid. It may pad the array with zeros.
+   */
+  void writeHybrid(long[] values, int count, int width) {
+    int padded = (count + 7) & ~7;
+    Arrays.fill(values, count, padded, 0);
+    writeVarint((padded / 8) << 1 | 1);
+    writePacked(values, 0, padded, width);
+  }
+
+  static int bitsOf(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.daybreak.storage.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** CSV with a header and LF line ends, quoted where DuckDB quotes. */
+final class CsvEncoder implements OutputEncoder {
+  private static final byte QUOTE = '"';
+
+  private final List<Field> fields;
+
+  CsvEncoder(List<Field> fields) {
+    this.fields = fields;
+  }
+
+  @Override
+  public byte[] header() {
+    TextWriter text = new TextWriter();
+    for (int i = 0; i < fields.size(); i++) {
+      byte[] name = fields.get(i).name().getBytes(UTF_8);
+      writeString(text, name, 0, name.length);
+      text.append(separatorAfter(i));
+    }
+    return Arrays.copyOf(text.bytes(), text.size());
+  }
+
+  @Override
+  public ChunkWriter writer(Consumer<Chunk> sink) {
+    return new ChunkWriter(fields, new Lines(), sink);
+  }
+
+  @Override
+  public byte[] footer(List<byte[]> chunkMetadata) {
+    return new byte[0];
+  }
+
+  private byte separatorAfter(int column) {
+    return (byte) (column == fields.size() - 1 ? '\n' : ',');
+  }
+
+  private static void writeString(TextWriter text, byte[] bytes, int start, int length) {
+    if (!needsQuotes(bytes, start, length)) {
+      text.append(bytes, start, length);
+      return;
+    }
+    text.append(QUOTE);
+    for (int i = start; i < start + length; i++) {
+      if (bytes[i] == QUOTE) {
+        text.append(QUOTE);
+      }
+      text.append(bytes[i]);
+    }
+    text.append(QUOTE);
+  }
+
+  /** The empty string is quoted to tell it from null, and # because some take it for a comment. */
+  private static boolean needsQuotes(byte[] bytes, int start, int length) {
+    for (int i = start; i < start + length; i++) {
+      byte next = bytes[i];
+      if (next <= ','
+          && (next == ',' || next == QUOTE || next == '\n' || next == '\r' || next == '#')) {
+        return true;
+      }
+    }
+    return length == 0;
+  }
+
+  private final class Lines implements ChunkWriter.Builder {
+    private final Type[] types = fields.stream().map(Field::type).toArray(Type[]::new);
+    private final TextWriter text = new TextWriter();
+
+    @Override
+    public void append(Column[] columns, int from, int to) {
+      for (int row = from; row < to; row++) {
+        for (int i = 0; i < types.length; i++) {
+          if (!columns[i].isNull(row)) {
+            writeValue(types[i], columns[i], row);
+          }
+          text.append(separatorAfter(i));
+        }
+      }
+    }
+
+    private void writeValue(Type type, Column column, int row) {
+      if (column instanceof StringColumn strings) {
+        writeString(text, strings.bytes(), strings.starts()[row], strings.lengths()[row]);
+      } else {
+        text.write(type, column, row);
+      }
+    }
+
+    @Override
+    public Chunk build(int rows) {
+      Chunk chunk = new Chunk(Arrays.copyOf(text.bytes(), text.size()), new byte[0]);
+      text.clear();
+      return chunk;
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.daybreak.storage.output;
+
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.OutputFormat;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Makes an output file as a header, then chunks, then a footer.
+ *
+ * <p>Invariant: the file's bytes depend on its rows alone. They do not depend on how rows come in
+ * batches, on the columns' physical form, or on how many writers share the work.
+ */
+public sealed interface OutputEncoder permits ParquetEncoder, CsvEncoder {
+  /** A chunk never spans a multiple of this many rows, so writers can start at any multiple. */
+  int CHUNK_ROWS = 1 << 16;
+
+  static OutputEncoder of(OutputFormat format, List<Field> fields) {
+    return switch (format) {
+      case PARQUET -> new ParquetEncoder(fields);
+      case CSV -> new CsvEncoder(fields);
+    };
+  }
+
+  byte[] header();
+
+  /** A writer of rows that start at a multiple of {@link #CHUNK_ROWS} of the whole output. */
+  ChunkWriter writer(Consumer<Chunk> sink);
+
+  /** The end of a file whose chunks, of which there may be none, have this metadata. */
+  byte[] footer(List<byte[]> chunkMetadata);
+}

@@ -1,0 +1,135 @@
+package dev.daybreak.storage.output;
+
+import static dev.daybreak.storage.parquet.page.Thrift.required;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
+import dev.daybreak.storage.parquet.page.Thrift;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+
+/** Parquet with snappy. A chunk is a row group, and its metadata has offsets from its own start. */
+final class ParquetEncoder implements OutputEncoder {
+  private static final String MAGIC = "PAR1";
+
+  /** Names the version of the encoding, not of the program, so that upgrades keep the bytes. */
+  private static final String CREATED_BY = "daybreak version 1.0.0 (build 1)";
+
+  private final List<Field> fields;
+  private final List<SchemaElement> elements;
+
+  ParquetEncoder(List<Field> fields) {
+    this.fields = fields;
+    this.elements = fields.stream().map(ParquetSchema::elementOf).toList();
+  }
+
+  @Override
+  public byte[] header() {
+    return MAGIC.getBytes(US_ASCII);
+  }
+
+  @Override
+  public ChunkWriter writer(Consumer<Chunk> sink) {
+    return new ChunkWriter(fields, new RowGroupBuilder(), sink);
+  }
+
+  @Override
+  public byte[] footer(List<byte[]> chunkMetadata) {
+    List<RowGroup> groups = new ArrayList<>();
+    long offset = MAGIC.length();
+    long rows = 0;
+    for (byte[] metadata : chunkMetadata) {
+      RowGroup group = new RowGroup();
+      Thrift.read(group, metadata, 0, metadata.length);
+      moveTo(group, offset);
+      groups.add(group);
+      offset += group.getTotal_compressed_size();
+      rows += group.getNum_rows();
+    }
+    List<SchemaElement> schema = new ArrayList<>(elements);
+    schema.addFirst(new SchemaElement("schema").setNum_children(elements.size()));
+    ColumnOrder order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
+    FileMetaData file =
+        new FileMetaData(1, schema, rows, groups)
+            .setCreated_by(CREATED_BY)
+            .setColumn_orders(Collections.nCopies(elements.size(), order));
+    ByteSink out = new ByteSink();
+    try {
+      Util.writeFileMetaData(file, out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    out.writeFixed(out.size(), Integer.BYTES);
+    out.write(header(), 0, MAGIC.length());
+    return out.toArray();
+  }
+
+  private static void moveTo(RowGroup group, long offset) {
+    group.setFile_offset(offset);
+    for (ColumnChunk chunk : required(group.getColumns())) {
+      ColumnMetaData about = required(chunk.getMeta_data());
+      about.setData_page_offset(about.getData_page_offset() + offset);
+      if (about.isSetDictionary_page_offset()) {
+        about.setDictionary_page_offset(about.getDictionary_page_offset() + offset);
+      }
+    }
+  }
+
+  private final class RowGroupBuilder implements ChunkWriter.Builder {
+    private final List<ColumnChunkBuilder> builders = new ArrayList<>();
+    private final ByteSink page = new ByteSink();
+    private final ByteSink compressed = new ByteSink();
+    private final ByteSink out = new ByteSink();
+
+    RowGroupBuilder() {
+      for (int i = 0; i < fields.size(); i++) {
+        Type type = fields.get(i).type();
+        SchemaElement element = elements.get(i);
+        ValueBuffer values =
+            type.bytes()
+                ? new TextBuffer()
+                : type.wide() ? new WideBuffer() : new NumberBuffer(required(element.getType()));
+        builders.add(new ColumnChunkBuilder(element, values));
+      }
+    }
+
+    @Override
+    public void append(Column[] columns, int from, int to) {
+      for (int i = 0; i < columns.length; i++) {
+        builders.get(i).append(columns[i], from, to);
+      }
+    }
+
+    @Override
+    public Chunk build(int rows) {
+      out.resize(0);
+      List<ColumnChunk> chunks = new ArrayList<>();
+      long uncompressed = 0;
+      try {
+        for (ColumnChunkBuilder builder : builders) {
+          chunks.add(builder.build(page, compressed, out));
+          uncompressed += required(chunks.getLast().getMeta_data()).getTotal_uncompressed_size();
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      RowGroup group =
+          new RowGroup(chunks, uncompressed, rows).setTotal_compressed_size(out.size());
+      return new Chunk(out.toArray(), Thrift.write(group));
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.daybreak.storage.parquet;
+
+import dev.daybreak.engine.memory.CacheEntry;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.storage.parquet.page.Buffer;
+import dev.daybreak.storage.parquet.page.Bytes;
+import dev.daybreak.storage.parquet.page.LoadedChunk;
+import dev.daybreak.storage.source.BackgroundReads;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The column chunks of one table that a worker has at hand: those fetched ahead of need, and, while
+ * several running jobs read the table, those that one of them has decompressed.
+ *
+ * <p>Invariant: everything here is in memory that the pool can take back, and is keyed by ETag. A
+ * chunk that is missing is simply read again, so the shelf never decides an answer.
+ */
+public final class ChunkShelf {
+  /** Chunks this close are fetched together: the gap costs less than another request. */
+  private static final long MAX_GAP_BYTES = 64 << 10;
+
+  private static final long MAX_MERGED_BYTES = 8 << 20;
+  private static final long MAX_FETCH_BYTES = 256 << 20;
+
+  /** No chunk is shared that would take more than this fraction of the pool. */
+  private static final int SHARED_CHUNKS_IN_POOL = 64;
+
+  private record Key(PinnedFile file, long offset, long length) {}
+
+  /** What a scan gets for a chunk. */
+  sealed interface Held {
+    record Stored(Bytes bytes) implements Held {}
+
+    record Loaded(LoadedChunk chunk) implements Held {}
+  }
+
+  private static final class Slot {
+    final Key key;
+    volatile CompletableFuture<Held> content = new CompletableFuture<>();
+    volatile @Nullable CacheEntry entry;
+
+    Slot(Key key) {
+      this.key = key;
+    }
+  }
+
+  private final ObjectStore store;
+  private final MemoryPool pool;
+  private final Set<String> jobs = ConcurrentHashMap.newKeySet();
+  private final Map<Key, Slot> slots = new ConcurrentHashMap<>();
+
+  public ChunkShelf(ObjectStore store, MemoryPool pool) {
+    this.store = store;
+    this.pool = pool;
+  }
+
+  public void join(String job) {
+    jobs.add(job);
+  }
+
+  /** Forgets a job. If it was the last, drops every chunk and returns true. */
+  public boolean leave(String job) {
+    jobs.remove(job);
+    if (!jobs.isEmpty()) {
+      return false;
+    }
+    slots.values().forEach(this::drop);
+    return true;
+  }
+
+  ObjectStore store() {
+    return store;
+  }
+
+  /** Starts to fetch those of a row group's chunks that are not here, as far as memory allows. */
+  void request(GroupPlan plan) {
+    List<Footer.Chunk> chunks = new ArrayList<>(plan.chunks());
+    chunks.sort(Comparator.comparingLong(Footer.Chunk::offset));
+    List<Slot> run = new ArrayList<>();
+    for (Footer.Chunk chunk : chunks) {
+      Slot slot = new Slot(new Key(plan.file(), chunk.offset(), chunk.length()));
+      if (chunk.length() > MAX_FETCH_BYTES || slots.putIfAbsent(slot.key, slot) != null) {
+        continue;
+      }
+      // Another scan may already be waiting for the slot, so it is filled even if it is dropped.
+      account(slot, chunk.length());
+      if (!run.isEmpty() && !continues(run, slot.key)) {
+        fetch(List.copyOf(run));
+        run.clear();
+      }
+      run.add(slot);
+    }
+    if (!run.isEmpty()) {
+      fetch(run);
+    }
+  }
+
+  private static boolean continues(List<Slot> run, Key next) {
+    long gap = next.offset - run.getLast().key.offset - run.getLast().key.length;
+    return gap >= 0
+        && gap <= MAX_GAP_BYTES
+        && next.offset + next.length - run.getFirst().key.offset <= MAX_MERGED_BYTES;
+  }
+
+  private void fetch(List<Slot> run) {
+    Key first = run.getFirst().key;
+    Key last = run.getLast().key;
+    int length = (int) (last.offset + last.length - first.offset);
+    BackgroundReads.EXECUTOR.execute(
+        () -> {
+          try {
+            byte[] bytes = new byte[length + Buffer.PADDING];
+            store.read(first.file.url(), first.file.etag(), first.offset, bytes, 0, length);
+            for (Slot slot : run) {
+              int start = (int) (slot.key.offset - first.offset);
+              slot.content.complete(
+                  new Held.Stored(new Bytes(bytes, start, start + (int) slot.key.length)));
+            }
+          } catch (RuntimeException | Error e) {
+            for (Slot slot : run) {
+              drop(slot);
+              slot.content.completeExceptionally(e);
+            }
+          }
+        });
+  }
+
+  /**
+   * Waits for a chunk that was requested; null if it is not here.
+   *
+   * @param loader decompresses the chunk, if it is worth keeping for other jobs
+   */
+  @Nullable Held take(
+      PinnedFile file,
+      Footer.Chunk chunk,
+      Function<Bytes, LoadedChunk> loader,
+      Runnable checkCancelled) {
+    Slot slot = slots.get(new Key(file, chunk.offset(), chunk.length()));
+    if (slot == null) {
+      return null;
+    }
+    BackgroundReads.await(slot.content, checkCancelled);
+    synchronized (slot) {
+      Held held = slot.content.resultNow();
+      CacheEntry entry = slot.entry;
+      if (!(held instanceof Held.Stored(var bytes))) {
+        if (entry != null) {
+          entry.touch();
+        }
+        return held;
+      }
+      if (jobs.size() < 2
+          || chunk.uncompressedLength() > pool.capacityBytes() / SHARED_CHUNKS_IN_POOL) {
+        drop(slot);
+        return held;
+      }
+      LoadedChunk loaded = loader.apply(bytes);
+      slot.content = CompletableFuture.completedFuture(new Held.Loaded(loaded));
+      account(slot, loaded.retainedBytes());
+      return slot.content.resultNow();
+    }
+  }
+
+  private void account(Slot slot, long bytes) {
+    CacheEntry before = slot.entry;
+    if (before != null) {
+      before.close();
+    }
+    slot.entry = pool.tryCache(bytes, () -> slots.remove(slot.key, slot));
+    // Checked after the entry is set, so that a slot dropped meanwhile leaves no entry behind.
+    if (slot.entry == null || jobs.isEmpty() || slots.get(slot.key) != slot) {
+      drop(slot);
+    }
+  }
+
+  private void drop(Slot slot) {
+    slots.remove(slot.key, slot);
+    CacheEntry entry = slot.entry;
+    if (entry != null) {
+      entry.close();
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.daybreak.storage.parquet;
+
+import static dev.daybreak.storage.parquet.page.Thrift.required;
+import static dev.daybreak.storage.source.MalformedException.require;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.storage.parquet.page.Buffer;
+import dev.daybreak.storage.parquet.page.Bytes;
+import dev.daybreak.storage.parquet.page.ChunkStatistics;
+import dev.daybreak.storage.parquet.page.FileColumn;
+import dev.daybreak.storage.parquet.page.Storage;
+import dev.daybreak.storage.parquet.page.Thrift;
+import dev.daybreak.storage.source.Bounds;
+import dev.daybreak.storage.source.LittleEndian;
+import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+
+/** Reads and checks the footer of one file, usually in one request. */
+final class FooterReader {
+  private static final int TAIL_BYTES = 64 << 10;
+  private static final int MAX_FOOTER_BYTES = 64 << 20;
+  private static final int MAGIC_BYTES = 4;
+  private static final int TRAILER_BYTES = Integer.BYTES + MAGIC_BYTES;
+  private static final long MAX_GROUP_ROWS = 1L << 32;
+  private static final String DAMAGED = "its Parquet footer is damaged";
+  private static final Footer.Chunk NOT_READ =
+      new Footer.Chunk(0, 0, 0, CompressionCodec.UNCOMPRESSED, Bounds.UNKNOWN, 0);
+
+  private final FileMetaData metadata;
+  private final long fileSize;
+  private final List<FileColumn> columns = new ArrayList<>();
+
+  /** For each top-level column, the position of its first leaf among a row group's chunks. */
+  private final List<Integer> firstLeaves = new ArrayList<>();
+
+  private int leaves;
+
+  private FooterReader(FileMetaData metadata, long fileSize) {
+    this.metadata = metadata;
+    this.fileSize = fileSize;
+  }
+
+  static Footer read(ObjectStore store, PinnedFile file) {
+    try {
+      require(file.size() >= MAGIC_BYTES + TRAILER_BYTES, "it is too short to be a Parquet file");
+      Bytes tail = tail(store, file, (int) Math.min(file.size(), TAIL_BYTES));
+      int length = footerLength(tail, file.size());
+      if (length + TRAILER_BYTES > tail.length()) {
+        tail = tail(store, file, length + TRAILER_BYTES);
+      }
+      FileMetaData metadata = new FileMetaData();
+      Thrift.read(metadata, tail.array(), tail.end() - TRAILER_BYTES - length, length);
+      FooterReader reader = new FooterReader(metadata, file.size());
+      reader.readColumns();
+      return new Footer(
+          reader.columns, reader.readGroups(), tail.length() == file.size() ? tail : null);
+    } catch (MalformedException e) {
+      throw e.at(file.url());
+    }
+  }
+
+  private static Bytes tail(ObjectStore store, PinnedFile file, int length) {
+    byte[] bytes = new byte[length + Buffer.PADDING];
+    store.read(file.url(), file.etag(), file.size() - length, bytes, 0, length);
+    return new Bytes(bytes, 0, length);
+  }
+
+  private static int footerLength(Bytes tail, long fileSize) {
+    String magic = new String(tail.array(), tail.end() - MAGIC_BYTES, MAGIC_BYTES, US_ASCII);
+    if (magic.equals("PARE")) {
+      throw new MalformedException(ErrorCode.NOT_SUPPORTED, "it is encrypted");
+    }
+    require(
+        magic.equals("PAR1"),
+        "it does not end as a Parquet file does. It is cut short, or has another format");
+    int length = LittleEndian.getInt(tail.array(), tail.end() - TRAILER_BYTES);
+    require(length > 0 && length <= fileSize - MAGIC_BYTES - TRAILER_BYTES, DAMAGED);
+    if (length > MAX_FOOTER_BYTES) {
+      throw new MalformedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "its footer is over %d MiB. Write it with fewer row groups"
+              .formatted(MAX_FOOTER_BYTES >> 20));
+    }
+    return length;
+  }
+
+  /** The schema is a tree, listed depth first. */
+  private void readColumns() {
+    List<SchemaElement> schema = required(metadata.getSchema());
+    require(!schema.isEmpty(), DAMAGED);
+    for (int at = 1; at < schema.size(); ) {
+      columns.add(ParquetTypes.columnOf(schema.get(at)));
+      firstLeaves.add(leaves);
+      for (long open = 1; open > 0; open--, at++) {
+        require(at < schema.size() && schema.get(at).getNum_children() >= 0, DAMAGED);
+        SchemaElement element = schema.get(at);
+        open += element.getNum_children();
+        leaves += element.getNum_children() == 0 && element.isSetType() ? 1 : 0;
+      }
+    }
+    require(columns.size() == schema.getFirst().getNum_children(), DAMAGED);
+  }
+
+  private List<Footer.Group> readGroups() {
+    List<Footer.Group> groups = new ArrayList<>();
+    for (RowGroup group : required(metadata.getRow_groups())) {
+      long rows = group.getNum_rows();
+      require(rows >= 0 && rows <= MAX_GROUP_ROWS, DAMAGED);
+      if (rows == 0) {
+        continue;
+      }
+      require(leaves > 0 && group.getColumnsSize() == leaves, DAMAGED);
+      List<Footer.Chunk> chunks = new ArrayList<>(columns.size());
+      for (int i = 0; i < columns.size(); i++) {
+        chunks.add(columns.get(i).storage() == Storage.UNREADABLE ? NOT_READ : readChunk(group, i));
+      }
+      long offset = startOf(aboutOf(required(group.getColumns()).getFirst()));
+      groups.add(new Footer.Group(offset, rows, chunks));
+    }
+    return groups;
+  }
+
+  private Footer.Chunk readChunk(RowGroup group, int column) {
+    int leaf = firstLeaves.get(column);
+    ColumnMetaData about = aboutOf(required(group.getColumns()).get(leaf));
+    long start = startOf(about);
+    long length = about.getTotal_compressed_size();
+    require(length > 0 && length <= fileSize - start, DAMAGED);
+    require(about.getNum_values() == group.getNum_rows(), DAMAGED);
+    boolean typeOrder =
+        leaf < metadata.getColumn_ordersSize()
+            && required(metadata.getColumn_orders()).get(leaf).isSetTYPE_ORDER();
+    return new Footer.Chunk(
+        start,
+        length,
+        Math.clamp(about.getTotal_uncompressed_size(), length, 1L << 48),
+        required(about.getCodec()),
+        ChunkStatistics.boundsOf(columns.get(column), about, typeOrder),
+        about.isSetStatistics()
+            ? Math.clamp(
+                required(about.getStatistics()).getDistinct_count(), 0, group.getNum_rows())
+            : 0);
+  }
+
+  private static ColumnMetaData aboutOf(ColumnChunk chunk) {
+    if (!chunk.isSetMeta_data() || chunk.isSetCrypto_metadata() || chunk.isSetFile_path()) {
+      throw new MalformedException(
+          ErrorCode.NOT_SUPPORTED, "a column is encrypted, or lies in another file");
+    }
+    return required(chunk.getMeta_data());
+  }
+
+  /** Some writers give a dictionary offset of zero to mean that there is none. */
+  private long startOf(ColumnMetaData about) {
+    long dictionary = about.getDictionary_page_offset();
+    long data = about.getData_page_offset();
+    long start = dictionary > 0 && (dictionary < data || data == 0) ? dictionary : data;
+    require(start >= MAGIC_BYTES && start < fileSize, DAMAGED);
+    return start;
+  }
+}

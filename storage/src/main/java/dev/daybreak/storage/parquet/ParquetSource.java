@@ -1,0 +1,120 @@
+package dev.daybreak.storage.parquet;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.storage.source.BackgroundReads;
+import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.RowSource;
+import dev.daybreak.storage.source.ScanRequest;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of Parquet pieces, which must be opened in the order that the read-ahead has. */
+public final class ParquetSource implements RowSource {
+  private final ScanRequest request;
+  private final ReadAhead readAhead;
+  private final TaskContext task;
+  private final Reservation buffers;
+  private final Reservation chunks;
+  private final List<ScannedColumn> columns;
+
+  private @Nullable Footer footer;
+  private List<GroupPlan> plans = List.of();
+  private int current;
+  private long leftInGroup;
+
+  public ParquetSource(ScanRequest request, ReadAhead readAhead, TaskContext task) {
+    this.request = request;
+    this.readAhead = readAhead;
+    this.task = task;
+    buffers = task.newReservation();
+    chunks = task.newReservation();
+    columns =
+        request.columns().stream()
+            .map(symbol -> new ScannedColumn(symbol, readAhead.shelf(), task, buffers))
+            .toList();
+  }
+
+  @Override
+  public void open(FilePiece piece) {
+    footer = BackgroundReads.await(readAhead.next(), task::checkCancelled);
+    footer.columns().forEach(column -> request.checkKnown(column.name(), piece.file().url()));
+    plans = GroupPlan.of(piece, footer, request);
+    current = -1;
+    leftInGroup = 0;
+  }
+
+  @Override
+  public int advance() {
+    if (leftInGroup == 0) {
+      if (current + 1 == plans.size()) {
+        return 0;
+      }
+      startGroup(plans.get(++current));
+    }
+    int rows = (int) Math.min(leftInGroup, Batch.MAX_ROWS);
+    for (ScannedColumn column : columns) {
+      try {
+        rows = Math.min(rows, column.available());
+      } catch (MalformedException e) {
+        throw located(e, column);
+      }
+    }
+    for (ScannedColumn column : columns) {
+      column.beginBatch(rows);
+    }
+    leftInGroup -= rows;
+    return rows;
+  }
+
+  private void startGroup(GroupPlan plan) {
+    Footer file = Objects.requireNonNull(footer);
+    // Without room for whole chunks, any that were not fetched ahead are read a page at a time.
+    if (chunks.tryResize(plan.storedBytes())) {
+      readAhead.request(file, plan);
+      if (current + 1 < plans.size()) {
+        readAhead.request(file, plans.get(current + 1));
+      }
+    }
+    for (ScannedColumn column : columns) {
+      try {
+        column.start(file, plan);
+      } catch (MalformedException e) {
+        throw located(e, column);
+      }
+    }
+    leftInGroup = plan.group().rows();
+  }
+
+  @Override
+  public boolean allPass() {
+    return plans.get(current).allPass();
+  }
+
+  @Override
+  public Column read(int column, int @Nullable [] rows, int count) {
+    try {
+      return columns.get(column).read(rows, count);
+    } catch (MalformedException e) {
+      throw located(e, columns.get(column));
+    }
+  }
+
+  private JobException located(MalformedException failure, ScannedColumn column) {
+    GroupPlan plan = plans.get(current);
+    return failure.at(
+        "%s, row group %d, column \"%s\""
+            .formatted(plan.file().url(), plan.number(), column.name()));
+  }
+
+  @Override
+  public void close() {
+    buffers.close();
+    chunks.close();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.daybreak.storage.parquet;
+
+import static dev.daybreak.storage.parquet.page.Thrift.required;
+
+import dev.daybreak.plan.Type;
+import dev.daybreak.storage.parquet.page.FileColumn;
+import dev.daybreak.storage.parquet.page.Storage;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.IntType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TimeUnit;
+
+/** The SQL type of a Parquet column, from its logical type or else its older converted type. */
+final class ParquetTypes {
+  private static final int UINT64_DIGITS = 20;
+
+  private record Meaning(Type type, Storage storage) {}
+
+  private static final Meaning UNREADABLE = new Meaning(Type.BINARY, Storage.UNREADABLE);
+
+  private ParquetTypes() {}
+
+  static FileColumn columnOf(SchemaElement element) {
+    boolean flat =
+        element.isSetType()
+            && element.getNum_children() == 0
+            && element.getRepetition_type() != FieldRepetitionType.REPEATED;
+    Meaning meaning = flat ? meaningOf(element) : UNREADABLE;
+    int width = flat ? widthOf(element) : 0;
+    if (!fits(meaning.storage, element, width)) {
+      meaning = UNREADABLE;
+    }
+    boolean optional = element.getRepetition_type() == FieldRepetitionType.OPTIONAL;
+    return new FileColumn(
+        required(element.getName()), meaning.type, meaning.storage, width, optional);
+  }
+
+  private static int widthOf(SchemaElement element) {
+    return switch (required(element.getType())) {
+      case BOOLEAN -> 1;
+      case INT32, FLOAT -> 4;
+      case INT64, DOUBLE -> 8;
+      case INT96 -> 12;
+      case BYTE_ARRAY -> FileColumn.VARIABLE;
+      case FIXED_LEN_BYTE_ARRAY -> Math.max(0, element.getType_length());
+    };
+  }
+
+  /** Whether an annotation can stand on this physical type. */
+  private static boolean fits(Storage storage, SchemaElement element, int width) {
+    return switch (storage) {
+      case INT32, UINT32, MILLIS32 -> element.getType() == org.apache.parquet.format.Type.INT32;
+      case INT64, UINT64, MILLIS64, NANOS64 ->
+          element.getType() == org.apache.parquet.format.Type.INT64;
+      case INTERVAL -> width == 12;
+      case FLOAT16 -> width == 2;
+      case UUID -> width == 16;
+      case STRING, DECIMAL_BYTES -> width != 0 && holdsBytes(element);
+      case BOOLEAN, INT96, FLOAT, DOUBLE, NULL, UNREADABLE -> true;
+    };
+  }
+
+  private static boolean holdsBytes(SchemaElement element) {
+    return element.getType() == org.apache.parquet.format.Type.BYTE_ARRAY
+        || element.getType() == org.apache.parquet.format.Type.FIXED_LEN_BYTE_ARRAY;
+  }
+
+  private static Meaning meaningOf(SchemaElement element) {
+    if (element.isSetLogicalType() && required(element.getLogicalType()).isSet()) {
+      return logical(element, required(element.getLogicalType()));
+    }
+    return element.isSetConverted_type() ? converted(element) : physical(element);
+  }
+
+  private static Meaning logical(SchemaElement element, LogicalType logical) {
+    return switch (logical.getSetField()) {
+      case STRING, ENUM, JSON -> new Meaning(Type.VARCHAR, Storage.STRING);
+      case UUID -> new Meaning(Type.VARCHAR, Storage.UUID);
+      case DECIMAL ->
+          decimal(element, logical.getDECIMAL().getPrecision(), logical.getDECIMAL().getScale());
+      case DATE -> new Meaning(Type.DATE, Storage.INT32);
+      case TIME -> time(Type.TIME, required(logical.getTIME().getUnit()), Storage.MILLIS32);
+      case TIMESTAMP ->
+          time(Type.TIMESTAMP, required(logical.getTIMESTAMP().getUnit()), Storage.MILLIS64);
+      case INTEGER -> {
+        IntType integer = logical.getINTEGER();
+        yield integer(integer.getBitWidth(), integer.isIsSigned());
+      }
+      case FLOAT16 -> new Meaning(Type.FLOAT, Storage.FLOAT16);
+      // parquet-java has no logical type for intervals, and writes this one beside the old name.
+      case UNKNOWN ->
+          element.isSetConverted_type()
+              ? converted(element)
+              : new Meaning(Type.INTEGER, Storage.NULL);
+      default -> UNREADABLE;
+    };
+  }
+
+  private static Meaning converted(SchemaElement element) {
+    return switch (required(element.getConverted_type())) {
+      case UTF8, ENUM, JSON -> new Meaning(Type.VARCHAR, Storage.STRING);
+      case DECIMAL -> decimal(element, element.getPrecision(), element.getScale());
+      case DATE -> new Meaning(Type.DATE, Storage.INT32);
+      case TIME_MILLIS -> new Meaning(Type.TIME, Storage.MILLIS32);
+      case TIME_MICROS -> new Meaning(Type.TIME, Storage.INT64);
+      case TIMESTAMP_MILLIS -> new Meaning(Type.TIMESTAMP, Storage.MILLIS64);
+      case TIMESTAMP_MICROS -> new Meaning(Type.TIMESTAMP, Storage.INT64);
+      case INTERVAL -> new Meaning(Type.INTERVAL, Storage.INTERVAL);
+      case INT_8 -> integer(8, true);
+      case INT_16 -> integer(16, true);
+      case INT_32 -> integer(32, true);
+      case INT_64 -> integer(64, true);
+      case UINT_8 -> integer(8, false);
+      case UINT_16 -> integer(16, false);
+      case UINT_32 -> integer(32, false);
+      case UINT_64 -> integer(64, false);
+      case MAP, MAP_KEY_VALUE, LIST, BSON -> UNREADABLE;
+    };
+  }
+
+  private static Meaning physical(SchemaElement element) {
+    return switch (required(element.getType())) {
+      case BOOLEAN -> new Meaning(Type.BOOLEAN, Storage.BOOLEAN);
+      case INT32 -> integer(32, true);
+      case INT64 -> integer(64, true);
+      case INT96 -> new Meaning(Type.TIMESTAMP, Storage.INT96);
+      case FLOAT -> new Meaning(Type.FLOAT, Storage.FLOAT);
+      case DOUBLE -> new Meaning(Type.DOUBLE, Storage.DOUBLE);
+      // Hive and Impala write strings so. Bytes that are not UTF-8 fail when they are read.
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> new Meaning(Type.VARCHAR, Storage.STRING);
+    };
+  }
+
+  private static Meaning integer(int bits, boolean signed) {
+    return switch (bits) {
+      case 8 -> new Meaning(signed ? Type.TINYINT : Type.SMALLINT, Storage.INT32);
+      case 16 -> new Meaning(signed ? Type.SMALLINT : Type.INTEGER, Storage.INT32);
+      case 32 ->
+          signed
+              ? new Meaning(Type.INTEGER, Storage.INT32)
+              : new Meaning(Type.BIGINT, Storage.UINT32);
+      case 64 ->
+          signed
+              ? new Meaning(Type.BIGINT, Storage.INT64)
+              : new Meaning(Type.decimal(UINT64_DIGITS, 0), Storage.UINT64);
+      default -> UNREADABLE;
+    };
+  }
+
+  private static Meaning decimal(SchemaElement element, int precision, int scale) {
+    if (precision < 1 || precision > Type.MAX_PRECISION || scale < 0 || scale > precision) {
+      return UNREADABLE;
+    }
+    Storage storage = holdsBytes(element) ? Storage.DECIMAL_BYTES : physical(element).storage;
+    return storage == Storage.DECIMAL_BYTES || physical(element).type.integral()
+        ? new Meaning(Type.decimal(precision, scale), storage)
+        : UNREADABLE;
+  }
+
+  private static Meaning time(Type type, TimeUnit unit, Storage millis) {
+    if (!unit.isSet()) {
+      return UNREADABLE;
+    }
+    return new Meaning(
+        type, unit.isSetMILLIS() ? millis : unit.isSetMICROS() ? Storage.INT64 : Storage.NANOS64);
+  }
+}

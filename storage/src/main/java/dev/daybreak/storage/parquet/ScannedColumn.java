@@ -1,0 +1,156 @@
+package dev.daybreak.storage.parquet;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.expr.Evaluator;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.storage.parquet.ChunkShelf.Held;
+import dev.daybreak.storage.parquet.page.Buffer;
+import dev.daybreak.storage.parquet.page.Bytes;
+import dev.daybreak.storage.parquet.page.ChunkInput;
+import dev.daybreak.storage.parquet.page.ColumnReader;
+import dev.daybreak.storage.parquet.page.FileColumn;
+import dev.daybreak.storage.parquet.page.LoadedChunk;
+import dev.daybreak.storage.parquet.page.PageReader;
+import dev.daybreak.storage.parquet.page.Pages;
+import dev.daybreak.storage.parquet.page.Storage;
+import dev.daybreak.storage.source.ConstantColumns;
+import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.Widening;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One column of a scan, followed from row group to row group and given the table's type. */
+final class ScannedColumn {
+  private final Symbol symbol;
+  private final ChunkShelf shelf;
+  private final TaskContext task;
+  private final Buffer window;
+  private final Buffer decompressed;
+  private final Buffer transcoded;
+  private @Nullable ColumnReader reader;
+  private @Nullable Evaluator cast;
+  private @Nullable Column allNull;
+
+  /** Whether the current row group has values for this column that the scan may use. */
+  private boolean stored;
+
+  private int unread;
+
+  ScannedColumn(Symbol symbol, ChunkShelf shelf, TaskContext task, Reservation buffers) {
+    this.symbol = symbol;
+    this.shelf = shelf;
+    this.task = task;
+    window = new Buffer(buffers);
+    decompressed = new Buffer(buffers);
+    transcoded = new Buffer(buffers);
+  }
+
+  String name() {
+    return symbol.name();
+  }
+
+  void start(Footer footer, GroupPlan plan) {
+    int position = GroupPlan.storedPosition(footer, symbol);
+    stored = position >= 0 && plan.chunks().contains(plan.group().chunks().get(position));
+    unread = 0;
+    if (stored) {
+      FileColumn column = footer.columns().get(position);
+      readerOf(column).start(pagesOf(column, plan.group().chunks().get(position), footer, plan));
+    }
+  }
+
+  private ColumnReader readerOf(FileColumn column) {
+    if (column.storage() == Storage.UNREADABLE) {
+      throw new MalformedException(
+          ErrorCode.NOT_SUPPORTED, "it is nested, or of a type that cannot be read");
+    }
+    if (reader == null || !reader.column().equals(column)) {
+      if (!Widening.canCast(column.type(), symbol.type())) {
+        throw new MalformedException(
+            "it is %s here, which cannot become the table's %s"
+                .formatted(column.type(), symbol.type()));
+      }
+      reader = new ColumnReader(column);
+      Symbol raw = new Symbol(0, column.name(), column.type());
+      cast =
+          column.type().equals(symbol.type())
+              ? null
+              : Evaluator.of(Call.of(Function.CAST, symbol.type(), raw), List.of(raw));
+    }
+    return reader;
+  }
+
+  private Pages pagesOf(FileColumn column, Footer.Chunk chunk, Footer footer, GroupPlan plan) {
+    Bytes file = footer.wholeFile();
+    Held held =
+        file != null
+            ? new Held.Stored(
+                new Bytes(
+                    file.array(), (int) chunk.offset(), (int) (chunk.offset() + chunk.length())))
+            : shelf.take(
+                plan.file(),
+                chunk,
+                bytes -> load(column, chunk, plan, bytes),
+                task::checkCancelled);
+    if (held instanceof Held.Loaded(var loaded)) {
+      return loaded.pages();
+    }
+    ChunkInput input =
+        held instanceof Held.Stored(var bytes)
+            ? ChunkInput.of(bytes)
+            : ChunkInput.streaming(
+                shelf.store(), plan.file(), chunk.offset(), chunk.length(), window);
+    return new PageReader(column, chunk.codec(), input, () -> decompressed, () -> transcoded);
+  }
+
+  private LoadedChunk load(FileColumn column, Footer.Chunk chunk, GroupPlan plan, Bytes bytes) {
+    try (Reservation loading = task.newReservation()) {
+      PageReader pages =
+          new PageReader(
+              column,
+              chunk.codec(),
+              ChunkInput.of(bytes),
+              () -> new Buffer(loading),
+              () -> new Buffer(loading));
+      return new LoadedChunk(pages, plan.group().rows());
+    }
+  }
+
+  /** Passes over the last batch if it was not read, and says how long the next can be. */
+  int available() {
+    if (!stored || reader == null) {
+      return Batch.MAX_ROWS;
+    }
+    reader.skip(unread);
+    unread = 0;
+    return reader.available();
+  }
+
+  void beginBatch(int rows) {
+    unread = rows;
+  }
+
+  Column read(int @Nullable [] rows, int count) {
+    if (!stored || reader == null) {
+      if (allNull == null) {
+        allNull = ConstantColumns.of(new Literal.Null(symbol.type()));
+      }
+      return allNull;
+    }
+    Column values = reader.read(unread, rows, count);
+    unread = 0;
+    try {
+      return cast == null ? values : cast.evaluate(new Batch(count, new Column[] {values}));
+    } catch (JobException e) {
+      throw new MalformedException(e.getMessage().replaceFirst("\\.$", ""));
+    }
+  }
+}

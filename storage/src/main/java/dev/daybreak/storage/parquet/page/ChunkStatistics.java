@@ -1,0 +1,95 @@
+package dev.daybreak.storage.parquet.page;
+
+import static dev.daybreak.storage.parquet.page.Thrift.required;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.storage.source.Bounds;
+import dev.daybreak.storage.source.MalformedException;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/** Takes from a chunk's statistics only what is sure to hold under SQL's order. */
+public final class ChunkStatistics {
+  private static final int MAX_BOUND_BYTES = 256;
+
+  private ChunkStatistics() {}
+
+  /** {@code typeOrder} is whether the footer says that the bounds follow the logical type. */
+  public static Bounds boundsOf(FileColumn column, ColumnMetaData chunk, boolean typeOrder) {
+    if (column.storage() == Storage.NULL) {
+      return Bounds.ALL_NULL;
+    }
+    Statistics statistics =
+        chunk.isSetStatistics() ? required(chunk.getStatistics()) : new Statistics();
+    boolean counted = statistics.isSetNull_count();
+    if (column.optional() && counted && statistics.getNull_count() == chunk.getNum_values()) {
+      return Bounds.ALL_NULL;
+    }
+    Literal min = null;
+    Literal max = null;
+    boolean signed = sortsAsStored(column.storage());
+    if ((signed || typeOrder) && statistics.isSetMin_value() && statistics.isSetMax_value()) {
+      min = decode(column, statistics.getMin_value());
+      max = decode(column, statistics.getMax_value());
+    } else if (signed && statistics.isSetMin() && statistics.isSetMax()) {
+      // The old fields were compared as signed values, whatever the type.
+      min = decode(column, statistics.getMin());
+      max = decode(column, statistics.getMax());
+    }
+    if (column.type().floating()) {
+      // NaN is above every number in SQL. Writers leave it out of bounds, or let it spoil both.
+      min = max == null ? null : min;
+      max = null;
+    }
+    return new Bounds(
+        min, max, column.optional() && !(counted && statistics.getNull_count() == 0), true);
+  }
+
+  private static boolean sortsAsStored(Storage storage) {
+    return switch (storage) {
+      case BOOLEAN, INT32, INT64, MILLIS32, MILLIS64, NANOS64, FLOAT, DOUBLE -> true;
+      default -> false;
+    };
+  }
+
+  private static @Nullable Literal decode(FileColumn column, byte[] bound) {
+    if (bound.length > MAX_BOUND_BYTES
+        || (column.width() != FileColumn.VARIABLE && bound.length != column.width())) {
+      return null;
+    }
+    return switch (column.storage()) {
+      case STRING -> {
+        // A bound that was cut short still bounds the values, but may no longer be text.
+        String text = new String(bound, UTF_8);
+        yield Arrays.equals(text.getBytes(UTF_8), bound) ? Literal.of(text) : null;
+      }
+      case DECIMAL_BYTES ->
+          bound.length == 0 || bound.length > 2 * Long.BYTES
+              ? null
+              : new Literal.Exact(column.type(), new BigInteger(bound));
+      case UINT64, INT96, INTERVAL, FLOAT16, UUID, NULL, UNREADABLE -> null;
+      default -> number(column, bound);
+    };
+  }
+
+  private static @Nullable Literal number(FileColumn column, byte[] bound) {
+    NumberDecoder decoder = new NumberDecoder(column, 1);
+    decoder.start(new Bytes(Arrays.copyOf(bound, 2 * Buffer.PADDING), 0, bound.length), false);
+    long value;
+    try {
+      value = ((LongColumn) decoder.read(1, null, 1)).values()[0];
+    } catch (MalformedException outOfRange) {
+      return null;
+    }
+    if (!column.type().floating()) {
+      return Literal.of(column.type(), value);
+    }
+    double real = Double.longBitsToDouble(value);
+    return Double.isNaN(real) ? null : new Literal.Real(column.type(), real);
+  }
+}

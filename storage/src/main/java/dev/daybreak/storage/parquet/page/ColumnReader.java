@@ -1,0 +1,193 @@
+package dev.daybreak.storage.parquet.page;
+
+import static dev.daybreak.engine.column.Batch.MAX_ROWS;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Dictionary;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.storage.source.ConstantColumns;
+import dev.daybreak.storage.source.MalformedException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes column chunks of one type. A batch never crosses a page, and a page is decompressed only
+ * when one of its rows is wanted.
+ */
+public final class ColumnReader {
+  private final FileColumn column;
+  private final PlainDecoder plain;
+  private final Gatherer lookup = new Gatherer();
+  private final int[] scratch = new int[MAX_ROWS];
+  private final int[] positions = new int[MAX_ROWS];
+  private final int[] pickedCodes = new int[MAX_ROWS];
+  private final boolean[] nulls = new boolean[MAX_ROWS];
+  private @Nullable Column allNull;
+
+  private @Nullable Pages pages;
+  private int leftInPage;
+  private int skippedInPage;
+  private boolean loaded;
+  private @Nullable HybridDecoder levels;
+  private @Nullable HybridDecoder codes;
+
+  public ColumnReader(FileColumn column) {
+    this.column = column;
+    this.plain = PlainDecoder.of(column, MAX_ROWS);
+  }
+
+  public FileColumn column() {
+    return column;
+  }
+
+  public void start(Pages chunk) {
+    pages = chunk;
+    leftInPage = 0;
+  }
+
+  /** How many rows can be read or skipped at once, which is at least one. */
+  public int available() {
+    if (leftInPage == 0) {
+      leftInPage = Objects.requireNonNull(pages).advance();
+      skippedInPage = 0;
+      loaded = false;
+    }
+    return leftInPage;
+  }
+
+  public void skip(int rows) {
+    leftInPage -= rows;
+    skippedInPage += rows;
+  }
+
+  /**
+   * Consumes {@code rows} rows and returns {@code count} of them.
+   *
+   * @param wanted which to return, ascending, or null for all
+   */
+  public Column read(int rows, int @Nullable [] wanted, int count) {
+    if (!loaded) {
+      loadPage();
+    }
+    while (skippedInPage > 0) {
+      int step = Math.min(skippedInPage, MAX_ROWS);
+      skipValues(readLevels(step));
+      skippedInPage -= step;
+    }
+    leftInPage -= rows;
+    int present = readLevels(rows);
+    if (present == rows) {
+      return readValues(rows, wanted, count);
+    }
+    if (present == 0) {
+      if (allNull == null) {
+        allNull = ConstantColumns.of(new Literal.Null(column.type()));
+      }
+      return allNull;
+    }
+    locateValues(rows, wanted, count, present);
+    return withNulls(readValues(present, positions, count), count);
+  }
+
+  private void loadPage() {
+    Page page = Objects.requireNonNull(pages).load();
+    Bytes values = page.values();
+    levels = column.optional() ? new HybridDecoder(page.levels(), 1) : null;
+    codes = null;
+    if (page.coded() && values.length() > 0) {
+      codes = new HybridDecoder(values.after(1), values.array()[values.start()]);
+    } else {
+      plain.start(values, page.checked());
+    }
+    loaded = true;
+  }
+
+  /** Returns how many rows are not null. Unless all are, {@code scratch} then says which. */
+  private int readLevels(int rows) {
+    if (levels == null || levels.skipIfAll(1, rows)) {
+      return rows;
+    }
+    levels.read(scratch, rows);
+    int present = 0;
+    for (int row = 0; row < rows; row++) {
+      present += scratch[row] & 1;
+    }
+    return present;
+  }
+
+  /** Finds each wanted row among the values. A null row borrows a neighbour's position. */
+  private void locateValues(int rows, int @Nullable [] wanted, int count, int present) {
+    int last = present - 1;
+    for (int row = 0, seen = 0; row < rows; row++) {
+      int level = scratch[row] & 1;
+      positions[row] = Math.min(seen, last);
+      nulls[row] = level == 0;
+      seen += level;
+    }
+    for (int i = 0; wanted != null && i < count; i++) {
+      positions[i] = positions[wanted[i]];
+      nulls[i] = nulls[wanted[i]];
+    }
+  }
+
+  private void skipValues(int count) {
+    if (codes == null) {
+      plain.skip(count);
+    } else {
+      codes.skip(count);
+    }
+  }
+
+  private Column readValues(int consumed, int @Nullable [] at, int count) {
+    if (codes == null) {
+      return plain.read(consumed, at, count);
+    }
+    codes.read(scratch, consumed);
+    int[] picked = scratch;
+    if (at != null) {
+      picked = pickedCodes;
+      for (int i = 0; i < count; i++) {
+        picked[i] = scratch[at[i]];
+      }
+    }
+    PageDictionary dictionary = Objects.requireNonNull(pages).dictionary();
+    int last = dictionary.size() - 1;
+    int signs = 0;
+    for (int i = 0; i < count; i++) {
+      signs |= picked[i] | (last - picked[i]);
+    }
+    MalformedException.require(signs >= 0, "a value is not in its dictionary");
+    Dictionary strings = dictionary.strings();
+    return strings == null
+        ? lookup.gather(dictionary.values(), picked, count)
+        : new DictionaryColumn(strings, picked, null);
+  }
+
+  private Column withNulls(Column values, int count) {
+    return switch (values) {
+      case LongColumn longs -> new LongColumn(zeroNulls(longs.values(), count), nulls);
+      case WideColumn wide ->
+          new WideColumn(zeroNulls(wide.high(), count), zeroNulls(wide.low(), count), nulls);
+      case DictionaryColumn coded -> new DictionaryColumn(coded.dictionary(), coded.codes(), nulls);
+      case StringColumn strings -> {
+        int[] lengths = strings.lengths();
+        for (int i = 0; i < count; i++) {
+          lengths[i] = nulls[i] ? 0 : lengths[i];
+        }
+        yield new StringColumn(strings.bytes(), strings.starts(), lengths, nulls);
+      }
+    };
+  }
+
+  private long[] zeroNulls(long[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      values[i] &= nulls[i] ? 0 : -1;
+    }
+    return values;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.daybreak.storage.parquet.page;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.storage.source.LittleEndian;
+import dev.daybreak.storage.source.MalformedException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.zip.GZIPInputStream;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import org.apache.parquet.format.CompressionCodec;
+import org.xerial.snappy.Snappy;
+
+/** The codecs of Parquet pages. */
+final class Decompressor {
+  private static final String DAMAGED = "a page does not decompress to its stated size";
+  private static final int HADOOP_FRAME_HEADER = 8;
+
+  private Decompressor() {}
+
+  static Bytes decompress(CompressionCodec codec, Bytes input, int size, Buffer buffer) {
+    if (codec == CompressionCodec.UNCOMPRESSED || input.length() == 0) {
+      return input;
+    }
+    byte[] out = buffer.ensure(size);
+    long made;
+    try {
+      made =
+          switch (codec) {
+            case SNAPPY -> snappy(input, out, size);
+            case ZSTD ->
+                Zstd.decompressByteArray(
+                    out, 0, size, input.array(), input.start(), input.length());
+            case GZIP -> gzip(input, out, size);
+            case LZ4_RAW -> lz4(input, out, 0, size);
+            case LZ4 -> hadoopLz4(input, out, size);
+            case UNCOMPRESSED, BROTLI, LZO ->
+                throw new MalformedException(
+                    ErrorCode.NOT_SUPPORTED,
+                    "it is compressed with %s. Write it with snappy, zstd, gzip or LZ4"
+                        .formatted(codec));
+          };
+    } catch (IOException | ZstdException | LZ4Exception e) {
+      throw new MalformedException(DAMAGED);
+    }
+    MalformedException.require(made == size, DAMAGED);
+    return new Bytes(out, 0, size);
+  }
+
+  private static int snappy(Bytes input, byte[] out, int size) throws IOException {
+    // The native code writes as many bytes as the input says, whatever room there is.
+    int claimed = Snappy.uncompressedLength(input.array(), input.start(), input.length());
+    MalformedException.require(claimed == size, DAMAGED);
+    return Snappy.uncompress(input.array(), input.start(), input.length(), out, 0);
+  }
+
+  private static int gzip(Bytes input, byte[] out, int size) throws IOException {
+    var compressed = new ByteArrayInputStream(input.array(), input.start(), input.length());
+    try (var stream = new GZIPInputStream(compressed, 1 << 16)) {
+      int made = stream.readNBytes(out, 0, size);
+      return stream.read() < 0 ? made : -1;
+    }
+  }
+
+  private static int lz4(Bytes input, byte[] out, int at, int room) {
+    return LZ4Factory.fastestInstance()
+        .safeDecompressor()
+        .decompress(input.array(), input.start(), input.length(), out, at, room);
+  }
+
+  /** Hadoop frames blocks: a big-endian size, then parts that each have their compressed size. */
+  private static int hadoopLz4(Bytes input, byte[] out, int size) {
+    ByteCursor frames = new ByteCursor(input);
+    int made = 0;
+    while (frames.remaining() >= HADOOP_FRAME_HEADER) {
+      int blockSize = bigEndianInt(frames);
+      MalformedException.require(blockSize >= 0 && blockSize <= size - made, DAMAGED);
+      for (int end = made + blockSize; made < end; ) {
+        int length = bigEndianInt(frames);
+        int start = frames.take(length);
+        made += lz4(new Bytes(input.array(), start, start + length), out, made, end - made);
+      }
+    }
+    return made;
+  }
+
+  private static int bigEndianInt(ByteCursor input) {
+    return Integer.reverseBytes(LittleEndian.getInt(input.array(), input.take(Integer.BYTES)));
+  }
+}

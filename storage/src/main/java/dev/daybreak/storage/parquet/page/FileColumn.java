@@ -1,0 +1,13 @@
+package dev.daybreak.storage.parquet.page;
+
+import dev.daybreak.plan.Type;
+
+/**
+ * A top-level column of one Parquet file.
+ *
+ * @param width a PLAIN value's bytes, or {@link #VARIABLE}; a boolean takes a bit whatever this is
+ */
+public record FileColumn(String name, Type type, Storage storage, int width, boolean optional) {
+  /** Each value has its length before it. */
+  public static final int VARIABLE = -1;
+}

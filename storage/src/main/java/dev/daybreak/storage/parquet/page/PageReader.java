@@ -1,0 +1,167 @@
+package dev.daybreak.storage.parquet.page;
+
+import static dev.daybreak.storage.parquet.page.Thrift.required;
+import static dev.daybreak.storage.source.MalformedException.require;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.Utf8;
+import java.util.function.Supplier;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.jspecify.annotations.Nullable;
+
+/** Walks the stored pages of a column chunk, and decompresses those that are asked for. */
+public final class PageReader extends Pages {
+  private static final int USUAL_HEADER_BYTES = 1 << 10;
+  private static final int MAX_HEADER_BYTES = 16 << 20;
+  private static final String DAMAGED = "a page header is damaged";
+
+  private final FileColumn column;
+  private final CompressionCodec codec;
+  private final ChunkInput input;
+  private final Supplier<Buffer> decompressed;
+  private final Supplier<Buffer> transcoded;
+
+  /** The header of the page whose body the input stands at. */
+  private PageHeader header = new PageHeader();
+
+  private @Nullable PageDictionary dictionary;
+
+  /** Each supplier may give the same buffer every time, if no page outlives the next. */
+  public PageReader(
+      FileColumn column,
+      CompressionCodec codec,
+      ChunkInput input,
+      Supplier<Buffer> decompressed,
+      Supplier<Buffer> transcoded) {
+    this.column = column;
+    this.codec = codec;
+    this.input = input;
+    this.decompressed = decompressed;
+    this.transcoded = transcoded;
+  }
+
+  @Override
+  int advance() {
+    while (true) {
+      input.skip(header.getCompressed_page_size());
+      require(input.remaining() > 0, "a column has fewer values than its row group has rows");
+      header = readHeader();
+      int rows = 0;
+      if (header.getType() == PageType.DICTIONARY_PAGE) {
+        readDictionary();
+      } else if (header.getType() == PageType.DATA_PAGE) {
+        rows = required(header.getData_page_header()).getNum_values();
+      } else if (header.getType() == PageType.DATA_PAGE_V2) {
+        rows = required(header.getData_page_header_v2()).getNum_values();
+      }
+      require(rows >= 0, DAMAGED);
+      if (rows > 0) {
+        return rows;
+      }
+    }
+  }
+
+  /** A header does not say how long it is, and its statistics can be long. */
+  private PageHeader readHeader() {
+    long most = Math.min(input.remaining(), MAX_HEADER_BYTES);
+    for (long guess = USUAL_HEADER_BYTES; ; guess *= 16) {
+      Bytes bytes = input.peek(Math.min(guess, most));
+      int length = (int) Math.min(bytes.length(), most);
+      try {
+        PageHeader next = new PageHeader();
+        input.skip(Thrift.read(next, bytes.array(), bytes.start(), length));
+        return next;
+      } catch (MalformedException e) {
+        require(length < most, DAMAGED);
+      }
+    }
+  }
+
+  private void readDictionary() {
+    require(dictionary == null, DAMAGED);
+    int size = required(header.getDictionary_page_header()).getNum_values();
+    if (size != 0) {
+      Bytes plain = decompress(body(), header.getUncompressed_page_size());
+      dictionary = PageDictionary.decode(column, plain, size);
+    }
+  }
+
+  @Override
+  PageDictionary dictionary() {
+    if (dictionary == null) {
+      throw new MalformedException("a page refers to a dictionary that is not there");
+    }
+    return dictionary;
+  }
+
+  @Nullable PageDictionary dictionaryIfAny() {
+    return dictionary;
+  }
+
+  @Override
+  Page load() {
+    return header.getType() == PageType.DATA_PAGE
+        ? loadV1(required(header.getData_page_header()))
+        : loadV2(required(header.getData_page_header_v2()));
+  }
+
+  private Page loadV1(DataPageHeader about) {
+    Bytes values = decompress(body(), header.getUncompressed_page_size());
+    Bytes levels = Bytes.EMPTY;
+    if (column.optional()) {
+      if (about.getDefinition_level_encoding() != Encoding.RLE) {
+        throw new MalformedException(
+            ErrorCode.NOT_SUPPORTED, "its nulls have an obsolete encoding. Write the file again");
+      }
+      levels = values.lengthPrefixed();
+      values = values.after(Integer.BYTES + levels.length());
+    }
+    return page(about.getNum_values(), required(about.getEncoding()), levels, values);
+  }
+
+  private Page loadV2(DataPageHeaderV2 about) {
+    Bytes body = body();
+    Bytes rest = body.after(about.getRepetition_levels_byte_length());
+    Bytes levels = rest.first(about.getDefinition_levels_byte_length());
+    Bytes values = rest.after(levels.length());
+    if (about.isIs_compressed()) {
+      int levelBytes = body.length() - values.length();
+      values = decompress(values, header.getUncompressed_page_size() - levelBytes);
+    }
+    return page(about.getNum_values(), required(about.getEncoding()), levels, values);
+  }
+
+  private Page page(int rows, Encoding encoding, Bytes levels, Bytes values) {
+    if (encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY) {
+      return new Page(rows, levels, values, true, true);
+    }
+    Bytes plain = Transcoder.toPlain(encoding, values, rows, column, transcoded.get());
+    // Short lengths look like ASCII too, so one quick pass clears most pages.
+    boolean checked =
+        column.storage() == Storage.STRING
+            && Utf8.isAscii(plain.array(), plain.start(), plain.end());
+    return new Page(rows, levels, plain, false, checked);
+  }
+
+  private Bytes body() {
+    int size = header.getCompressed_page_size();
+    Bytes body = input.peek(size).first(size);
+    if (header.isSetCrc()) {
+      CRC32 checksum = new CRC32();
+      checksum.update(body.array(), body.start(), size);
+      require((int) checksum.getValue() == header.getCrc(), "a page fails its checksum");
+    }
+    return body;
+  }
+
+  private Bytes decompress(Bytes stored, int size) {
+    return Decompressor.decompress(codec, stored, size, decompressed.get());
+  }
+}

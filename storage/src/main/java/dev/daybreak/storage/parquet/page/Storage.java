@@ -1,0 +1,28 @@
+package dev.daybreak.storage.parquet.page;
+
+/** How PLAIN bytes stand for a value. */
+public enum Storage {
+  BOOLEAN,
+  INT32,
+  UINT32,
+  INT64,
+  UINT64,
+  MILLIS32,
+  MILLIS64,
+  NANOS64,
+  /** Nanoseconds of the day, then a Julian day. */
+  INT96,
+  /** Months, days and milliseconds. */
+  INTERVAL,
+  FLOAT16,
+  FLOAT,
+  DOUBLE,
+  /** A big-endian two's complement integer. */
+  DECIMAL_BYTES,
+  STRING,
+  UUID,
+  /** The writer knew no type, and every value is null. */
+  NULL,
+  /** Nested, or of a type that the engine lacks. */
+  UNREADABLE
+}

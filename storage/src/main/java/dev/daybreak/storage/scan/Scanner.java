@@ -1,0 +1,96 @@
+package dev.daybreak.storage.scan;
+
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.storage.parquet.ChunkShelf;
+import dev.daybreak.storage.parquet.Footers;
+import dev.daybreak.storage.parquet.ParquetSource;
+import dev.daybreak.storage.parquet.ReadAhead;
+import dev.daybreak.storage.source.FileKind;
+import dev.daybreak.storage.source.RowSource;
+import dev.daybreak.storage.source.ScanRequest;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Opens the scans of one worker. Thread-safe. */
+public final class Scanner {
+  private static final int POOL_BYTES_PER_FOOTER_BYTE = 32;
+
+  /** The job is empty when jobs share. */
+  private record ShelfKey(String table, String job) {}
+
+  private final ObjectStore store;
+  private final MemoryPool pool;
+  private final boolean shareScans;
+  private final Footers footers;
+  private final Map<ShelfKey, ChunkShelf> shelves = new HashMap<>();
+
+  /** With {@code shareScans}, running jobs that read one table use each other's reads. */
+  public Scanner(ObjectStore store, MemoryPool pool, boolean shareScans) {
+    this.store = store;
+    this.pool = pool;
+    this.shareScans = shareScans;
+    this.footers = new Footers(store, pool.capacityBytes() / POOL_BYTES_PER_FOOTER_BYTE);
+  }
+
+  /** The scan's outputs, for the rows of these pieces that pass its filters, in file order. */
+  public BatchStream open(
+      String job, Node.Scan scan, TableSchema schema, List<FilePiece> pieces, TaskContext task) {
+    ScanRequest request = requestOf(scan, schema);
+    ReadAhead readAhead = readAhead(job, request, pieces);
+    return new ScanStream(
+        scan, request, pieces, task, format -> sourceOf(format, request, readAhead, task));
+  }
+
+  /** Starts to fetch the beginning of a scan that is about to be opened, and returns at once. */
+  public void prefetch(String job, Node.Scan scan, TableSchema schema, List<FilePiece> pieces) {
+    readAhead(job, requestOf(scan, schema), pieces);
+  }
+
+  /** Drops whatever was kept only for this job. */
+  public synchronized void release(String job) {
+    shelves.values().removeIf(shelf -> shelf.leave(job));
+  }
+
+  private RowSource sourceOf(
+      TableFormat format, ScanRequest request, ReadAhead readAhead, TaskContext task) {
+    return new ParquetSource(request, readAhead, task);
+  }
+
+  private ReadAhead readAhead(String job, ScanRequest request, List<FilePiece> pieces) {
+    TableFormat declared = request.schema().format();
+    List<FilePiece> parquet =
+        pieces.stream()
+            .filter(
+                piece -> FileKind.of(piece.file().url(), declared).format() == TableFormat.PARQUET)
+            .toList();
+    ChunkShelf shelf = shelfOf(job, request.schema());
+    return new ReadAhead(footers, shelf, request, parquet, pool.slotGuaranteeBytes());
+  }
+
+  private synchronized ChunkShelf shelfOf(String job, TableSchema schema) {
+    ShelfKey key = new ShelfKey(schema.url(), shareScans ? "" : job);
+    ChunkShelf shelf = shelves.computeIfAbsent(key, _ -> new ChunkShelf(store, pool));
+    shelf.join(job);
+    return shelf;
+  }
+
+  private static ScanRequest requestOf(Node.Scan scan, TableSchema schema) {
+    List<Symbol> inFiles =
+        scan.columns().stream()
+            .filter(
+                column ->
+                    schema.partitionColumns().stream()
+                        .noneMatch(partition -> partition.name().equals(column.name())))
+            .toList();
+    return new ScanRequest(schema, inFiles, scan.filters(), scan.outputs());
+  }
+}

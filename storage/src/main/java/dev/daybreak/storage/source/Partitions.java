@@ -1,0 +1,74 @@
+package dev.daybreak.storage.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import java.net.URLDecoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** The values that {@code NAME=VALUE} folders give to the files below them. */
+public final class Partitions {
+  /** The text that stands for null. */
+  public static final String NULL = "__HIVE_DEFAULT_PARTITION__";
+
+  private static final Pattern LONE_PERCENT = Pattern.compile("%(?!\\p{XDigit}{2})");
+
+  private Partitions() {}
+
+  /** The folder that a file is in, with its last slash. */
+  public static String folderOf(String url) {
+    return url.substring(0, url.lastIndexOf('/') + 1);
+  }
+
+  /** The decoded names and values in a path of folders, outermost first. */
+  public static Map<String, String> in(String folders) {
+    Map<String, String> values = new LinkedHashMap<>();
+    for (String folder : folders.split("/", -1)) {
+      int equals = folder.indexOf('=');
+      if (equals > 0) {
+        values.put(decode(folder.substring(0, equals)), decode(folder.substring(equals + 1)));
+      }
+    }
+    return values;
+  }
+
+  /** A partition column's value for the files of a folder; null if no folder names it. */
+  public static Literal valueOf(Field column, String folder) {
+    String text = NULL;
+    for (var entry : in(folder).entrySet()) {
+      text = entry.getKey().equalsIgnoreCase(column.name()) ? entry.getValue() : text;
+    }
+    if (text.equals(NULL)) {
+      return new Literal.Null(column.type());
+    }
+    if (column.type().equals(Type.VARCHAR)) {
+      return Literal.of(text);
+    }
+    try {
+      return Constants.evaluate(Call.of(Function.CAST, column.type(), Literal.of(text)));
+    } catch (JobException e) {
+      throw new JobException(
+          ErrorCode.BAD_DATA,
+          "Cannot read %s: \"%s\" is not a %s, the type of partition column \"%s\"."
+              .formatted(folder, text, column.type(), column.name()),
+          e);
+    }
+  }
+
+  /** Unlike in a form, a plus sign and a lone percent sign stand for themselves. */
+  private static String decode(String text) {
+    return text.indexOf('%') < 0
+        ? text
+        : URLDecoder.decode(
+            LONE_PERCENT.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+  }
+}

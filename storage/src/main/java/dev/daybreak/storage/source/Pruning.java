@@ -1,0 +1,147 @@
+package dev.daybreak.storage.source;
+
+import static dev.daybreak.storage.source.Widening.isExact;
+import static dev.daybreak.storage.source.Widening.isMoment;
+
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from bounds alone whether rows pass filters.
+ *
+ * <p>Invariant: {@code NONE} and {@code ALL} are certain. Whatever is not understood is {@code
+ * SOME}.
+ */
+public final class Pruning {
+  /** For how many of the rows a filter is true, in ascending order. */
+  public enum Verdict {
+    NONE,
+    SOME,
+    ALL
+  }
+
+  /** Gives a column's bounds, in the column's own type. */
+  public interface Statistics {
+    Bounds of(Symbol column);
+  }
+
+  private Pruning() {}
+
+  public static Verdict judge(List<Expr> conjuncts, Statistics statistics) {
+    Verdict least = Verdict.ALL;
+    for (int i = 0; i < conjuncts.size() && least != Verdict.NONE; i++) {
+      Verdict next = judge(conjuncts.get(i), statistics);
+      least = next.compareTo(least) < 0 ? next : least;
+    }
+    return least;
+  }
+
+  private static Verdict judge(Expr filter, Statistics statistics) {
+    if (!(filter instanceof Call(var function, var args, var _))) {
+      return compare(Function.EQUAL, boundsOf(filter, statistics), Literal.of(true));
+    }
+    return switch (function) {
+      case AND -> judge(args, statistics);
+      case OR -> most(args.stream().map(arg -> judge(arg, statistics)).toList());
+      case IS_NULL -> {
+        Bounds bounds = boundsOf(args.getFirst(), statistics);
+        yield verdict(!bounds.mayHaveNulls(), !bounds.mayHaveValues());
+      }
+      case IS_NOT_NULL -> {
+        Bounds bounds = boundsOf(args.getFirst(), statistics);
+        yield verdict(!bounds.mayHaveValues(), !bounds.mayHaveNulls());
+      }
+      case IN -> {
+        Bounds bounds = boundsOf(args.getFirst(), statistics);
+        yield most(args.stream().skip(1).map(arg -> compare(Function.EQUAL, bounds, arg)).toList());
+      }
+      case EQUAL, NOT_EQUAL, LESS, LESS_EQUAL, GREATER, GREATER_EQUAL ->
+          args.getFirst() instanceof Literal
+              ? compare(mirrored(function), boundsOf(args.getLast(), statistics), args.getFirst())
+              : compare(function, boundsOf(args.getFirst(), statistics), args.getLast());
+      default -> Verdict.SOME;
+    };
+  }
+
+  private static Verdict compare(Function comparison, Bounds bounds, Expr other) {
+    if (!bounds.mayHaveValues() || other instanceof Literal.Null) {
+      return Verdict.NONE;
+    }
+    if (!(other instanceof Literal value)) {
+      return Verdict.SOME;
+    }
+    int low = bounds.min() == null ? -1 : Constants.compare(bounds.min(), value);
+    int high = bounds.max() == null ? 1 : Constants.compare(bounds.max(), value);
+    boolean outside = low > 0 || high < 0;
+    boolean constant = low == 0 && high == 0;
+    Verdict ofValues =
+        switch (comparison) {
+          case EQUAL -> verdict(outside, constant);
+          case NOT_EQUAL -> verdict(constant, outside);
+          case LESS -> verdict(low >= 0, high < 0);
+          case LESS_EQUAL -> verdict(low > 0, high <= 0);
+          case GREATER -> verdict(high <= 0, low > 0);
+          case GREATER_EQUAL -> verdict(high < 0, low >= 0);
+          default -> Verdict.SOME;
+        };
+    return ofValues == Verdict.ALL && bounds.mayHaveNulls() ? Verdict.SOME : ofValues;
+  }
+
+  private static Bounds boundsOf(Expr expr, Statistics statistics) {
+    return switch (expr) {
+      case Symbol column -> statistics.of(column);
+      case Literal.Null _ -> Bounds.ALL_NULL;
+      case Literal value -> new Bounds(value, value, false, true);
+      case Call(var function, var args, var type) when function == Function.CAST ->
+          cast(boundsOf(args.getFirst(), statistics), args.getFirst().type(), type);
+      case Call _ -> Bounds.UNKNOWN;
+    };
+  }
+
+  /** The bounds of the same values once they are cast. */
+  public static Bounds cast(Bounds bounds, Type from, Type to) {
+    if (from.equals(to)) {
+      return bounds;
+    }
+    boolean keepsOrder = (isExact(from) && isExact(to)) || (isMoment(from) && isMoment(to));
+    return new Bounds(
+        keepsOrder ? cast(bounds.min(), to) : null,
+        keepsOrder ? cast(bounds.max(), to) : null,
+        bounds.mayHaveNulls(),
+        bounds.mayHaveValues());
+  }
+
+  private static @Nullable Literal cast(@Nullable Literal bound, Type to) {
+    try {
+      return bound == null ? null : Constants.evaluate(Call.of(Function.CAST, to, bound));
+    } catch (JobException outOfRange) {
+      return null;
+    }
+  }
+
+  private static Verdict verdict(boolean none, boolean all) {
+    return none ? Verdict.NONE : all ? Verdict.ALL : Verdict.SOME;
+  }
+
+  private static Verdict most(List<Verdict> verdicts) {
+    return verdicts.stream().max(Verdict::compareTo).orElse(Verdict.NONE);
+  }
+
+  private static Function mirrored(Function comparison) {
+    return switch (comparison) {
+      case LESS -> Function.GREATER;
+      case LESS_EQUAL -> Function.GREATER_EQUAL;
+      case GREATER -> Function.LESS;
+      case GREATER_EQUAL -> Function.LESS_EQUAL;
+      default -> comparison;
+    };
+  }
+}

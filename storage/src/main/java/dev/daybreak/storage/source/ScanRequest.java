@@ -1,0 +1,42 @@
+package dev.daybreak.storage.source;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.TableSchema;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What a scan wants from the inside of files.
+ *
+ * @param columns those that the scan uses, less the partition columns
+ */
+public record ScanRequest(
+    TableSchema schema, List<Symbol> columns, List<Expr> filters, List<Symbol> outputs) {
+  /** The form in which column names are matched: without regard to case. */
+  public static String keyOf(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+
+  /** Whether the scan may stand for {@code SELECT *} over columns that a sample of files gave. */
+  public boolean mustSeeEveryColumn() {
+    return schema.origin() == TableSchema.Origin.SAMPLED
+        && columns.size() == schema.columns().size() - schema.partitionColumnCount();
+  }
+
+  /** Fails if a column that the sample missed would otherwise be dropped in silence. */
+  public void checkKnown(String column, String url) {
+    if (mustSeeEveryColumn()
+        && schema.columns().stream().map(Field::name).noneMatch(column::equalsIgnoreCase)) {
+      throw new JobException(
+          ErrorCode.BAD_DATA,
+          """
+          %s has a column "%s" that was not in the sample from which the table's columns were \
+          inferred. Declare the table's columns."""
+              .formatted(url, column));
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.daybreak.storage.source;
+
+import dev.daybreak.plan.Type;
+import org.jspecify.annotations.Nullable;
+
+/** The type of a column that files give different types. */
+public final class Widening {
+  private Widening() {}
+
+  /** The narrowest type that holds both, or null if there is none. */
+  public static @Nullable Type common(Type a, Type b) {
+    if (a.equals(b)) {
+      return a;
+    }
+    if (a.equals(Type.BINARY) || b.equals(Type.BINARY)) {
+      return Type.BINARY;
+    }
+    if (a.equals(Type.VARCHAR) || b.equals(Type.VARCHAR)) {
+      return Type.VARCHAR;
+    }
+    if (isMoment(a) && isMoment(b)) {
+      return Type.TIMESTAMP;
+    }
+    if (a.integral() && b.integral()) {
+      return digitsOf(a) > digitsOf(b) ? a : b;
+    }
+    if (isExact(a) && isExact(b)) {
+      int scale = Math.max(a.scale(), b.scale());
+      int precision = Math.max(digitsOf(a), digitsOf(b)) + scale;
+      return Type.decimal(Math.min(precision, Type.MAX_PRECISION), scale);
+    }
+    return isNumber(a) && isNumber(b) ? Type.DOUBLE : null;
+  }
+
+  /** Whether the engine has a cast between these types. */
+  public static boolean canCast(Type from, Type to) {
+    return common(from, to) != null
+        || (from.equals(Type.BOOLEAN) && isNumber(to))
+        || (isNumber(from) && to.equals(Type.BOOLEAN))
+        || (from.equals(Type.TIMESTAMP) && to.equals(Type.TIME));
+  }
+
+  static boolean isExact(Type type) {
+    return type.integral() || type.kind() == Type.Kind.DECIMAL;
+  }
+
+  static boolean isMoment(Type type) {
+    return type.equals(Type.DATE) || type.equals(Type.TIMESTAMP);
+  }
+
+  private static boolean isNumber(Type type) {
+    return isExact(type) || type.floating();
+  }
+
+  /** Digits before the point. */
+  private static int digitsOf(Type type) {
+    return switch (type.kind()) {
+      case TINYINT -> 3;
+      case SMALLINT -> 5;
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      default -> type.precision() - type.scale();
+    };
+  }
+}

@@ -1,0 +1,120 @@
+package dev.daybreak.storage.table;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import java.nio.file.FileSystems;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/**
+ * The files that a table's URL names, sorted, without those that are hidden or have no bytes.
+ *
+ * @param root what every file's URL starts with; only folders after it give partition columns
+ */
+record Listing(String root, List<PinnedFile> files) {
+  static final int MAX_FILES = 1_000_000;
+
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+
+  static Listing of(ObjectStore store, String given, Predicate<String> allowed) {
+    String url = ObjectStores.isLocal(given) ? absolute(given) : given;
+    Matcher wildcard = WILDCARD.matcher(url);
+    String glob =
+        wildcard.find() ? url.substring(0, url.lastIndexOf('/', wildcard.start()) + 1) : null;
+    check(allowed, glob == null ? url : glob);
+
+    // A table is usually a folder, and asking that first saves a round trip.
+    String root = url.endsWith("/") ? url : url + "/";
+    List<ObjectInfo> found =
+        glob == null || ObjectStores.isLocal(url) ? list(store, root) : List.of();
+    Optional<ObjectInfo> single = found.isEmpty() ? store.head(url) : Optional.empty();
+    if (single.isPresent()) {
+      return of(url, List.of(single.get()), allowed);
+    }
+    if (found.isEmpty() && glob != null) {
+      root = glob;
+      Predicate<String> matches = matcher(url.substring(root.length()));
+      int skipped = root.length();
+      found =
+          list(store, root).stream()
+              .filter(file -> matches.test(file.url().substring(skipped)))
+              .toList();
+    }
+    int from = root.length();
+    return of(root, found.stream().filter(file -> !isHidden(file.url(), from)).toList(), allowed);
+  }
+
+  private static Listing of(String root, List<ObjectInfo> found, Predicate<String> allowed) {
+    found.forEach(file -> check(allowed, file.url()));
+    return new Listing(
+        root,
+        found.stream()
+            .filter(file -> file.size() > 0)
+            .map(file -> new PinnedFile(file.url(), file.size(), file.etag()))
+            .toList());
+  }
+
+  private static List<ObjectInfo> list(ObjectStore store, String folder) {
+    List<ObjectInfo> found = store.list(folder, MAX_FILES + 1);
+    if (found.size() > MAX_FILES) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "There are more than %,d files below %s. Name a folder further down, or merge the files."
+              .formatted(MAX_FILES, folder));
+    }
+    return found;
+  }
+
+  private static String absolute(String path) {
+    try {
+      return Path.of(path).toAbsolutePath().toString();
+    } catch (InvalidPathException e) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, "Not a valid path: " + e.getMessage(), e);
+    }
+  }
+
+  private static void check(Predicate<String> allowed, String url) {
+    if (!allowed.test(url)) {
+      throw new JobException(
+          ErrorCode.ACCESS_DENIED,
+          "Jobs may not read %s. Move the data, or ask the operator to allow its folder."
+              .formatted(url));
+    }
+  }
+
+  /** A glob names a file if it matches the file or a folder above it. */
+  private static Predicate<String> matcher(String glob) {
+    // As in a shell, **/ may stand for no folder at all.
+    String pattern = glob.replaceFirst("/+$", "").replace("**/", "{**/,}");
+    try {
+      PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + pattern + "{,/**}");
+      return relative -> matcher.matches(Path.of(relative));
+    } catch (PatternSyntaxException e) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Not a valid glob: %s (%s).".formatted(glob, e.getDescription()),
+          e);
+    }
+  }
+
+  /** Hadoop's {@code x_$folder$} objects mark folders, and have no bytes, so they drop out too. */
+  private static boolean isHidden(String url, int from) {
+    for (int at = from; at > 0 && at < url.length(); at = url.indexOf('/', at) + 1) {
+      if (url.charAt(at) == '_' || url.charAt(at) == '.') {
+        return true;
+      }
+    }
+    return false;
+  }
+}

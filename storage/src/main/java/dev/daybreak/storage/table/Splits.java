@@ -1,0 +1,144 @@
+package dev.daybreak.storage.table;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.storage.source.Bounds;
+import dev.daybreak.storage.source.FileKind;
+import dev.daybreak.storage.source.Pruning;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Cuts a scan into splits, with no I/O.
+ *
+ * <p>Invariant: every row that can pass the scan's filters is in exactly one piece.
+ */
+public final class Splits {
+  /** Opening a file costs about as much as reading this many rows. */
+  private static final long ROWS_PER_FILE_OPENED = 2_000;
+
+  /** Each cut of a text file costs a look at the bytes around it, so pieces are not tiny. */
+  private static final long MIN_PIECE_BYTES = 8 << 20;
+
+  /** Row groups are joined in one piece only up to this size, as a piece is read ahead whole. */
+  private static final long MAX_JOINED_BYTES = 8 << 20;
+
+  /** One split: its pieces, an estimate of their rows, and their stored bytes in all columns. */
+  public record Cut(List<FilePiece> pieces, long rows, long bytes) {}
+
+  private final long targetRows;
+  private final List<Cut> cuts = new ArrayList<>();
+  private final List<FilePiece> pieces = new ArrayList<>();
+  private long rows;
+  private long bytes;
+  private long cost;
+
+  private Splits(long targetRows) {
+    this.targetRows = Math.max(1, targetRows);
+  }
+
+  /** Splits of about {@code targetRows} rows each; none if no row can pass. */
+  public static List<Cut> cut(PinnedTable table, Node.Scan scan, long targetRows) {
+    scan.columns().forEach(column -> requireReadable(column, scan));
+    Map<Integer, List<Layout.Group>> layout = Layout.unpack(table);
+    long tableBytes = table.files().stream().mapToLong(PinnedFile::size).sum();
+    double rowsPerByte = (double) Math.max(1, table.rows()) / Math.max(1, tableBytes);
+    PartitionFilter partitions = new PartitionFilter(table.schema(), scan.filters());
+    Splits splits = new Splits(targetRows);
+    for (int i = 0; i < table.files().size(); i++) {
+      PinnedFile file = table.files().get(i);
+      if (partitions.mayMatch(file.url())) {
+        List<Layout.Group> groups = layout.get(i);
+        if (groups == null) {
+          splits.addByBytes(file, FileKind.of(file.url(), table.schema().format()), rowsPerByte);
+        } else {
+          splits.addByGroups(file, groups, scan);
+        }
+      }
+    }
+    splits.finishCut();
+    return splits.cuts;
+  }
+
+  /** An estimate of the rows that pruning leaves for the scan to read. */
+  public static long survivingRows(PinnedTable table, Node.Scan scan) {
+    return cut(table, scan, Long.MAX_VALUE / 2).stream().mapToLong(Cut::rows).sum();
+  }
+
+  private static void requireReadable(Symbol column, Node.Scan scan) {
+    if (column.type().equals(Type.BINARY)) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          """
+          Column "%s" of table %s is nested, or of a type that cannot be read. Leave it out of \
+          the query."""
+              .formatted(column.name(), scan.table()));
+    }
+  }
+
+  /** A group's piece reaches to the next group, so their offsets must be distinct and ascending. */
+  private void addByGroups(PinnedFile file, List<Layout.Group> groups, Node.Scan scan) {
+    for (int i = 0; i < groups.size(); i++) {
+      Layout.Group group = groups.get(i);
+      Pruning.Statistics bounds =
+          column -> group.bounds().getOrDefault(column.name(), Bounds.UNKNOWN);
+      if (Pruning.judge(scan.filters(), bounds) != Pruning.Verdict.NONE) {
+        long end = i + 1 < groups.size() ? groups.get(i + 1).offset() : file.size();
+        add(new FilePiece(file, group.offset(), end - group.offset()), group.rows(), true);
+      }
+    }
+  }
+
+  private void addByBytes(PinnedFile file, FileKind kind, double rowsPerByte) {
+    double pieceBytes = Math.max(MIN_PIECE_BYTES, targetRows / rowsPerByte);
+    long count = kind.gzipped() ? 1 : Math.max(1, Math.round(file.size() / pieceBytes));
+    long step = Math.ceilDiv(file.size(), count);
+    for (long offset = 0; offset < file.size(); offset += step) {
+      long length = Math.min(step, file.size() - offset);
+      add(
+          new FilePiece(file, offset, length),
+          (long) Math.ceil(length * rowsPerByte),
+          kind.format() == TableFormat.PARQUET);
+    }
+  }
+
+  private void add(FilePiece piece, long pieceRows, boolean joinable) {
+    if (cost + pieceRows / 2 > targetRows) {
+      finishCut();
+    }
+    FilePiece last = pieces.isEmpty() ? null : pieces.getLast();
+    boolean sameFile = last != null && last.file().equals(piece.file());
+    if (last != null
+        && sameFile
+        && joinable
+        && last.offset() + last.length() == piece.offset()
+        && last.length() + piece.length() <= MAX_JOINED_BYTES) {
+      pieces.set(
+          pieces.size() - 1,
+          new FilePiece(last.file(), last.offset(), last.length() + piece.length()));
+    } else {
+      pieces.add(piece);
+    }
+    rows += pieceRows;
+    bytes += piece.length();
+    cost += pieceRows + (sameFile ? 0 : ROWS_PER_FILE_OPENED);
+  }
+
+  private void finishCut() {
+    if (!pieces.isEmpty()) {
+      cuts.add(new Cut(List.copyOf(pieces), rows, bytes));
+    }
+    pieces.clear();
+    rows = 0;
+    bytes = 0;
+    cost = 0;
+  }
+}

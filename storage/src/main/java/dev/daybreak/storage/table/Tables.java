@@ -1,0 +1,214 @@
+package dev.daybreak.storage.table;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.table.TableSchema.Origin;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.parquet.Footers;
+import dev.daybreak.storage.source.BackgroundReads;
+import dev.daybreak.storage.source.FileKind;
+import dev.daybreak.storage.source.FileMemo;
+import dev.daybreak.storage.source.Partitions;
+import dev.daybreak.storage.source.ScanRequest;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.text.TextSample;
+import dev.daybreak.storage.text.TypeGuess;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Pins tables. Thread-safe.
+ *
+ * <p>Invariant: every pin lists the table afresh, so a job sees each file that was there when it
+ * was pinned. Only what was read from a file is remembered, under its ETag.
+ */
+public final class Tables {
+  public static final int MAX_COLUMNS = 10_000;
+
+  /** Of a larger table, this many files are examined, evenly spaced from its first to its last. */
+  private static final int MAX_FOOTERS = 2_048;
+
+  private static final int MAX_TEXT_SAMPLES = 256;
+
+  /** One pin keeps only so many reads going, so that a huge table does not hold up the rest. */
+  private static final int READS_IN_FLIGHT = 48;
+
+  private static final long CACHE_BYTES = 64 << 20;
+
+  private record SampleKey(PinnedFile file, FileKind kind) {}
+
+  private final ObjectStore store;
+  private final Footers footers;
+  private final FileMemo<SampleKey, TextSample> samples =
+      new FileMemo<>(CACHE_BYTES, sample -> 256 * (1 + sample.columns().size()));
+
+  public Tables(ObjectStore store) {
+    this.store = store;
+    this.footers = new Footers(store, CACHE_BYTES);
+  }
+
+  /** Lists the table's files and reads its columns, which blocks on the store. */
+  public PinnedTable pin(TableSpec spec) {
+    return pin(spec, _ -> true);
+  }
+
+  /** As {@link #pin(TableSpec)}, but reads nothing unless every URL is allowed. */
+  public PinnedTable pin(TableSpec spec, Predicate<String> allowed) {
+    Listing listing;
+    try {
+      listing = Listing.of(store, spec.url(), allowed);
+    } catch (StoreException e) {
+      throw e.asJobException();
+    }
+    if (listing.files().isEmpty() && spec.columns().isEmpty()) {
+      throw new JobException(
+          ErrorCode.TABLE_NOT_FOUND,
+          """
+          There is no file with data at %s. Check the path; or, if the table may be empty, \
+          declare its columns."""
+              .formatted(spec.url()));
+    }
+    Survey survey = examine(listing.files(), spec);
+    List<Field> partitions = partitionColumns(listing, spec);
+    List<Field> columns =
+        new ArrayList<>(spec.columns().isEmpty() ? survey.columns() : spec.columns());
+    columns.removeIf(
+        column ->
+            partitions.stream().anyMatch(other -> other.name().equalsIgnoreCase(column.name())));
+    if (!listing.files().isEmpty() && !spec.columns().isEmpty() && !columns.isEmpty()) {
+      requireSomeDeclaredColumn(spec, columns, survey);
+    }
+    columns.addAll(partitions);
+    check(columns, spec.url());
+    Origin origin =
+        !spec.columns().isEmpty()
+            ? Origin.DECLARED
+            : survey.sawEveryColumn() ? Origin.INFERRED : Origin.SAMPLED;
+    return survey.pin(
+        new TableSchema(
+            List.copyOf(columns), partitions.size(), spec.url(), spec.format(), origin));
+  }
+
+  private Survey examine(List<PinnedFile> files, TableSpec spec) {
+    List<FileKind> kinds =
+        files.stream().map(file -> FileKind.of(file.url(), spec.format())).toList();
+    Survey survey = new Survey(files);
+    ArrayDeque<CompletableFuture<Consumer<Survey>>> reading = new ArrayDeque<>();
+    IntStream chosen =
+        IntStream.concat(choose(kinds, true, MAX_FOOTERS), choose(kinds, false, MAX_TEXT_SAMPLES));
+    for (int position : chosen.sorted().toArray()) {
+      if (reading.size() == READS_IN_FLIGHT) {
+        BackgroundReads.await(reading.removeFirst(), () -> {}).accept(survey);
+      }
+      reading.addLast(examine(position, files.get(position), kinds.get(position)));
+    }
+    reading.forEach(read -> BackgroundReads.await(read, () -> {}).accept(survey));
+    return survey;
+  }
+
+  private CompletableFuture<Consumer<Survey>> examine(
+      int position, PinnedFile file, FileKind kind) {
+    if (kind.format() == TableFormat.PARQUET) {
+      return footers.of(file).thenApply(footer -> survey -> survey.add(position, footer));
+    }
+    return samples
+        .get(new SampleKey(file, kind), () -> TextSample.take(store, file, kind))
+        .thenApply(sample -> survey -> survey.add(position, sample));
+  }
+
+  private static IntStream choose(List<FileKind> kinds, boolean parquet, int most) {
+    int[] all =
+        IntStream.range(0, kinds.size())
+            .filter(i -> (kinds.get(i).format() == TableFormat.PARQUET) == parquet)
+            .toArray();
+    return all.length <= most
+        ? IntStream.of(all)
+        : IntStream.range(0, most).map(i -> all[(int) ((long) i * (all.length - 1) / (most - 1))]);
+  }
+
+  private static List<Field> partitionColumns(Listing listing, TableSpec spec) {
+    Set<String> folders = new LinkedHashSet<>();
+    listing.files().forEach(file -> folders.add(Partitions.folderOf(file.url())));
+    Map<String, Field> columns = new LinkedHashMap<>();
+    spec.partitionColumns()
+        .forEach(column -> columns.put(ScanRequest.keyOf(column.name()), column));
+
+    Map<String, TypeGuess> guesses = new HashMap<>();
+    Map<String, String> names = new LinkedHashMap<>();
+    for (String folder : folders) {
+      String belowRoot = folder.substring(Math.min(folder.length(), listing.root().length()));
+      Partitions.in(belowRoot)
+          .forEach(
+              (name, value) -> {
+                names.putIfAbsent(ScanRequest.keyOf(name), name);
+                TypeGuess guess =
+                    value.equals(Partitions.NULL) ? TypeGuess.NOTHING : TypeGuess.of(value);
+                guesses.merge(ScanRequest.keyOf(name), guess, TypeGuess::merge);
+              });
+    }
+    names.forEach(
+        (key, name) -> {
+          Field inferred = new Field(name, guesses.getOrDefault(key, TypeGuess.NOTHING).type());
+          columns.putIfAbsent(
+              key,
+              spec.columns().stream()
+                  .filter(declared -> declared.name().equalsIgnoreCase(name))
+                  .findFirst()
+                  .orElse(inferred));
+        });
+    return List.copyOf(columns.values());
+  }
+
+  /**
+   * A file may lack a column, but a table that lacks them all has no header or is the wrong one.
+   */
+  private static void requireSomeDeclaredColumn(
+      TableSpec spec, List<Field> columns, Survey survey) {
+    if (survey.sawAnyColumn() && columns.stream().noneMatch(column -> survey.has(column.name()))) {
+      throw new JobException(
+          ErrorCode.BAD_DATA,
+          """
+          The files at %s have none of the declared columns, such as "%s". Columns match by name, \
+          and a CSV file needs a header."""
+              .formatted(spec.url(), columns.getFirst().name()));
+    }
+  }
+
+  private static void check(List<Field> columns, String url) {
+    if (columns.isEmpty()) {
+      throw new JobException(
+          ErrorCode.BAD_DATA, "The files at %s name no columns. Declare them.".formatted(url));
+    }
+    if (columns.size() > MAX_COLUMNS) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The table at %s has %,d columns, and the limit is %,d. Declare those that you need."
+              .formatted(url, columns.size(), MAX_COLUMNS));
+    }
+    Set<String> names = new HashSet<>();
+    for (Field column : columns) {
+      if (!names.add(ScanRequest.keyOf(column.name()))) {
+        throw new JobException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Column \"%s\" of %s is declared twice.".formatted(column.name(), url));
+      }
+    }
+  }
+}

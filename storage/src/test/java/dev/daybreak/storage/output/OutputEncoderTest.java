@@ -1,0 +1,124 @@
+package dev.daybreak.storage.output;
+
+import static dev.daybreak.testkit.DuckDb.quote;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Type;
+import dev.daybreak.storage.DuckFiles;
+import dev.daybreak.storage.Reading;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class OutputEncoderTest {
+  private static final int ROWS = OutputEncoder.CHUNK_ROWS + 1001;
+
+  @TempDir static Path folder;
+  static DuckFiles files;
+  static Path input;
+
+  @BeforeAll
+  static void start() {
+    files = new DuckFiles(folder);
+    files.db.execute("CREATE TABLE t AS " + DuckFiles.everyType(ROWS));
+    input = files.write("in.parquet", "FROM t", "FORMAT parquet");
+  }
+
+  @AfterAll
+  static void stop() {
+    files.close();
+  }
+
+  private static Path parquetOf(Reading reading) throws IOException {
+    return Files.write(
+        folder.resolve("out.parquet"), reading.encode(OutputFormat.PARQUET, reading.pieces()));
+  }
+
+  @Test
+  void duckDbAndOurReaderReadTheParquetBack() throws IOException {
+    Path output = parquetOf(Reading.of(input));
+    assertThat(files.db.columns("FROM " + quote(output))).isEqualTo(files.db.columns("FROM t"));
+    assertThat(files.db.difference("FROM t", "FROM " + quote(output))).isEmpty();
+    files.assertSame(Reading.of(output).csv(), "FROM t");
+    for (String filter :
+        List.of("precise > 1e300", "name > 'key-9'", "label = ''", "medium < -2147000000")) {
+      assertThat(
+              files.db.difference(
+                  "FROM t WHERE " + filter, "FROM " + quote(output) + " WHERE " + filter))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void noRowsMakeAValidFile() throws IOException {
+    Reading none = Reading.of(input).where(Literal.of(false));
+    Path output = parquetOf(none);
+    assertThat(files.db.columns("FROM " + quote(output))).isEqualTo(files.db.columns("FROM t"));
+    assertThat(files.db.rows("FROM " + quote(output))).isEmpty();
+    files.assertSame(none.csv(), "FROM t LIMIT 0");
+    files.assertSame(Reading.of(output).csv(), "FROM t LIMIT 0");
+  }
+
+  @ParameterizedTest
+  @EnumSource(OutputFormat.class)
+  void bytesDependOnNeitherBatchesNorColumnFormsNorWriters(OutputFormat format) {
+    Reading whole = Reading.of(input);
+    Reading other =
+        Reading.of(
+            files.write("plain.parquet", "FROM t", "ROW_GROUP_SIZE 5000, DICTIONARY_SIZE_LIMIT 0"));
+    OutputEncoder encoder = OutputEncoder.of(format, whole.table().schema().columns());
+    ByteArrayOutputStream stitched = new ByteArrayOutputStream();
+    stitched.writeBytes(encoder.header());
+    List<byte[]> metadata = new ArrayList<>();
+    for (Function side : List.of(Function.LESS, Function.GREATER_EQUAL)) {
+      Literal boundary = Literal.of(Type.BIGINT, OutputEncoder.CHUNK_ROWS);
+      other.where(Call.of(side, Type.BOOLEAN, other.column("id"), boundary));
+      ChunkWriter writer =
+          encoder.writer(
+              chunk -> {
+                stitched.writeBytes(chunk.bytes());
+                metadata.add(chunk.metadata());
+              });
+      other.forEach(other.pieces(), writer::append);
+      writer.finish();
+    }
+    stitched.writeBytes(encoder.footer(metadata));
+    assertThat(Arrays.mismatch(stitched.toByteArray(), whole.encode(format, whole.pieces())))
+        .isEqualTo(-1);
+  }
+
+  @Test
+  void wideRowsEndChunksEarly() throws IOException {
+    String query = "SELECT repeat(i::VARCHAR, 100000) s FROM range(100, 220) t(i)";
+    Path output = parquetOf(Reading.of(files.write("wide.parquet", query, "FORMAT parquet")));
+    assertThat(
+            files.db.rows("SELECT row_group_num_rows FROM parquet_metadata(" + quote(output) + ")"))
+        .containsExactly(List.of("56"), List.of("56"), List.of("8"));
+    assertThat(files.db.difference(query, "FROM " + quote(output))).isEmpty();
+  }
+
+  /** Workers of two versions may write parts of one output, so the bytes must not drift. */
+  @Test
+  void theEncodingIsPinned() throws Exception {
+    Reading reading = Reading.of(input);
+    byte[] bytes = reading.encode(OutputFormat.PARQUET, reading.pieces());
+    assertThat(HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes)))
+        .isEqualTo("5a586f1f1ba47e9e20de89c5ccf25b3bc61ebe12beb3850f483a65527673b4cb");
+  }
+}
