@@ -47,8 +47,17 @@ public record AggregateCall(
   public Type stateType() {
     return switch (function) {
       case COUNT -> Type.BIGINT;
-      case MIN, MAX -> argTypes.getFirst();
-      case CO_MOMENT, STRING_AGG -> Type.BINARY;
+      case MIN, MAX, BIT_AND, BIT_OR, BIT_XOR -> argTypes.getFirst();
+      case VAR_SAMP,
+          VAR_POP,
+          COVAR_SAMP,
+          COVAR_POP,
+          CORR,
+          ARG_MIN,
+          ARG_MAX,
+          STRING_AGG,
+          STRING_AGG_DESC ->
+          Type.BINARY;
       case SUM -> {
         Type arg = argTypes.getFirst();
         yield arg.floating() || arg.wide()

@@ -8,11 +8,27 @@ public enum AggregateFunction {
   SUM,
   MIN,
   MAX,
+  /** Of an integer, as are the next two. */
+  BIT_AND,
+  BIT_OR,
+  BIT_XOR,
+  /** Of a DOUBLE, from exact sums, rounded once. Null for fewer than two rows. */
+  VAR_SAMP,
+  VAR_POP,
+  /** Of two DOUBLEs, over the rows that have both. Null for fewer than two rows. */
+  COVAR_SAMP,
+  COVAR_POP,
+  /** NaN if either argument is constant. */
+  CORR,
+  /** Of a value and a key, the value with the least key; of several, the least. */
+  ARG_MIN,
+  /** The value with the greatest key; of several, the greatest. */
+  ARG_MAX,
   /**
-   * Of two DOUBLEs, the sum of (x - mean x) * (y - mean y), exact and rounded once. Variance,
-   * covariance and correlation follow from it.
+   * Of a VARCHAR, a constant separator and optionally a sort key: the values joined in ascending
+   * order of the key, with null keys last, and then of themselves.
    */
-  CO_MOMENT,
-  /** Of a VARCHAR and a constant separator, the values joined in ascending order. */
-  STRING_AGG
+  STRING_AGG,
+  /** As {@link #STRING_AGG}, with the key descending, or the values if there is no key. */
+  STRING_AGG_DESC
 }

@@ -23,8 +23,15 @@ public interface Accumulator {
           argTypes.getFirst().bytes()
               ? new ExtremeString(function == AggregateFunction.MAX)
               : new ExtremeNumber(function == AggregateFunction.MAX, argTypes.getFirst());
-      case CO_MOMENT -> new CoMoment();
-      case STRING_AGG -> new JoinedStrings();
+      case BIT_AND, BIT_OR, BIT_XOR -> new Bitwise(function);
+      case VAR_SAMP, VAR_POP -> Moments.variance(function == AggregateFunction.VAR_SAMP);
+      case COVAR_SAMP, COVAR_POP -> Moments.covariance(function == AggregateFunction.COVAR_SAMP);
+      case CORR -> Moments.correlation();
+      case ARG_MIN, ARG_MAX ->
+          new ValueAtExtreme(
+              function == AggregateFunction.ARG_MAX, argTypes.get(0), argTypes.get(1));
+      case STRING_AGG, STRING_AGG_DESC ->
+          new JoinedStrings(function == AggregateFunction.STRING_AGG_DESC, argTypes);
     };
   }
 

@@ -6,18 +6,23 @@ import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.StringHeap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * STRING_AGG. Each group has a list of its values, which is sorted when it is read. A state is the
- * separator and then the values, each after its length.
+ * separator and then the values, each after its length. With a sort key, the values are held as
+ * {@link KeyedValues}.
  */
 final class JoinedStrings implements Accumulator {
   private static final int MAX_GROUP_BYTES = 16 << 20;
 
+  private final @Nullable KeyedValues keyed;
+  private final boolean reversed;
   private final ExtremeString separators = new ExtremeString(false);
   private final Scratch scratch = new Scratch();
   private final StateWriter writer = new StateWriter();
@@ -29,6 +34,12 @@ final class JoinedStrings implements Accumulator {
   private int[] links = {};
   private int[] groupBytes = {};
   private int groupsInUse;
+
+  JoinedStrings(boolean descending, List<Type> argTypes) {
+    boolean hasKey = argTypes.size() > 2;
+    keyed = hasKey ? new KeyedValues(argTypes.get(2), descending, Type.VARCHAR) : null;
+    reversed = descending && !hasKey;
+  }
 
   @Override
   public void ensureCapacity(int groups) {
@@ -42,7 +53,10 @@ final class JoinedStrings implements Accumulator {
   @Override
   public void addValues(int[] groups, Column[] args, int count) {
     separators.addStates(groups, args[1], count);
-    StringColumn column = gatherer.flatten(args[0], count);
+    StringColumn column =
+        keyed == null
+            ? gatherer.flatten(args[0], count)
+            : keyed.encode(args[2], true, args[0], count);
     for (int row = 0; row < count; row++) {
       if (!column.isNull(row)) {
         add(groups[row], column.bytes(), column.starts()[row], column.lengths()[row]);
@@ -142,12 +156,16 @@ final class JoinedStrings implements Accumulator {
       for (int link = heads[fromGroup + i]; link != 0; link = links[link - 1]) {
         positions.add(link - 1);
       }
-      positions.sort(ascending);
+      positions.sort(reversed ? ascending.reversed() : ascending);
       for (int k = 0; k < positions.size(); k++) {
         if (k > 0) {
           writer.put(separator, i);
         }
-        writer.put(held, positions.get(k));
+        if (keyed == null) {
+          writer.put(held, positions.get(k));
+        } else {
+          KeyedValues.putStringValue(held, positions.get(k), writer);
+        }
       }
       nulls[i] = positions.isEmpty();
       writer.endRow();

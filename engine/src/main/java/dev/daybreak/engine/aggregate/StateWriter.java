@@ -37,6 +37,11 @@ final class StateWriter {
     used += length;
   }
 
+  /** What the current row has so far. */
+  int rowBytes() {
+    return used - starts[rows];
+  }
+
   void endRow() {
     lengths[rows] = used - starts[rows];
     starts[++rows] = used;

@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -11,18 +12,25 @@ import java.math.BigInteger;
 import java.util.Arrays;
 
 /**
- * The sum of (x - mean x) * (y - mean y). It is {@code (n * sum(xy) - sum(x) * sum(y)) / n}, which
- * loses nothing to cancellation because all three sums are exact. A value that is not finite gives
+ * Variance, covariance and correlation. Each comes from {@code n * sum(xy) - sum(x) * sum(y)},
+ * which loses nothing to cancellation because the sums are exact. A value that is not finite gives
  * NaN.
  */
-final class CoMoment implements Accumulator {
+final class Moments implements Accumulator {
   /** A product has 106 bits, so it needs two more digits than a plain sum. */
   private static final int WINDOW_DIGITS = 8;
 
-  private static final int SUMS = 3;
   private static final int QUOTIENT_BITS = 60;
 
-  // The sums of x, y and xy of group g are at 3g, 3g + 1 and 3g + 2.
+  // A group's sums, in order. A variance needs the first two, a covariance the first three.
+  private static final int X = 0;
+  private static final int XY = 1;
+  private static final int Y = 2;
+  private static final int XX = 3;
+  private static final int YY = 4;
+
+  private final int sumsPerGroup;
+  private final boolean sample;
   private final ExactSums sums = new ExactSums(WINDOW_DIGITS);
   private final ExactValue incoming = new ExactValue();
   private final Scratch scratch = new Scratch();
@@ -30,29 +38,57 @@ final class CoMoment implements Accumulator {
   private final Gatherer gatherer = new Gatherer();
   private long[] counts = {};
 
+  private Moments(int lastSum, boolean sample) {
+    this.sumsPerGroup = lastSum + 1;
+    this.sample = sample;
+  }
+
+  static Moments variance(boolean sample) {
+    return new Moments(XY, sample);
+  }
+
+  static Moments covariance(boolean sample) {
+    return new Moments(Y, sample);
+  }
+
+  static Moments correlation() {
+    return new Moments(YY, false);
+  }
+
   @Override
   public void ensureCapacity(int groups) {
-    sums.ensureCapacity(SUMS * groups);
+    sums.ensureCapacity(sumsPerGroup * groups);
     counts = counts.length < groups ? Arrays.copyOf(counts, groups) : counts;
   }
 
   @Override
   public void addValues(int[] groups, Column[] args, int count) {
     LongColumn xs = (LongColumn) args[0];
-    LongColumn ys = (LongColumn) args[1];
+    LongColumn ys = (LongColumn) args[args.length - 1];
     for (int row = 0; row < count; row++) {
-      if (!xs.isNull(row) && !ys.isNull(row)) {
-        double x = Double.longBitsToDouble(xs.values()[row]);
-        double y = Double.longBitsToDouble(ys.values()[row]);
-        double product = x * y;
-        int first = SUMS * groups[row];
-        counts[groups[row]]++;
-        sums.add(first, x);
-        sums.add(first + 1, y);
-        sums.add(first + 2, product);
-        sums.add(first + 2, Math.fma(x, y, -product));
+      if (xs.isNull(row) || ys.isNull(row)) {
+        continue;
+      }
+      double x = Reals.value(xs.values()[row]);
+      double y = Reals.value(ys.values()[row]);
+      int first = sumsPerGroup * groups[row];
+      counts[groups[row]]++;
+      sums.add(first + X, x);
+      addProduct(first + XY, x, y);
+      if (sumsPerGroup > Y) {
+        sums.add(first + Y, y);
+      }
+      if (sumsPerGroup > YY) {
+        addProduct(first + XX, x, x);
+        addProduct(first + YY, y, y);
       }
     }
+  }
+
+  private void addProduct(int sum, double x, double y) {
+    double product = x * y;
+    sums.add(sum, product);
+    sums.add(sum, Math.fma(x, y, -product));
   }
 
   @Override
@@ -61,9 +97,9 @@ final class CoMoment implements Accumulator {
     for (int row = 0; row < count; row++) {
       if (!column.isNull(row)) {
         int at = column.starts()[row];
-        for (int sum = 0; sum < SUMS; sum++) {
+        for (int sum = 0; sum < sumsPerGroup; sum++) {
           at = incoming.read(column.bytes(), at);
-          sums.add(SUMS * groups[row] + sum, incoming);
+          sums.add(sumsPerGroup * groups[row] + sum, incoming);
         }
         counts[groups[row]] += Bytes.getLong(column.bytes(), at);
       }
@@ -74,15 +110,15 @@ final class CoMoment implements Accumulator {
   public void combine(int[] targets, int[] sources, int count) {
     for (int i = 0; i < count; i++) {
       counts[targets[i]] += counts[sources[i]];
-      for (int sum = 0; sum < SUMS; sum++) {
-        sums.add(SUMS * targets[i] + sum, sums.get(SUMS * sources[i] + sum));
+      for (int sum = 0; sum < sumsPerGroup; sum++) {
+        sums.add(sumsPerGroup * targets[i] + sum, get(sources[i], sum));
       }
     }
   }
 
   @Override
   public void clear(int fromGroup, int toGroup) {
-    sums.clear(SUMS * fromGroup, SUMS * toGroup);
+    sums.clear(sumsPerGroup * fromGroup, sumsPerGroup * toGroup);
     Arrays.fill(counts, fromGroup, toGroup, 0);
   }
 
@@ -90,8 +126,8 @@ final class CoMoment implements Accumulator {
   public Column states(int fromGroup, int count) {
     writer.begin(count);
     for (int group = fromGroup; group < fromGroup + count; group++) {
-      for (int sum = 0; sum < SUMS; sum++) {
-        sums.get(SUMS * group + sum).write(writer);
+      for (int sum = 0; sum < sumsPerGroup; sum++) {
+        get(group, sum).write(writer);
       }
       writer.put(counts[group], Long.BYTES);
       writer.endRow();
@@ -104,24 +140,33 @@ final class CoMoment implements Accumulator {
     long[] values = scratch.values(count);
     boolean[] nulls = scratch.nulls(count);
     for (int i = 0; i < count; i++) {
-      nulls[i] = counts[fromGroup + i] == 0;
-      values[i] = nulls[i] ? 0 : Double.doubleToLongBits(moment(fromGroup + i));
+      nulls[i] = counts[fromGroup + i] < (sample ? 2 : 1);
+      values[i] = nulls[i] ? 0 : Reals.bits(result(fromGroup + i));
     }
     return new LongColumn(values, nulls);
   }
 
-  private double moment(int group) {
+  private double result(int group) {
+    double covariance = covariance(group, X, sumsPerGroup > Y ? Y : X, XY);
+    if (sumsPerGroup <= YY) {
+      return covariance;
+    }
+    double spread = Math.sqrt(covariance(group, X, X, XX)) * Math.sqrt(covariance(group, Y, Y, YY));
+    return spread == 0 ? Double.NaN : Math.clamp(covariance / spread, -1.0, 1.0);
+  }
+
+  private double covariance(int group, int left, int right, int product) {
     BigInteger productOfSums = BigInteger.ONE;
     int productExponent = 0;
-    for (int sum = 0; sum < 2; sum++) {
-      ExactValue value = sums.get(SUMS * group + sum);
+    for (int sum : new int[] {left, right}) {
+      ExactValue value = get(group, sum);
       if (!value.finite()) {
         return Double.NaN;
       }
       productOfSums = productOfSums.multiply(value.unscaled());
       productExponent += value.exponent();
     }
-    ExactValue products = sums.get(SUMS * group + 2);
+    ExactValue products = get(group, product);
     if (!products.finite()) {
       throw new JobException(
           ErrorCode.OVERFLOW,
@@ -135,21 +180,26 @@ final class CoMoment implements Accumulator {
             .multiply(n)
             .shiftLeft(products.exponent() - exponent)
             .subtract(productOfSums.shiftLeft(productExponent - exponent));
-    double moment = quotient(numerator, n, exponent);
+    double covariance =
+        quotient(numerator, n.multiply(sample ? n.subtract(BigInteger.ONE) : n), exponent);
     // Products that underflow are rounded, and must not make a variance negative.
-    return Math.abs(moment) <= counts[group] * Double.MIN_VALUE ? 0 : moment;
+    return Math.abs(covariance) <= 2 * Double.MIN_VALUE ? 0 : covariance;
   }
 
-  /** {@code numerator / n * 2^exponent}, rounded once. */
-  private static double quotient(BigInteger numerator, BigInteger n, int exponent) {
-    int shift = QUOTIENT_BITS + n.bitLength() - numerator.bitLength();
+  /** {@code numerator / divisor * 2^exponent}, rounded once. */
+  private static double quotient(BigInteger numerator, BigInteger divisor, int exponent) {
+    int shift = QUOTIENT_BITS + divisor.bitLength() - numerator.bitLength();
     BigInteger[] divided =
         numerator
             .abs()
             .shiftLeft(Math.max(shift, 0))
-            .divideAndRemainder(n.shiftLeft(Math.max(-shift, 0)));
+            .divideAndRemainder(divisor.shiftLeft(Math.max(-shift, 0)));
     double rounded = (double) (divided[0].longValueExact() | divided[1].signum());
     return numerator.signum() * Math.scalb(rounded, exponent - shift);
+  }
+
+  private ExactValue get(int group, int sum) {
+    return sums.get(sumsPerGroup * group + sum);
   }
 
   @Override

@@ -1,0 +1,122 @@
+package dev.daybreak.engine.aggregate;
+
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.Int128;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.plan.Type;
+
+/**
+ * Writes a key and a value as one string of bytes, which sorts by the key, with null last, and then
+ * by the value. So aggregates that order by one argument can treat both as a single string.
+ *
+ * <p>A number is big-endian, with its sign flipped. In a string key, each zero byte is followed by
+ * 255, and two zeros end it. The last four bytes say where the value starts; a string value is
+ * written as a key is, so they never decide an order.
+ */
+final class KeyedValues {
+  private final Type keyType;
+  private final Type valueType;
+  private final long keyFlip;
+  private final StateWriter writer = new StateWriter();
+  private final Gatherer keyGatherer = new Gatherer();
+  private final Gatherer valueGatherer = new Gatherer();
+  private final Scratch scratch = new Scratch();
+
+  KeyedValues(Type keyType, boolean descending, Type valueType) {
+    this.keyType = keyType;
+    this.valueType = valueType;
+    this.keyFlip = descending ? -1 : 0;
+  }
+
+  /** The result is null where the value is, and where the key is unless null keys are kept. */
+  StringColumn encode(Column keys, boolean keepsNullKeys, Column values, int count) {
+    Column flatKeys = keyType.bytes() ? keyGatherer.flatten(keys, count) : keys;
+    Column flatValues = valueType.bytes() ? valueGatherer.flatten(values, count) : values;
+    boolean[] nulls = scratch.nulls(count);
+    writer.begin(count);
+    for (int row = 0; row < count; row++) {
+      nulls[row] = values.isNull(row) || (keys.isNull(row) && !keepsNullKeys);
+      if (!nulls[row]) {
+        writer.put(keys.isNull(row) ? 1 : 0, 1);
+        put(flatKeys, keyType, row, keyFlip);
+        int valueOffset = writer.rowBytes();
+        put(flatValues, valueType, row, 0);
+        writer.put(valueOffset, Integer.BYTES);
+      }
+      writer.endRow();
+    }
+    return writer.column(nulls);
+  }
+
+  /** The values of what {@link #encode} wrote. */
+  Column values(StringColumn encoded, int count) {
+    if (valueType.bytes()) {
+      writer.begin(count);
+      for (int row = 0; row < count; row++) {
+        if (!encoded.isNull(row)) {
+          putStringValue(encoded, row, writer);
+        }
+        writer.endRow();
+      }
+      return writer.column(encoded.nulls());
+    }
+    long[] low = scratch.values(count);
+    long[] high = scratch.high(count);
+    long excess = 0;
+    for (int row = 0; row < count; row++) {
+      low[row] = 0;
+      high[row] = 0;
+      if (!encoded.isNull(row)) {
+        int at = valueStart(encoded, row);
+        long first = Long.reverseBytes(Bytes.getLong(encoded.bytes(), at)) ^ Long.MIN_VALUE;
+        if (valueType.wide()) {
+          high[row] = first;
+          low[row] = Long.reverseBytes(Bytes.getLong(encoded.bytes(), at + Long.BYTES));
+          excess |= first ^ (low[row] >> 63);
+        } else {
+          low[row] = valueType.floating() ? Reals.ordered(first) : first;
+        }
+      }
+    }
+    return excess == 0
+        ? new LongColumn(low, encoded.nulls())
+        : new WideColumn(high, low, encoded.nulls());
+  }
+
+  /** Appends one row's value, which is a string. */
+  static void putStringValue(StringColumn encoded, int row, StateWriter target) {
+    byte[] bytes = encoded.bytes();
+    int end = encoded.starts()[row] + encoded.lengths()[row] - Integer.BYTES - 2;
+    for (int at = valueStart(encoded, row); at < end; at += bytes[at] == 0 ? 2 : 1) {
+      target.put(bytes[at], 1);
+    }
+  }
+
+  private static int valueStart(StringColumn encoded, int row) {
+    int start = encoded.starts()[row];
+    int offsetAt = start + encoded.lengths()[row] - Integer.BYTES;
+    return start + (int) StateWriter.signed(encoded.bytes(), offsetAt, Integer.BYTES);
+  }
+
+  private void put(Column column, Type type, int row, long flip) {
+    if (column instanceof StringColumn(var bytes, var starts, var lengths, _)) {
+      for (int at = starts[row]; at < starts[row] + lengths[row]; at++) {
+        writer.put((bytes[at] | 0xFF00) ^ flip, bytes[at] == 0 ? 2 : 1);
+      }
+      writer.put(flip, 2);
+      return;
+    }
+    long low = Int128.low(column, row);
+    long first =
+        type.wide() ? Int128.high(column, row) : type.floating() ? Reals.ordered(low) : low;
+    writer.put(Long.reverseBytes(first ^ Long.MIN_VALUE ^ flip), Long.BYTES);
+    if (type.wide()) {
+      writer.put(Long.reverseBytes(low ^ flip), Long.BYTES);
+    }
+  }
+}
