@@ -1,0 +1,208 @@
+package dev.daybreak.sim.faults;
+
+import static dev.daybreak.sim.Timeline.MILLI;
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Event;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One term of one coordinator: the real leader and witness, with their effects simulated. */
+final class Leadership {
+  private static final long TICK = 100 * MILLI;
+
+  final long epoch;
+  private final World world;
+  private final SimCoordinator host;
+  private final Life life;
+  private final Consensus.Group group;
+
+  /** What this coordinator has applied, which stops growing when it is deposed. */
+  private final JobLog replica;
+
+  private final Errands errands;
+  private final Testifier testifier;
+  private final List<Input> inputs = new ArrayList<>();
+  private final Map<Long, Consumer<Verdict>> requests = new HashMap<>();
+  private @Nullable LeaderCore core;
+  private long lastRequest;
+  private boolean stepDue;
+
+  Leadership(World world, SimCoordinator host, Consensus.Group group) {
+    this.world = world;
+    this.host = host;
+    this.group = group;
+    life = host.life;
+    epoch = group.epoch();
+    replica = JobLog.of(group.log.since(0));
+    ObjectStore store = world.store.from(host.name);
+    errands = new Errands(store, Consensus.STATE_URL, new RecipePlanning(world));
+    testifier =
+        new Testifier(
+            new Witness(store, Consensus.STATE_URL),
+            epoch,
+            version -> new Testifier.Evidence(replica.since(version), Map.of()));
+  }
+
+  void begin() {
+    testify(
+        () -> {
+          JobLog log = JobLog.of(replica.since(0));
+          world.promises.tookOver(log);
+          core = new LeaderCore(host.name, epoch, log, world.policy, moment());
+          host.connectedWorkers().forEach(worker -> hear(new Event.WorkerConnected(worker)));
+          tick();
+        });
+  }
+
+  private void after(long micros, Runnable action) {
+    life.after(
+        micros,
+        () -> {
+          if (host.leadership() == this) {
+            action.run();
+          }
+        });
+  }
+
+  private void tick() {
+    boolean supported =
+        epoch == world.consensus.group().epoch() && world.consensus.hasMajority(host);
+    if (!supported && world.chance(0.1)) {
+      host.resign(this, "it has no majority");
+      return;
+    }
+    step();
+    after(TICK, this::tick);
+  }
+
+  private Moment moment() {
+    long now = world.time.now();
+    return new Moment(now, Clients.wallAt(now).plus(host.clockError));
+  }
+
+  void hear(Event event) {
+    take(new Input.FromPool(event));
+  }
+
+  /** Passes on a client's request. A leader that is not ready, or that falls, never answers. */
+  void request(LongFunction<Input> request, Consumer<Verdict> answer) {
+    requests.put(++lastRequest, answer);
+    take(request.apply(lastRequest));
+  }
+
+  private void take(Input input) {
+    if (core == null) {
+      return;
+    }
+    inputs.add(input);
+    if (!stepDue) {
+      stepDue = true;
+      after(world.between(10, 2 * MILLI), this::step);
+    }
+  }
+
+  private void step() {
+    stepDue = false;
+    List<Input> batch = List.copyOf(inputs);
+    inputs.clear();
+    batch.forEach(input -> world.trace(host.name, input));
+    for (Effect effect : requireNonNull(core).step(moment(), batch)) {
+      perform(effect);
+    }
+  }
+
+  @Nullable Reports reports() {
+    return core == null ? null : core.reports();
+  }
+
+  private void perform(Effect effect) {
+    if (!(effect instanceof Effect.Send)) {
+      world.trace(host.name, effect);
+    }
+    switch (effect) {
+      case Effect.Send(String worker, List<ToWorker> messages) -> {
+        messages.forEach(message -> world.promises.sending(replica, worker, message));
+        host.send(worker, epoch, messages);
+      }
+      case Effect.Append(Batch batch) -> world.time.after(world.latency(), () -> append(batch));
+      case Effect.Testify() -> testify(() -> {});
+      case Effect.Run(Errand errand) -> run(errand);
+      case Effect.Answer(long request, Verdict verdict) ->
+          requireNonNull(requests.remove(request), "A request was answered twice").accept(verdict);
+      case Effect.Finished(String job) -> {
+        Reports reports = requireNonNull(reports());
+        world.promises.reported(reports.status(reports.log().get(job)));
+      }
+      case Effect.HandOver(String reason) -> host.resign(this, reason);
+      case Effect.Note _ -> {}
+    }
+  }
+
+  /** An entry that has been sent may be committed though its leader has died. */
+  private void append(Batch batch) {
+    if (epoch != group.epoch()) {
+      return;
+    }
+    if (world.consensus.hasMajority(host) || (!life.alive() && world.chance(0.5))) {
+      group.log.apply(batch);
+      replica.apply(batch);
+      after(world.latency(), () -> take(new Input.Appended()));
+    } else if (life.alive()) {
+      world.time.after(TICK, () -> append(batch));
+    }
+  }
+
+  private void testify(Runnable then) {
+    after(
+        3 * world.latency(),
+        () -> {
+          Testifier.Standing standing;
+          try {
+            standing = testifier.testify();
+          } catch (StoreException e) {
+            retryTestimony(then);
+            return;
+          }
+          world.promises.require(standing != Testifier.Standing.UNSOUND, "Sound logs disagreed");
+          if (standing == Testifier.Standing.DEPOSED) {
+            host.resign(this, "a later leader has testified");
+            return;
+          }
+          long version = testifier.last().position().version();
+          after(
+              world.latency(),
+              () -> {
+                then.run();
+                take(new Input.Witnessed(version));
+              });
+        });
+  }
+
+  private void retryTestimony(Runnable then) {
+    if (world.chance(0.03)) {
+      host.resign(this, "it cannot reach the store");
+    } else {
+      after(TICK, () -> testify(then));
+    }
+  }
+
+  /** An errand's thread goes on after its leader has been deposed, for as long as the process. */
+  private void run(Errand errand) {
+    life.after(
+        2 * world.latency(),
+        () -> {
+          Errand.Result result = errands.run(errand);
+          world.promises.rethrow();
+          after(world.latency(), () -> take(new Input.ErrandDone(errand, result)));
+        });
+  }
+}

@@ -1,0 +1,215 @@
+package dev.daybreak.sim.faults;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Policy;
+import dev.daybreak.worker.control.Command;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The four promises and the invariants behind them, checked at each event that could break one. It
+ * sees what an outsider could: the store, the clients' answers, and what runs on the workers.
+ */
+final class Promises {
+  /** With only these faults nothing that was finished is lost, so nothing may be done twice. */
+  static final Set<Fault> HARMLESS =
+      Set.of(Fault.LEADER_KILLED, Fault.ALL_COORDINATORS_KILLED, Fault.CLOCK_JUMP);
+
+  private final World world;
+  private final Map<String, Change.Submitted> offered = new HashMap<>();
+  private final Map<Integer, String> acknowledged = new TreeMap<>();
+  private final Map<String, JobStatus> ended = new HashMap<>();
+  private final Set<String> published = new HashSet<>();
+  private final Set<String> cancelled = new HashSet<>();
+  private final Map<StageId, BitSet> sealed = new HashMap<>();
+  private final Set<List<Object>> holdersSent = new HashSet<>();
+  private @Nullable Violation first;
+
+  Promises(World world) {
+    this.world = world;
+  }
+
+  void require(boolean holds, String format, Object... arguments) {
+    if (!holds) {
+      first = first != null ? first : new Violation(format.formatted(arguments));
+      throw first;
+    }
+  }
+
+  /** Errands turn whatever is thrown into a result, so a violation inside one is thrown anew. */
+  void rethrow() {
+    if (first != null) {
+      throw first;
+    }
+  }
+
+  // Promises 1 and 2: one complete output, in which every record counts once.
+
+  void published(String url, Store.@Nullable Stored old, Store.Stored object) {
+    String job = requireNonNull(object.owner());
+    require(Arrays.equals(object.bytes(), world.recipe(job).answer()), "%s's output is wrong", job);
+    require(published.add(job), "%s was published twice", job);
+    require(!ended.containsKey(job), "%s was published after it had ended", job);
+    require(
+        old == null || old.etag().equals(requireNonNull(offered.get(job)).replaces()),
+        "%s overwrote another writer's %s",
+        job,
+        url);
+  }
+
+  void summarized(Recipe recipe, int stage, StageSummary summary) {
+    require(
+        Arrays.equals(summary.bucketRows(), recipe.rowsOf(stage)),
+        "Stage %d of job %d has a wrong summary",
+        stage,
+        recipe.number());
+  }
+
+  // Promise 3: an acknowledged job survives, and ends once, for a true reason.
+
+  void offered(Change.Submitted submitted) {
+    offered.put(submitted.job(), submitted);
+  }
+
+  void acknowledged(String job) {
+    String earlier = acknowledged.put(Recipe.numberIn(job), job);
+    require(earlier == null || earlier.equals(job), "One key made %s and %s", earlier + "", job);
+  }
+
+  void refused(Verdict.Refused refusal) {
+    boolean explained =
+        refusal.code() == ErrorCode.OUTPUT_EXISTS
+            ? world.faults.contains(Fault.KEY_TAKEN)
+            : refusal.code() == ErrorCode.LIMIT_EXCEEDED
+                ? world.faults.contains(Fault.SMALL_DISKS)
+                : refusal.code() == ErrorCode.JOB_NOT_FOUND && !world.faults.isEmpty();
+    require(explained, "A submission was refused: %s", refusal);
+  }
+
+  List<String> acknowledgedJobs() {
+    return List.copyOf(acknowledged.values());
+  }
+
+  void tookOver(JobLog log) {
+    acknowledged.values().forEach(job -> require(log.find(job) != null, "%s was lost", job));
+  }
+
+  void cancelling(String job) {
+    cancelled.add(job);
+  }
+
+  void reported(JobStatus status) {
+    String job = status.id();
+    if (!status.state().ended()) {
+      return;
+    }
+    JobStatus earlier = ended.putIfAbsent(job, status);
+    require(
+        earlier == null || earlier.state() == status.state(),
+        "%s ended in two ways, the second being %s",
+        job,
+        status.state());
+    require(
+        published.contains(job) == (status.state() == JobState.SUCCEEDED),
+        "%s is %s, and the store says otherwise",
+        job,
+        status.state());
+    require(
+        status.state() != JobState.CANCELLED || cancelled.contains(job),
+        "Nobody cancelled %s",
+        job);
+    require(
+        status.state() != JobState.FAILED || deserved(status),
+        "%s was blamed for: %s",
+        job,
+        String.valueOf(status.reason()));
+  }
+
+  private boolean deserved(JobStatus failure) {
+    Recipe.Flaw flaw = world.recipe(failure.id()).flaw();
+    return switch (ErrorCode.valueOf(requireNonNull(failure.errorCode()))) {
+      case BAD_DATA -> flaw == Recipe.Flaw.BAD_DATA;
+      case INTERNAL_ERROR -> flaw == Recipe.Flaw.THROWS || flaw == Recipe.Flaw.KILLS_WORKER;
+      case OUTPUT_EXISTS -> world.store.objects.containsKey(failure.output());
+      case UPSTREAM_FAILED ->
+          requireNonNull(offered.get(failure.id())).submission().after().stream()
+              .anyMatch(upstream -> !published.contains(upstream));
+      default -> false;
+    };
+  }
+
+  // Promise 4: every job ends, and leaves nothing behind.
+
+  List<String> unfinished() {
+    return acknowledged.values().stream().filter(job -> !ended.containsKey(job)).toList();
+  }
+
+  long succeeded() {
+    return published.size();
+  }
+
+  // The invariants that can be seen from outside.
+
+  void sending(JobLog committed, String worker, ToWorker message) {
+    if (message instanceof ToWorker.DefineStage define) {
+      LoggedJob job = committed.find(define.stage().job());
+      require(job != null && !job.steps().isEmpty(), "%s runs before it is logged", define.stage());
+    }
+    boolean calm = world.faults.isEmpty() && world.policy.protection() == Policy.Protection.NONE;
+    if (calm && message instanceof ToWorker.Holders(StageId stage, _)) {
+      require(
+          holdersSent.add(List.of(worker, stage)), "%s was sent %s's holders again", worker, stage);
+    }
+    require(
+        !(message instanceof ToWorker.PeersLost) || !HARMLESS.containsAll(world.faults),
+        "A healthy worker was suspected");
+  }
+
+  void started(SimWorker worker, Command.Start start) {
+    require(
+        worker.running.size() <= worker.slots, "%s runs more tasks than it has slots", worker.name);
+    boolean damage = world.faults.contains(Fault.RUN_DELETED);
+    for (long file : filesOf(start)) {
+      require(
+          damage || worker.disk.containsKey(file),
+          "%s holds a slot on %s without its input",
+          start.work().run(),
+          worker.name);
+    }
+  }
+
+  void deleting(SimWorker worker, long file) {
+    for (Command.Start start : worker.running.values()) {
+      require(!filesOf(start).contains(file), "%s deleted a file that a task reads", worker.name);
+    }
+  }
+
+  private static List<Long> filesOf(Command.Start start) {
+    return start.inputs().stream()
+        .flatMap(input -> input.sources().stream())
+        .map(Command.Source::file)
+        .toList();
+  }
+
+  void sealed(RunId run) {
+    BitSet done = sealed.computeIfAbsent(run.stage(), _ -> new BitSet());
+    boolean again = !done.get(run.range().start(), run.range().end()).isEmpty();
+    require(!again || !HARMLESS.containsAll(world.faults), "%s was made again for no loss", run);
+    done.set(run.range().start(), run.range().end());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.daybreak.sim.faults;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+
+/** The command {@code Seeds FIRST COUNT}, which runs many seeds, or traces one if COUNT is 1. */
+public final class Seeds {
+  private Seeds() {}
+
+  public static void main(String[] arguments) {
+    long first = Long.parseLong(arguments[0]);
+    long count = Long.parseLong(arguments[1]);
+    if (count == 1) {
+      System.out.println(Simulation.run(first, System.out::println));
+      return;
+    }
+    LongAdder events = new LongAdder();
+    LongAdder faults = new LongAdder();
+    LongAdder outputs = new LongAdder();
+    LongAdder failed = new LongAdder();
+    LongStream.range(first, first + count)
+        .parallel()
+        .forEach(
+            seed -> {
+              try {
+                Simulation.Outcome outcome = Simulation.run(seed, null);
+                events.add(outcome.events());
+                faults.add(outcome.faults());
+                outputs.add(outcome.jobsSucceeded());
+              } catch (RuntimeException | AssertionError e) {
+                failed.increment();
+                System.out.println("seed " + seed + ": " + e);
+              }
+            });
+    System.out.printf(
+        "%d of %d seeds failed. The rest had %d events, %d faults and %d right outputs.%n",
+        failed.sum(), count, events.sum(), faults.sum(), outputs.sum());
+    System.exit(failed.sum() == 0 ? 0 : 1);
+  }
+}

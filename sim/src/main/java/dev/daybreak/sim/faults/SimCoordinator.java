@@ -1,0 +1,102 @@
+package dev.daybreak.sim.faults;
+
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Event;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator machine: its process, its workers' links, and its term as leader if it has one. */
+final class SimCoordinator {
+  final String name;
+  Life life;
+
+  /** How far its wall clock is from the truth. */
+  Duration clockError = Duration.ZERO;
+
+  private final World world;
+  private final Map<String, Link> links = new TreeMap<>();
+  private @Nullable Leadership leadership;
+
+  SimCoordinator(World world, String name) {
+    this.world = world;
+    this.name = name;
+    life = new Life(world.time);
+  }
+
+  void start() {
+    if (!life.alive()) {
+      life = new Life(world.time);
+    }
+  }
+
+  void kill() {
+    life.end();
+    leadership = null;
+    links.values().forEach(Link::close);
+    links.clear();
+  }
+
+  @Nullable Leadership leadership() {
+    return leadership;
+  }
+
+  boolean leads(long epoch) {
+    return leadership != null && leadership.epoch == epoch;
+  }
+
+  void elected(Consensus.Group group) {
+    leadership = new Leadership(world, this, group);
+    world.trace(name, "is elected in epoch " + leadership.epoch);
+    leadership.begin();
+  }
+
+  void resign(Leadership old, String why) {
+    if (leadership == old) {
+      world.trace(name, "resigns: " + why);
+      leadership = null;
+    }
+  }
+
+  Set<String> connectedWorkers() {
+    return links.keySet();
+  }
+
+  void send(String worker, long epoch, List<ToWorker> messages) {
+    Link link = links.get(worker);
+    if (link != null) {
+      messages.forEach(message -> link.toWorker(epoch, message));
+    }
+  }
+
+  void opened(Link link) {
+    Link old = links.put(link.worker.name, link);
+    if (old != null) {
+      old.close();
+      tell(new Event.WorkerDisconnected(link.worker.name));
+    }
+    tell(new Event.WorkerConnected(link.worker.name));
+  }
+
+  void received(Link link, ToLeader message) {
+    if (links.get(link.worker.name) == link) {
+      tell(new Event.Received(link.worker.name, message));
+    }
+  }
+
+  void closed(Link link) {
+    if (links.remove(link.worker.name, link)) {
+      tell(new Event.WorkerDisconnected(link.worker.name));
+    }
+  }
+
+  private void tell(Event event) {
+    if (leadership != null) {
+      leadership.hear(event);
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package dev.daybreak.sim.faults;
+
+import static dev.daybreak.sim.Timeline.MILLI;
+import static dev.daybreak.sim.Timeline.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.worker.control.Command;
+import dev.daybreak.worker.control.Event;
+import dev.daybreak.worker.control.WorkerControl;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A worker machine: the real control logic, with a simulated disk, slots and sockets. */
+final class SimWorker {
+  private static final long RECONNECT = 300 * MILLI;
+
+  final String name;
+  final int slots;
+  final Map<Long, SimFile> disk = new TreeMap<>();
+  final Map<Long, Command.Start> running = new LinkedHashMap<>();
+  final Map<SimCoordinator, Link> links = new LinkedHashMap<>();
+  Life life;
+  WorkerControl control;
+  boolean powered = true;
+  int slowness = 1;
+  @Nullable ErrorCode diskFault;
+
+  private final World world;
+  private final long diskBytes;
+  private final Transfers transfers;
+  private long incarnation;
+  private long linksOpened;
+  private long newestEpoch;
+
+  SimWorker(World world, String name, int slots, long diskBytes) {
+    this.world = world;
+    this.name = name;
+    this.slots = slots;
+    this.diskBytes = diskBytes;
+    transfers = new Transfers(world, this);
+    life = new Life(world.time);
+    life.end();
+    control = newControl();
+  }
+
+  private WorkerControl newControl() {
+    var peer = new Peer(name, name, 1);
+    return new WorkerControl(
+        new WorkerControl.Identity(peer, ++incarnation, slots, 1L << 30, diskBytes));
+  }
+
+  void start() {
+    if (life.alive()) {
+      return;
+    }
+    world.trace(name, "starts");
+    life = new Life(world.time);
+    control = newControl();
+    powered = true;
+    newestEpoch = 0;
+    disk.values().removeIf(file -> file.run == null);
+    for (Map.Entry<Long, SimFile> entry : List.copyOf(disk.entrySet())) {
+      SimFile file = entry.getValue();
+      RunId run = new RunId(file.stage, requireNonNull(file.run));
+      handle(new Event.Recovered(entry.getKey(), run, file.bytes));
+    }
+    life.after(world.latency(), this::connect);
+    life.every(RECONNECT, this::connect);
+  }
+
+  /** A machine that loses power closes no sockets. */
+  void kill(boolean powerLost) {
+    life.end();
+    powered = !powerLost;
+    running.clear();
+    if (!powerLost) {
+      links.values().forEach(Link::close);
+    }
+    links.clear();
+  }
+
+  private void connect() {
+    List.copyOf(links.values()).forEach(Link::probe);
+    for (SimCoordinator coordinator : world.coordinators) {
+      if (!links.containsKey(coordinator)
+          && coordinator.life.running()
+          && world.network.connects(name, coordinator.name)) {
+        links.put(coordinator, new Link(world, ++linksOpened, this, coordinator));
+      }
+    }
+  }
+
+  void received(Link link, long epoch, ToWorker message) {
+    if (links.get(link.coordinator) != link) {
+      return;
+    }
+    newestEpoch = Math.max(newestEpoch, epoch);
+    var event = new Event.Received(link.number, message);
+    world.trace(name, event);
+    List<Command> commands = control.step(event);
+    world.promises.require(
+        epoch == newestEpoch || commands.isEmpty(), "%s obeyed a deposed leader", name);
+    commands.forEach(this::execute);
+  }
+
+  void closed(Link link) {
+    links.remove(link.coordinator, link);
+    handle(new Event.LinkClosed(link.number));
+  }
+
+  void handle(Event event) {
+    world.trace(name, event);
+    control.step(event).forEach(this::execute);
+  }
+
+  @Nullable SimFile serve(RunId run) {
+    OptionalLong number = control.fileOf(run);
+    SimFile file = number.isPresent() ? disk.get(number.getAsLong()) : null;
+    if (number.isPresent() && file == null) {
+      handle(new Event.FileLost(number.getAsLong()));
+    }
+    return file;
+  }
+
+  private void execute(Command command) {
+    switch (command) {
+      case Command.Send(long number, ToLeader message) ->
+          links.values().stream()
+              .filter(link -> link.number == number)
+              .forEach(link -> link.toLeader(message));
+      case Command.ListRuns list -> transfers.list(list);
+      case Command.Fetch fetch -> transfers.fetch(fetch);
+      case Command.Copy copy -> transfers.copy(copy);
+      case Command.Start start -> begin(start);
+      case Command.Cancel(long task) ->
+          life.after(world.latency(), () -> stop(task, ErrorCode.CANCELLED, 0));
+      case Command.Summarize order -> life.after(world.latency(), () -> summarize(order));
+      case Command.Delete(long file) -> {
+        world.promises.deleting(this, file);
+        disk.remove(file);
+      }
+      case Command.Disconnect _, Command.Prefetch _, Command.ReleaseJob _ -> {}
+    }
+  }
+
+  private void begin(Command.Start start) {
+    running.put(start.work().task(), start);
+    world.promises.started(this, start);
+    Recipe recipe = world.recipe(start.work().run().stage().job());
+    var computation = new Computation(recipe, start, disk, world.store.from(name));
+    long cost = start.work().splits().stream().mapToLong(Split::costMicros).sum();
+    long micros = (long) (slowness * (cost + MILLI) * world.random.nextDouble(0.7, 1.4));
+    if (computation.flaw() == Recipe.Flaw.KILLS_WORKER) {
+      micros = world.between(1, micros);
+    }
+    long taken = micros;
+    life.after(micros, () -> finish(start, computation, taken));
+  }
+
+  private void finish(Command.Start start, Computation computation, long micros) {
+    long task = start.work().task();
+    if (!running.containsKey(task)) {
+      return;
+    }
+    switch (computation.flaw()) {
+      case BAD_DATA -> stop(task, ErrorCode.BAD_DATA, micros);
+      case THROWS -> stop(task, ErrorCode.INTERNAL_ERROR, micros);
+      case KILLS_WORKER -> {
+        world.trace(name, "is killed by its task");
+        kill(false);
+        world.time.after(world.between(100 * MILLI, 10 * SECOND), this::start);
+      }
+      case NONE -> {
+        if (diskFault != null) {
+          stop(task, diskFault, micros);
+        } else {
+          seal(start, computation, micros);
+        }
+      }
+    }
+  }
+
+  private void seal(Command.Start start, Computation computation, long micros) {
+    long task = start.work().task();
+    SimFile run;
+    try {
+      run = computation.run();
+    } catch (Computation.UnreadableFile e) {
+      handle(new Event.FileLost(e.file));
+      stop(task, ErrorCode.CORRUPT_RUN, micros);
+      return;
+    } catch (StoreException e) {
+      stop(task, e.asJobException().code(), micros);
+      return;
+    }
+    running.remove(task);
+    disk.put(start.file(), run);
+    world.promises.sealed(start.work().run());
+    handle(new Event.TaskSealed(task, run.bytes, micros, 0));
+  }
+
+  private void stop(long task, ErrorCode code, long micros) {
+    if (running.remove(task) != null) {
+      handle(new Event.TaskStopped(task, code, "simulated " + code, micros));
+    }
+  }
+
+  private void summarize(Command.Summarize order) {
+    List<StageSummary> parts = new ArrayList<>();
+    for (long number : order.files()) {
+      SimFile file = disk.get(number);
+      if (file == null || file.corrupt) {
+        handle(new Event.SummaryFailed(order.request(), number));
+        return;
+      }
+      parts.add(file.summary());
+    }
+    handle(new Event.Summarized(order.request(), StageSummary.merge(parts)));
+  }
+}

@@ -1,0 +1,120 @@
+package dev.daybreak.sim.faults;
+
+import static dev.daybreak.sim.Timeline.MILLI;
+import static dev.daybreak.sim.Timeline.MINUTE;
+import static dev.daybreak.sim.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: faults for a while, then healing, then a demand that every job ends. */
+public final class Simulation {
+  private static final long TIME_TO_FINISH = 20 * MINUTE;
+  private static final long TIME_TO_CLEAN_UP = MINUTE;
+
+  /**
+   * What a seed that kept the promises did.
+   *
+   * @param fingerprint the same whenever the seed is run again
+   */
+  public record Outcome(long events, int faults, long jobsSucceeded, long fingerprint) {}
+
+  private final World world;
+  private final Clients clients;
+  private final Nemesis nemesis;
+
+  private Simulation(World world) {
+    this.world = world;
+    clients = new Clients(world);
+    nemesis = new Nemesis(world, clients);
+  }
+
+  /**
+   * Runs a seed, and throws if a promise is broken or the logic under test throws.
+   *
+   * @param tracer is given a line for each event
+   */
+  public static Outcome run(long seed, @Nullable Consumer<String> tracer) {
+    return new Simulation(new World(seed, tracer)).run();
+  }
+
+  private Outcome run() {
+    drawFaults();
+    long stormMicros = world.between(2 * SECOND, 20 * SECOND);
+    for (int job = 0, jobs = (int) world.between(1, 12); job < jobs; job++) {
+      world.recipes.add(Recipe.draw(world, job));
+      clients.submitAfter(world.random.nextLong(stormMicros / 2), world.recipes.getLast());
+    }
+    startCluster();
+    int strikes = world.faults.isEmpty() ? 0 : (int) world.between(1, 40);
+    for (int strike = 0; strike < strikes; strike++) {
+      world.time.after(world.random.nextLong(stormMicros), nemesis::strike);
+    }
+    world.time.runUntil(stormMicros, () -> false);
+
+    nemesis.healAllButLasting();
+    boolean finished = await(TIME_TO_FINISH, () -> clients.allAnswered() && allEnded());
+    world.promises.require(finished, "Jobs never ended: %s", world.promises.unfinished());
+
+    nemesis.healLasting();
+    world.promises.require(
+        await(TIME_TO_CLEAN_UP, () -> litter().isEmpty()), "Left behind: %s", litter());
+    return new Outcome(
+        world.time.actionsScheduled(), strikes, world.promises.succeeded(), world.fingerprint());
+  }
+
+  private void drawFaults() {
+    double share = world.pick(List.of(0.0, 0.1, 0.1, 0.2, 0.2, 0.4, 0.4, 1.0));
+    boolean harmless = share == 0 && world.chance(0.7);
+    for (Fault fault : Fault.values()) {
+      if (harmless ? Promises.HARMLESS.contains(fault) : world.chance(share)) {
+        world.faults.add(fault);
+      }
+    }
+    world.trace("!!!", world.faults + " " + world.policy);
+  }
+
+  private void startCluster() {
+    for (int i = 0, count = world.pick(List.of(1, 3, 3, 5)); i < count; i++) {
+      world.coordinators.add(new SimCoordinator(world, "c" + i));
+    }
+    // Any one job fits on one disk, with what it fetches, but all of them together may not.
+    long largest = world.recipes.stream().mapToLong(Recipe::totalBytes).max().orElseThrow();
+    long diskBytes = world.faults.contains(Fault.SMALL_DISKS) ? 3 * largest : 1L << 40;
+    for (int i = 0, count = 1 + world.random.nextInt(7); i < count; i++) {
+      world.workers.add(new SimWorker(world, "w" + i, 1 + world.random.nextInt(4), diskBytes));
+    }
+    world.consensus.start();
+    world.workers.forEach(SimWorker::start);
+  }
+
+  private boolean await(long micros, BooleanSupplier done) {
+    for (long waited = 0; waited < micros; waited += 500 * MILLI) {
+      clients.poll();
+      if (done.getAsBoolean()) {
+        return true;
+      }
+      world.time.runUntil(world.time.now() + 500 * MILLI, () -> false);
+    }
+    return false;
+  }
+
+  private boolean allEnded() {
+    return world.promises.unfinished().isEmpty() && world.consensus.group().log.unfinished() == 0;
+  }
+
+  private List<String> litter() {
+    List<String> litter = new ArrayList<>();
+    for (SimWorker worker : world.workers) {
+      if (!worker.control.isEmpty() || !worker.disk.isEmpty()) {
+        litter.add(worker.disk.size() + " files and the state of " + worker.name);
+      }
+    }
+    world.store.uploads.forEach(
+        (id, upload) -> litter.add("upload " + id + " of " + upload.owner()));
+    return litter;
+  }
+}

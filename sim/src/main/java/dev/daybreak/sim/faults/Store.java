@@ -1,0 +1,191 @@
+package dev.daybreak.sim.faults;
+
+import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectContent;
+import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.store.StoreException.Kind;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An object store with S3's conditional writes and multipart uploads. */
+final class Store {
+  record Stored(byte[] bytes, String etag, @Nullable String owner) {}
+
+  record OpenUpload(String url, String owner, Map<Integer, byte[]> parts) {}
+
+  final NavigableMap<String, Stored> objects = new TreeMap<>();
+  final Map<String, OpenUpload> uploads = new TreeMap<>();
+
+  /** The chance that a call fails, before or after it has taken effect. */
+  double flakiness;
+
+  private final World world;
+  private long versions;
+
+  Store(World world) {
+    this.world = world;
+  }
+
+  /** The store as one machine reaches it. */
+  ObjectStore from(String machine) {
+    return new Client(machine);
+  }
+
+  String write(String url, byte[] bytes, Condition condition, @Nullable String owner) {
+    Stored old = objects.get(url);
+    boolean allowed =
+        switch (condition) {
+          case Condition.Always() -> true;
+          case Condition.IfAbsent() -> old == null;
+          case Condition.IfMatch(String etag) -> old != null && old.etag.equals(etag);
+        };
+    if (!allowed) {
+      throw new StoreException(Kind.CONDITION_FAILED, url + " is taken");
+    }
+    Stored stored = new Stored(bytes, "v" + ++versions, owner);
+    objects.put(url, stored);
+    if (owner != null) {
+      world.promises.published(url, old, stored);
+    }
+    return stored.etag;
+  }
+
+  private OpenUpload open(String id) {
+    OpenUpload upload = uploads.get(id);
+    if (upload == null) {
+      throw new StoreException(Kind.UPLOAD_GONE, "No upload " + id);
+    }
+    return upload;
+  }
+
+  private static String etagOf(byte[] part) {
+    return Integer.toHexString(Arrays.hashCode(part));
+  }
+
+  private void complete(String id, List<String> etags, Condition condition) {
+    OpenUpload upload = open(id);
+    var whole = new ByteArrayOutputStream();
+    for (int number = 1; number <= etags.size(); number++) {
+      byte[] part = upload.parts.get(number);
+      if (part == null || !etagOf(part).equals(etags.get(number - 1))) {
+        throw new StoreException(Kind.UPLOAD_GONE, "Upload " + id + " lacks part " + number);
+      }
+      whole.writeBytes(part);
+    }
+    write(upload.url, whole.toByteArray(), condition, upload.owner);
+    uploads.remove(id);
+  }
+
+  private final class Client implements ObjectStore {
+    private final String machine;
+
+    Client(String machine) {
+      this.machine = machine;
+    }
+
+    private <T> T call(Supplier<T> effect) {
+      if (!world.network.passes(machine, Network.STORE) || fails()) {
+        throw new StoreException(Kind.TRY_AGAIN, "The store did not answer");
+      }
+      T result = effect.get();
+      if (fails()) {
+        throw new StoreException(Kind.DOUBTFUL, "The store's reply was lost");
+      }
+      return result;
+    }
+
+    private boolean fails() {
+      return flakiness > 0 && world.chance(flakiness);
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folderUrl, int limit) {
+      return call(
+          () ->
+              objects.subMap(folderUrl, folderUrl + Character.MAX_VALUE).entrySet().stream()
+                  .limit(limit)
+                  .map(e -> new ObjectInfo(e.getKey(), 0, e.getValue().etag, null))
+                  .toList());
+    }
+
+    @Override
+    public Optional<ObjectInfo> head(String url) {
+      return call(
+          () ->
+              Optional.ofNullable(objects.get(url))
+                  .map(found -> new ObjectInfo(url, found.bytes.length, found.etag, found.owner)));
+    }
+
+    @Override
+    public Optional<ObjectContent> get(String url) {
+      return call(
+          () ->
+              Optional.ofNullable(objects.get(url))
+                  .map(found -> new ObjectContent(found.bytes, found.etag)));
+    }
+
+    @Override
+    public void read(String url, String etag, long offset, byte[] into, int at, int length) {
+      throw new UnsupportedOperationException("Simulated tasks compute their input");
+    }
+
+    @Override
+    public String put(String url, byte[] content, Condition condition) {
+      return call(() -> write(url, content, condition, null));
+    }
+
+    @Override
+    public void delete(String url) {
+      call(() -> objects.keySet().remove(url));
+    }
+
+    @Override
+    public String createUpload(String url, String owner) {
+      return call(
+          () -> {
+            String id = "u" + ++versions;
+            uploads.put(id, new OpenUpload(url, owner, new TreeMap<>()));
+            return id;
+          });
+    }
+
+    @Override
+    public String uploadPart(String url, String id, int number, List<ByteBuffer> content) {
+      byte[] part = content.getFirst().array();
+      return call(
+          () -> {
+            open(id).parts.put(number, part);
+            return etagOf(part);
+          });
+    }
+
+    @Override
+    public void completeUpload(String url, String id, List<String> etags, Condition condition) {
+      call(
+          () -> {
+            complete(id, etags, condition);
+            return id;
+          });
+    }
+
+    @Override
+    public void abortUpload(String url, String id) {
+      call(() -> uploads.keySet().remove(id));
+    }
+
+    @Override
+    public List<String> listUploads(String url) {
+      return call(() -> uploads.keySet().stream().filter(id -> open(id).url.equals(url)).toList());
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.daybreak.sim.faults;
+
+import static dev.daybreak.sim.Timeline.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.worker.control.Command;
+import dev.daybreak.worker.control.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** One worker's requests to its peers. Each gets an answer, a refusal or a timeout. */
+final class Transfers {
+  private static final long TIMEOUT = 3 * SECOND;
+
+  private final World world;
+  private final SimWorker self;
+
+  Transfers(World world, SimWorker self) {
+    this.world = world;
+    this.self = self;
+  }
+
+  void list(Command.ListRuns list) {
+    ask(
+        list.peer(),
+        new Event.ListFailed(list.request()),
+        peer -> {
+          List<Range> held = peer.control.heldRuns(list.stage());
+          return () -> self.handle(new Event.Listed(list.request(), held));
+        });
+  }
+
+  void fetch(Command.Fetch fetch) {
+    SimFile blocks = new SimFile(fetch.stage(), null);
+    transfer(
+        fetch.file(), fetch.peer(), blocks, fetch.ranges(), fetch.fromBucket(), fetch.toBucket());
+  }
+
+  void copy(Command.Copy copy) {
+    Range range = copy.run().range();
+    SimFile run = new SimFile(copy.run().stage(), range);
+    transfer(copy.file(), copy.peer(), run, List.of(range), 0, Recipe.KEYS);
+  }
+
+  private void transfer(long file, Peer from, SimFile into, List<Range> ranges, int low, int high) {
+    ask(
+        from,
+        new Event.FetchFailed(file),
+        peer -> {
+          List<Range> missing = new ArrayList<>();
+          List<Range> corrupt = new ArrayList<>();
+          for (Range range : ranges) {
+            SimFile run = peer.serve(new RunId(into.stage, range));
+            if (run == null || run.corrupt) {
+              (run == null ? missing : corrupt).add(range);
+              continue;
+            }
+            long[] rows = new long[Recipe.KEYS];
+            Recipe.add(requireNonNull(run.rows.get(range)), low, high, rows);
+            into.rows.put(range, rows);
+            into.results.addAll(run.results);
+            into.bytes += run.bytes * (high - low) / Recipe.KEYS;
+          }
+          return () -> store(file, into, missing, corrupt);
+        });
+  }
+
+  private void store(long file, SimFile content, List<Range> missing, List<Range> corrupt) {
+    ErrorCode fault = self.diskFault;
+    if (fault != null) {
+      self.handle(new Event.StoreFailed(file, fault, "The disk took nothing"));
+      return;
+    }
+    boolean whole = content.run == null || !content.rows.isEmpty();
+    self.disk.put(file, whole ? content : new SimFile(content.stage, null));
+    self.handle(new Event.Fetched(file, content.bytes, missing, corrupt));
+  }
+
+  /** The server's function gives what the asker does when the answer reaches it. */
+  private void ask(Peer address, Event failure, Function<SimWorker, Runnable> server) {
+    SimWorker peer = world.worker(address.name());
+    Life asker = self.life;
+    AtomicBoolean open = new AtomicBoolean(true);
+    Runnable fail = () -> self.handle(failure);
+    BiConsumer<Long, Runnable> end =
+        (micros, outcome) ->
+            asker.after(
+                micros,
+                () -> {
+                  if (open.getAndSet(false)) {
+                    outcome.run();
+                  }
+                });
+    end.accept(TIMEOUT, fail);
+    world.time.after(
+        world.latency(),
+        () -> {
+          if (!world.network.connects(self.name, peer.name)) {
+            return;
+          }
+          if (peer.life.alive()) {
+            peer.life.run(() -> end.accept(world.latency() * peer.slowness, server.apply(peer)));
+          } else if (peer.powered) {
+            end.accept(world.latency(), fail);
+          }
+        });
+  }
+}

@@ -1,0 +1,80 @@
+package dev.daybreak.sim.faults;
+
+import static dev.daybreak.sim.Timeline.MILLI;
+import static dev.daybreak.sim.Timeline.SECOND;
+
+import dev.daybreak.scheduler.Policy;
+import dev.daybreak.sim.Timeline;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's cluster, clock and dice. Everything random comes from here, in a fixed order. */
+final class World {
+  final Timeline time = new Timeline();
+  final SplittableRandom random;
+  final Set<Fault> faults = EnumSet.noneOf(Fault.class);
+  final Network network = new Network();
+  final Store store = new Store(this);
+  final Promises promises = new Promises(this);
+  final Consensus consensus = new Consensus(this);
+  final List<SimWorker> workers = new ArrayList<>();
+  final List<SimCoordinator> coordinators = new ArrayList<>();
+  final List<Recipe> recipes = new ArrayList<>();
+  final Policy policy;
+
+  private final @Nullable Consumer<String> tracer;
+  private long fingerprint;
+
+  World(long seed, @Nullable Consumer<String> tracer) {
+    this.random = new SplittableRandom(seed);
+    this.tracer = tracer;
+    policy =
+        Policy.DEFAULT
+            .withProtection(pick(List.of(Policy.Protection.values())))
+            .withPullEarly(chance(0.3))
+            .withCrewSpread(pick(List.of(0.5, 2.0, Double.POSITIVE_INFINITY)));
+  }
+
+  boolean chance(double probability) {
+    return random.nextDouble() < probability;
+  }
+
+  <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** Spread evenly over the orders of magnitude between the two. */
+  long between(long least, long most) {
+    return (long) (least * StrictMath.pow((double) most / least, random.nextDouble()));
+  }
+
+  /** A network's or a disk's delay: mostly brief, now and then long enough to reorder things. */
+  long latency() {
+    return chance(0.01) ? between(10 * MILLI, 150 * MILLI) : between(100, 3 * MILLI);
+  }
+
+  SimWorker worker(String name) {
+    return workers.stream().filter(worker -> worker.name.equals(name)).findAny().orElseThrow();
+  }
+
+  Recipe recipe(String output) {
+    return recipes.get(Recipe.numberIn(output));
+  }
+
+  void trace(String who, Object what) {
+    fingerprint = 31 * (31 * fingerprint + time.now()) + who.hashCode();
+    if (tracer != null) {
+      tracer.accept("%10.6f %-3s %s".formatted((double) time.now() / SECOND, who, what));
+    }
+  }
+
+  /** Differs between two runs unless the same things happened at the same times. */
+  long fingerprint() {
+    return fingerprint;
+  }
+}

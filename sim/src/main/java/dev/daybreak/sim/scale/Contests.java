@@ -1,0 +1,164 @@
+package dev.daybreak.sim.scale;
+
+import static dev.daybreak.sim.Timeline.HOUR;
+import java.util.List;
+import java.util.function.LongFunction;
+import static dev.daybreak.sim.Timeline.MINUTE;
+import dev.daybreak.scheduler.Policy;
+import static dev.daybreak.sim.Timeline.SECOND;
+import java.util.stream.Stream;
+import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
+
+/** The command {@code Contests NAME SEEDS}, which runs one contest and prints its table. */
+public final class Contests {
+  private static final int WORKERS = 600;
+  private static final int SLOTS = 8;
+  private static final double LOSSES_PER_HOUR = 0.01;
+  private static final Policy ALL_WORKERS = Policy.DEFAULT.withCrewSpread(Double.POSITIVE_INFINITY);
+
+  private Contests() {}
+
+  public static void main(String[] arguments) {
+    int seeds = Integer.parseInt(arguments[1]);
+    switch (arguments[0]) {
+      case "losses" -> losses(seeds);
+      case "crews" -> crews(seeds);
+      case "barriers" -> barriers(seeds);
+      case "small" -> smallPool(seeds);
+      case "sharing" -> sharing(seeds);
+      case "night" -> fullNight(seeds, List.of(WORKERS));
+      case "sizes" -> fullNight(seeds, List.of(1000, 10_000));
+      default ->
+          throw new IllegalArgumentException(
+              "The contests are losses, crews, barriers, small, sharing, night and sizes.");
+    }
+  }
+
+  private static Scenario night(long seed, int workers, long arrivalMicros) {
+    return Scenario.of(seed, workers, SLOTS, Workloads.night(seed, 1, arrivalMicros)).losing(LOSSES_PER_HOUR);
+  }
+
+  private static void losses(int seeds) {
+    record Result(double longerPercent, double rackPercent, double network, double aborted) {}
+    LongFunction<Scenario> clean = seed -> Scenario.of(seed, WORKERS, SLOTS, List.of(Workloads.fiveHourJob()));
+    UnaryOperator<Scenario> steady = scenario -> scenario.losing(LOSSES_PER_HOUR);
+    UnaryOperator<Scenario> rack = scenario -> steady.apply(scenario).losingRack(270 * MINUTE, 30);
+    // No design is faster than one with no losses and no copies.
+    double fastest = ModelPool.run(clean.apply(1).with(Policy.DEFAULT.withProtection(Policy.Protection.NONE))).makespanMicros;
+    ToDoubleFunction<Long> longer = micros -> 100 * (micros / fastest - 1);
+    var table =
+        new Table<Result>("A five-hour job on 600 workers that fail at 1% an hour", seeds)
+            .column("Longer by, %", "%.1f", Result::longerPercent)
+            .column("With a late rack of 30 too, %", "%.1f", Result::rackPercent)
+            .column("Network bytes per byte written", "%.2f", Result::network)
+            .column("Aborted", "%.0f", Result::aborted);
+    for (Policy.Protection protection : Policy.Protection.values()) {
+      table.row(
+          "Copies: " + protection,
+          seed -> {
+            Scenario scenario = clean.apply(seed).with(Policy.DEFAULT.withProtection(protection));
+            Night night = Night.run(steady.apply(scenario));
+            return new Result(
+                longer.applyAsDouble(night.tally().makespanMicros),
+                longer.applyAsDouble(ModelPool.run(rack.apply(scenario)).makespanMicros),
+                night.networkPerByteWritten(),
+                0);
+          });
+    }
+    table.row(
+        "Spark's policy",
+        seed -> {
+          SparkModel.Result spark = SparkModel.run(steady.apply(clean.apply(seed)));
+          return new Result(
+              longer.applyAsDouble(spark.makespanMicros()),
+              longer.applyAsDouble(SparkModel.run(rack.apply(clean.apply(seed))).makespanMicros()),
+              Double.NaN,
+              spark.aborted() ? 1 : 0);
+        });
+  }
+
+  private static Table<Night> nights(String title, int seeds) {
+    return new Table<Night>(title, seeds)
+        .column("Makespan / packed", "%.3f", Night::overPacked)
+        .column("Redone, %", "%.2f", Night::percentRedone)
+        .column("Idle with work ready, %", "%.2f", n -> n.percentOfSlotTime(n.tally().starvedMicros))
+        .column("Network per byte written", "%.2f", Night::networkPerByteWritten);
+  }
+
+  private static void crews(int seeds) {
+    var table =
+        nights("Crews, on the full night", seeds)
+            .column("Jobs touched by a loss", "%.1f", Night::jobsTouchedByLoss)
+            .column("Small jobs' slowdown", "%.1f", Night::smallJobSlowdown);
+    table.row("Crews", seed -> Night.run(night(seed, WORKERS, HOUR / 2)));
+    table.row("All workers", seed -> Night.run(night(seed, WORKERS, HOUR / 2).with(ALL_WORKERS)));
+  }
+
+  private static void barriers(int seeds) {
+    var table =
+        nights("When consumers fetch: 60 workers, a tenth of the night", seeds)
+            .column("Slots held waiting, %", "%.2f", n -> n.percentOfSlotTime(n.tally().slotTime.waiting()));
+    for (double network : List.of(1250e6, 50e6)) {
+      LongFunction<Scenario> base = seed -> Scenario.of(seed, 60, SLOTS, Workloads.night(seed, 0.1, MINUTE));
+      String speed = "%.0f MB/s, ".formatted(network / 1e6);
+      table.row(speed + "in the slot", seed -> Night.run(base.apply(seed).withNetwork(network, true)));
+      table.row(speed + "before the slot", seed -> Night.run(base.apply(seed).withNetwork(network, false)));
+      table.row(
+          speed + "before the barrier",
+          seed -> Night.run(base.apply(seed).withNetwork(network, false).with(Policy.DEFAULT.withPullEarly(true))));
+    }
+  }
+
+  private static void smallPool(int seeds) {
+    var table =
+        nights("The benchmark night's shape, on 8 workers of 2 slots", seeds)
+            .column("Splits in a task", "%.1f", n -> (double) n.tally().splits / n.tally().tasks)
+            .column("Small jobs' slowdown", "%.1f", Night::smallJobSlowdown);
+    LongFunction<Scenario> burst = seed -> Scenario.of(seed, 8, 2, Workloads.benchmarkNight(seed, 170 * SECOND, 4 * SECOND));
+    UnaryOperator<Scenario> losing =
+        scenario ->
+            scenario.withFaults(
+                Stream.of(50, 70, 85)
+                    .map(at -> new Scenario.Loss((long) scenario.packedMicros() * at / 100, at % 8, false, 2 * SECOND))
+                    .toList(),
+                List.of());
+    table.row("Crews", seed -> Night.run(burst.apply(seed)));
+    table.row("All workers", seed -> Night.run(burst.apply(seed).with(ALL_WORKERS)));
+    table.row("Crews, three losses", seed -> Night.run(losing.apply(burst.apply(seed))));
+    table.row("All workers, three losses", seed -> Night.run(losing.apply(burst.apply(seed).with(ALL_WORKERS))));
+    table.row(
+        "Two minutes long, arrivals spread",
+        seed -> Night.run(Scenario.of(seed, 8, 2, Workloads.benchmarkNight(seed, 1900 * SECOND, 100 * SECOND))));
+  }
+
+  private static void sharing(int seeds) {
+    new Table<Night>("Deadlines that can all be met with 15% to spare, on 60 workers", seeds)
+        .column("Deadlines missed", "%.0f", Night::deadlinesMissed)
+        .column("Makespan / packed", "%.3f", Night::overPacked)
+        .row("Half of the jobs have one", seed -> Night.run(Sharing.deadlines(seed)));
+    var table =
+        new Table<Double>("One team's job beside another team's flood", seeds)
+            .column("The job's share of the slots until it ends, % (50 is fair)", "%.1f", share -> 100 * share);
+    table.row("Small jobs", seed -> Sharing.shareUnderFlood(seed, false));
+    table.row("Small jobs with early deadlines", seed -> Sharing.shareUnderFlood(seed, true));
+  }
+
+  private static void fullNight(int seeds, List<Integer> pools) {
+    var table =
+        nights("The full night, losing 1% of workers an hour and one leader", seeds)
+            .column("Hours", "%.2f", n -> n.seconds() / 3600)
+            .column("Forecast's error half-way, %", "%.1f", Night::halfWayForecastErrorPercent)
+            .column("Failover, s", "%.1f", n -> (double) n.tally().failoverMicros.getFirst() / SECOND)
+            .column("Scheduler busy, %", "%.2f", Night::percentLeaderBusy)
+            .column("Longest step, ms", "%.0f", n -> n.tally().longestStepNanos / 1e6);
+    for (int workers : pools) {
+      table.row(
+          workers + " workers",
+          seed -> {
+            Scenario night = night(seed, workers, MINUTE);
+            return Night.run(night.withFaults(night.losses(), List.of((long) night.packedMicros() / 3)));
+          });
+    }
+  }
+}

@@ -1,0 +1,315 @@
+package dev.daybreak.sim.scale;
+
+import java.util.ArrayList;
+import dev.daybreak.scheduler.Event;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import static dev.daybreak.sim.Timeline.MILLI;
+import java.util.Map;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import static dev.daybreak.sim.Timeline.SECOND;
+import java.util.Set;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.sim.Timeline;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * A worker reduced to its queues: slots, a network card each way, and the runs that it holds. It
+ * speaks the real protocol, but a task's fetches are one transfer instead of one for each holder.
+ */
+final class ModelWorker {
+  private static final long TASK_OVERHEAD = MILLI;
+
+  /** With more holders than this, no one's network card limits a fetch. */
+  private static final int FEW_HOLDERS = 16;
+
+  private static final class Task {
+    final ToWorker.RunTask order;
+    final ModelStage stage;
+    boolean gathered;
+    boolean lacking;
+    long startedAt = -1;
+    long waitMicros;
+
+    /** The part of its input that it has yet to fetch. */
+    double unfetched = 1;
+
+    Task(ToWorker.RunTask order, ModelStage stage) {
+      this.order = order;
+      this.stage = stage;
+    }
+  }
+
+  private record Pulled(int fromBucket, int toBucket, double part) {}
+
+  final Peer peer;
+  boolean alive = true;
+  private final ModelPool pool;
+  private final Timeline time;
+  private final Scenario scenario;
+  private final Map<Long, Task> tasks = new LinkedHashMap<>();
+  private final Map<StageId, Set<Range>> runs = new LinkedHashMap<>();
+  private final Map<ModelStage, Pulled> pulled = new HashMap<>();
+  private int running;
+  private int poolSize;
+  private long receivingUntil;
+  private long sendingUntil;
+
+  ModelWorker(ModelPool pool, String name) {
+    this.pool = pool;
+    time = pool.time;
+    scenario = pool.scenario;
+    peer = new Peer(name, name, 1);
+  }
+
+  void receive(ToWorker message) {
+    switch (message) {
+      case ToWorker.Lead _ -> register();
+      case ToWorker.Ping ping -> {
+        poolSize = ping.poolSize();
+        tell(new ToLeader.Heartbeat(ping.number(), ModelPool.AMPLE_DISK));
+      }
+      case ToWorker.RunTask order -> accept(order);
+      case ToWorker.Holders _ -> tasks.values().stream().filter(task -> task.lacking).toList().forEach(this::gather);
+      case ToWorker.TakeBack(long id) -> giveBack(id, false);
+      case ToWorker.CancelTask(long id) -> giveBack(id, true);
+      case ToWorker.Summarize order ->
+          tell(new ToLeader.Summarized(order.request(), StageSummary.of(new long[0], new long[0])));
+      case ToWorker.CopyRuns order -> copy(order);
+      case ToWorker.PullEarly order -> pull(order);
+      case ToWorker.DropRuns(List<RunId> dropped) -> dropped.forEach(this::drop);
+      case ToWorker.DropJob(String job) -> dropJob(job);
+      case ToWorker.DefineStage _, ToWorker.PeersLost _, ToWorker.Drained _ -> {}
+    }
+  }
+
+  private void tell(ToLeader message) {
+    pool.leader.hear(new Event.Received(peer.name(), message));
+  }
+
+  private void after(long micros, Runnable action) {
+    time.after(
+        micros,
+        () -> {
+          if (alive) {
+            action.run();
+          }
+        });
+  }
+
+  private void register() {
+    List<ToLeader.HeldRuns> held = new ArrayList<>();
+    runs.forEach(
+        (id, ranges) ->
+            held.add(
+                new ToLeader.HeldRuns(
+                    id,
+                    ranges.stream().map(r -> new ToLeader.HeldRun(r, pool.stage(id).bytes(r))).toList())));
+    List<ToLeader.HeldTask> underWay =
+        tasks.values().stream()
+            .map(t -> new ToLeader.HeldTask(t.order.task(), t.order.run(), t.startedAt >= 0))
+            .toList();
+    List<String> jobs = runs.keySet().stream().map(StageId::job).distinct().toList();
+    tell(new ToLeader.Register(peer, 1, scenario.slots(), 1L << 34, ModelPool.AMPLE_DISK, poolSize, jobs, held, underWay));
+    tasks.values().stream().filter(task -> task.lacking).toList().forEach(this::gather);
+  }
+
+  private void accept(ToWorker.RunTask order) {
+    Task task = new Task(order, pool.stage(order.run().stage()));
+    tasks.put(order.task(), task);
+    if (task.stage.number == 0) {
+      task.gathered = true;
+      startWhatFits();
+      return;
+    }
+    Pulled early = pulled.get(inputOf(task));
+    Range buckets = order.run().range();
+    if (early != null && early.fromBucket <= buckets.start() && buckets.end() <= early.toBucket) {
+      task.unfetched -= early.part;
+    }
+    gather(task);
+  }
+
+  private ModelStage inputOf(Task task) {
+    return pool.stage(task.stage.job.id(), task.stage.number - 1);
+  }
+
+  /** What is lost before the fetch ends is taken to be still unfetched. */
+  private void gather(Task task) {
+    task.lacking = false;
+    ModelStage input = inputOf(task);
+    after(
+        scenario.fetchHoldsSlot() ? 0 : fetchMicros(task),
+        () -> {
+          if (!tasks.containsKey(task.order.task())) {
+            return;
+          }
+          List<Range> gaps = input.gaps();
+          task.gathered = gaps.isEmpty();
+          task.lacking = !gaps.isEmpty();
+          if (task.lacking) {
+            task.unfetched = gaps.stream().mapToDouble(Range::size).sum() / input.spec.splits();
+            StageId id = new StageId(input.job.id(), input.number, "");
+            tell(new ToLeader.InputsMissing(task.order.task(), id, gaps, List.copyOf(input.deadHolders)));
+          }
+          startWhatFits();
+        });
+  }
+
+  private long fetchMicros(Task task) {
+    double share = (double) task.order.run().range().size() / task.stage.spec.splits();
+    return fetch(inputOf(task), share * task.unfetched);
+  }
+
+  /** Books the network for a part of every run of a stage, and returns how long that takes. */
+  private long fetch(ModelStage input, double part) {
+    long total = input.spec.outputBytes();
+    double remote = part * Math.max(0, total - input.bytesHeld.getOrDefault(this, 0L));
+    long micros = receive(remote);
+    if (remote > 0 && input.bytesHeld.size() <= FEW_HOLDERS) {
+      List<ModelWorker> holders = input.bytesHeld.keySet().stream().filter(h -> h != this).toList();
+      double held = holders.stream().mapToLong(h -> input.bytesHeld.getOrDefault(h, 0L)).sum();
+      for (ModelWorker holder : holders) {
+        micros = Math.max(micros, holder.send(remote * input.bytesHeld.getOrDefault(holder, 0L) / held));
+      }
+    }
+    return micros;
+  }
+
+  private long receive(double bytes) {
+    if (bytes == 0) {
+      return 0;
+    }
+    pool.tally.networkBytes += (long) bytes;
+    receivingUntil = Math.max(receivingUntil, time.now()) + wireMicros(bytes);
+    return receivingUntil - time.now() + 4 * ModelPool.LATENCY;
+  }
+
+  private long send(double bytes) {
+    sendingUntil = Math.max(sendingUntil, time.now()) + wireMicros(bytes);
+    return sendingUntil - time.now();
+  }
+
+  private long wireMicros(double bytes) {
+    return (long) (bytes / scenario.networkBytesPerSecond() * SECOND);
+  }
+
+  private void startWhatFits() {
+    while (running < scenario.slots()) {
+      Task best = null;
+      for (Task task : tasks.values()) {
+        if (task.gathered && task.startedAt < 0 && (best == null || task.order.priority() < best.order.priority())) {
+          best = task;
+        }
+      }
+      if (best == null) {
+        return;
+      }
+      start(best);
+    }
+  }
+
+  private void start(Task task) {
+    running++;
+    task.startedAt = time.now();
+    tell(new ToLeader.TaskStarted(task.order.task()));
+    ModelStage stage = task.stage;
+    task.waitMicros = scenario.fetchHoldsSlot() && stage.number > 0 ? fetchMicros(task) : 0;
+    Range range = task.order.run().range();
+    double micros = TASK_OVERHEAD + task.waitMicros;
+    for (int split = range.start(); split < range.end(); split++) {
+      micros += stage.spec.micros(split) * scenario.luck(stage.job.id(), stage.number, split);
+    }
+    after((long) micros, () -> finish(task));
+  }
+
+  private void finish(Task task) {
+    if (tasks.remove(task.order.task()) == null) {
+      return;
+    }
+    running--;
+    RunId run = task.order.run();
+    hold(run);
+    pool.tally.tasks++;
+    pool.tally.splits += run.range().size();
+    long micros = time.now() - task.startedAt;
+    tell(new ToLeader.TaskFinished(task.order.task(), micros, task.waitMicros, task.stage.bytes(run.range())));
+    startWhatFits();
+  }
+
+  private void giveBack(long id, boolean evenIfStarted) {
+    Task task = tasks.get(id);
+    if (task != null && (evenIfStarted || task.startedAt < 0)) {
+      tasks.remove(id);
+      running -= task.startedAt < 0 ? 0 : 1;
+      tell(new ToLeader.TaskReturned(id, task.startedAt < 0 ? 0 : time.now() - task.startedAt));
+      startWhatFits();
+    }
+  }
+
+  private void copy(ToWorker.CopyRuns order) {
+    ModelWorker from = pool.worker(order.from().name());
+    long bytes = order.runs().stream().mapToLong(run -> pool.stage(run.stage()).bytes(run.range())).sum();
+    pool.tally.copiedBytes += bytes;
+    after(
+        Math.max(receive((double) bytes), from.send((double) bytes)),
+        () -> {
+          List<RunId> copied = order.runs().stream().filter(from::holds).toList();
+          copied.forEach(this::hold);
+          tell(new ToLeader.RunsCopied(order.request(), copied));
+        });
+  }
+
+  private void pull(ToWorker.PullEarly order) {
+    ModelStage stage = pool.stage(order.stage());
+    int buckets = stage.plan.program().sink().buckets();
+    double done = 1 - stage.gaps().stream().mapToDouble(Range::size).sum() / stage.spec.splits();
+    Pulled before = pulled.getOrDefault(stage, new Pulled(0, 0, 0));
+    boolean same = before.fromBucket == order.fromBucket() && before.toBucket == order.toBucket();
+    double more = Math.max(0, done - (same ? before.part : 0));
+    fetch(stage, more * (order.toBucket() - order.fromBucket()) / buckets);
+    pulled.put(stage, new Pulled(order.fromBucket(), order.toBucket(), done));
+  }
+
+  private boolean holds(RunId run) {
+    return alive && runs.getOrDefault(run.stage(), Set.of()).contains(run.range());
+  }
+
+  private void hold(RunId run) {
+    if (runs.computeIfAbsent(run.stage(), _ -> new LinkedHashSet<>()).add(run.range())) {
+      pool.stage(run.stage()).count(this, run.range(), 1);
+    }
+  }
+
+  private void drop(RunId run) {
+    if (holds(run)) {
+      requireNonNull(runs.get(run.stage())).remove(run.range());
+      pool.stage(run.stage()).count(this, run.range(), -1);
+    }
+  }
+
+  private void dropJob(String job) {
+    runs.keySet().removeIf(stage -> stage.job().equals(job));
+    tasks.values().stream()
+        .filter(task -> task.stage.job.id().equals(job))
+        .toList()
+        .forEach(task -> giveBack(task.order.task(), true));
+  }
+
+  void die() {
+    alive = false;
+    runs.forEach(
+        (id, ranges) -> {
+          ModelStage stage = pool.stage(id);
+          stage.deadHolders.add(peer.name());
+          ranges.forEach(range -> stage.count(this, range, -1));
+        });
+  }
+}

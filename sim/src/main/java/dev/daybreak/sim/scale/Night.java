@@ -1,0 +1,77 @@
+package dev.daybreak.sim.scale;
+
+import java.util.Comparator;
+import java.util.List;
+import static dev.daybreak.sim.Timeline.SECOND;
+import static java.util.Objects.requireNonNull;
+
+/** A scenario that has been run, and the figures that the contests compare. */
+record Night(Scenario scenario, Tally tally) {
+  static Night run(Scenario scenario) {
+    return new Night(scenario, ModelPool.run(scenario));
+  }
+
+  double seconds() {
+    return (double) tally.makespanMicros / SECOND;
+  }
+
+  /** The makespan over the jobs' work divided by the slots. */
+  double overPacked() {
+    return tally.makespanMicros / scenario.packedMicros();
+  }
+
+  double percentOfSlotTime(long micros) {
+    return 100.0 * micros / tally.makespanMicros / (scenario.workers() * scenario.slots());
+  }
+
+  double percentRedone() {
+    return percentOfSlotTime(tally.slotTime.recomputed() + tally.slotTime.discarded());
+  }
+
+  /** The bytes that crossed the network, over those that stages wrote for others. */
+  double networkPerByteWritten() {
+    long written =
+        scenario.jobs().stream()
+            .flatMap(job -> job.stages().stream())
+            .mapToLong(JobSpec.StageSpec::outputBytes)
+            .sum();
+    return (double) tally.networkBytes / written;
+  }
+
+  double jobsTouchedByLoss() {
+    return tally.jobsTouched.stream().mapToInt(Integer::intValue).average().orElse(0);
+  }
+
+  /** The 95th percentile, over the smaller 70% of jobs, of their time over that on an empty pool. */
+  double smallJobSlowdown() {
+    List<JobSpec> small =
+        scenario.jobs().stream()
+            .sorted(Comparator.comparingLong(JobSpec::totalMicros))
+            .limit(scenario.jobs().size() * 7L / 10)
+            .toList();
+    double[] slowdowns =
+        small.stream().mapToDouble(job -> (double) tally.latency(job) / aloneMicros(job)).sorted().toArray();
+    return slowdowns[(int) (slowdowns.length * 0.95)];
+  }
+
+  private long aloneMicros(JobSpec job) {
+    List<JobSpec> alone = List.of(job.submittedAt(0));
+    return ModelPool.run(Scenario.of(scenario.seed(), scenario.workers(), scenario.slots(), alone)).makespanMicros;
+  }
+
+  double halfWayForecastErrorPercent() {
+    long forecast = requireNonNull(tally.forecasts.floorEntry(tally.makespanMicros / 2)).getValue();
+    return 100.0 * Math.abs(forecast - tally.makespanMicros) / tally.makespanMicros;
+  }
+
+  long deadlinesMissed() {
+    return scenario.jobs().stream()
+        .filter(job -> job.deadlineMicros() instanceof Long due && job.submitMicros() + tally.latency(job) > due)
+        .count();
+  }
+
+  /** The scheduler's real time, as a part of the simulated night. */
+  double percentLeaderBusy() {
+    return tally.schedulerNanos / 10.0 / tally.makespanMicros;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.daybreak.sim.scale;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import static dev.daybreak.sim.Timeline.HOUR;
+import java.util.stream.IntStream;
+import java.util.List;
+import static dev.daybreak.sim.Timeline.MINUTE;
+import dev.daybreak.scheduler.Policy;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/**
+ * A pool, its jobs and its misfortunes.
+ *
+ * @param networkBytesPerSecond of each worker, each way
+ * @param fetchHoldsSlot models consumers that fetch inside their slots, as most engines' do
+ */
+record Scenario(
+    long seed,
+    int workers,
+    int slots,
+    double networkBytesPerSecond,
+    Policy policy,
+    boolean fetchHoldsSlot,
+    List<JobSpec> jobs,
+    List<Loss> losses,
+    List<Long> leaderDeaths) {
+
+  /**
+   * A machine goes for good, with its disk, and an empty one takes its place.
+   *
+   * @param silent whether it goes without closing its sockets
+   */
+  record Loss(long micros, int place, boolean silent, long replacedAfterMicros) {}
+
+  static Scenario of(long seed, int workers, int slots, List<JobSpec> jobs) {
+    return new Scenario(seed, workers, slots, 1.25e9, Policy.DEFAULT, false, jobs, List.of(), List.of());
+  }
+
+  Scenario with(Policy other) {
+    return new Scenario(seed, workers, slots, networkBytesPerSecond, other, fetchHoldsSlot, jobs, losses, leaderDeaths);
+  }
+
+  Scenario withNetwork(double bytesPerSecond, boolean inSlot) {
+    return new Scenario(seed, workers, slots, bytesPerSecond, policy, inSlot, jobs, losses, leaderDeaths);
+  }
+
+  Scenario withFaults(List<Loss> machines, List<Long> leaders) {
+    return new Scenario(seed, workers, slots, networkBytesPerSecond, policy, fetchHoldsSlot, jobs, machines, leaders);
+  }
+
+  /** Machines go silent at random, at this rate each, and are replaced two minutes later. */
+  Scenario losing(double perWorkerHour) {
+    var random = new SplittableRandom(~seed);
+    double meanGap = HOUR / (perWorkerHour * workers);
+    List<Loss> drawn = new ArrayList<>();
+    for (double at = 0; at < 24 * HOUR; ) {
+      at -= meanGap * StrictMath.log(1 - random.nextDouble());
+      drawn.add(new Loss((long) at, random.nextInt(workers), true, 2 * MINUTE));
+    }
+    return withFaults(drawn, leaderDeaths);
+  }
+
+  /** Also loses this many neighbours at once. */
+  Scenario losingRack(long micros, int size) {
+    int first = new SplittableRandom(seed).nextInt(workers / size) * size;
+    Stream<Loss> rack =
+        IntStream.range(first, first + size).mapToObj(place -> new Loss(micros, place, true, 2 * MINUTE));
+    return withFaults(
+        Stream.concat(losses.stream(), rack).sorted(Comparator.comparingLong(Loss::micros)).toList(),
+        leaderDeaths);
+  }
+
+  /** How much longer or shorter than its mean a split is, whichever policy runs it. */
+  double luck(String job, int stage, int split) {
+    return new SplittableRandom(seed + 1_000_003L * (31L * job.hashCode() + stage) + split).nextDouble(0.8, 1.2);
+  }
+
+  /** The jobs' work divided by the pool's slots. */
+  double packedMicros() {
+    return (double) jobs.stream().mapToLong(JobSpec::totalMicros).sum() / (workers * slots);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.daybreak.sim.scale;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import dev.daybreak.scheduler.SlotTime;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
+
+/** What a modelled night measured. Times are simulated, but for the scheduler's own. */
+final class Tally {
+  final Map<String, Long> finishedMicros = new LinkedHashMap<>();
+  long makespanMicros;
+  long networkBytes;
+  long copiedBytes;
+  long tasks;
+  long splits;
+  long messages;
+  long schedulerNanos;
+  long longestStepNanos;
+  SlotTime slotTime = SlotTime.NONE;
+  long starvedMicros;
+
+  /** For each loss, the number of jobs that lost a task or a needed run. */
+  final List<Integer> jobsTouched = new ArrayList<>();
+
+  /** For each leader's death, the time until the next task was handed out. */
+  final List<Long> failoverMicros = new ArrayList<>();
+
+  /** By the time at which it was made, the forecast of the night's end. */
+  final NavigableMap<Long, Long> forecasts = new TreeMap<>();
+
+  long latency(JobSpec job) {
+    return requireNonNull(finishedMicros.get(job.id())) - job.submitMicros();
+  }
+}
