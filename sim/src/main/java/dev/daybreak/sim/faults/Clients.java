@@ -6,6 +6,10 @@ import static dev.daybreak.sim.Timeline.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.leader.Input;
+import dev.daybreak.coordinator.leader.Reports;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Verdict;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,10 @@ package dev.daybreak.sim.faults;
 import static dev.daybreak.sim.Timeline.MILLI;
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.witness.Generation;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Witness;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

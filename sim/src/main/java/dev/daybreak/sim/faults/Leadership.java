@@ -3,6 +3,18 @@ package dev.daybreak.sim.faults;
 import static dev.daybreak.sim.Timeline.MILLI;
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.coordinator.leader.Effect;
+import dev.daybreak.coordinator.leader.Errand;
+import dev.daybreak.coordinator.leader.Errands;
+import dev.daybreak.coordinator.leader.Input;
+import dev.daybreak.coordinator.leader.LeaderCore;
+import dev.daybreak.coordinator.leader.Moment;
+import dev.daybreak.coordinator.leader.Reports;
+import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.coordinator.witness.Testifier;
+import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.storage.store.ObjectStore;

@@ -4,6 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.RunId;

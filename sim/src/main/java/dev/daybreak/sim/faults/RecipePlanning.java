@@ -4,6 +4,7 @@ import static dev.daybreak.sim.Timeline.MILLI;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
@@ -19,6 +20,7 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.sim.faults.Recipe.Operator;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +44,7 @@ final class RecipePlanning implements Planning, Stager {
   }
 
   @Override
-  public Query compile(Submission submission) {
+  public Query compile(Submission submission, Instant submittedAt) {
     var select = new Select(NOTHING, List.of(), List.of(submission.sql()), List.of(), 0);
     return new Query(select, Map.of(), OutputFormat.CSV);
   }
@@ -95,7 +97,9 @@ final class RecipePlanning implements Planning, Stager {
         stages.add(stage);
         int splits = stage.splits().size();
         inputs.put(
-            index, new Remainder.Input(index, List.of(), BY_KEY, splits, stage.maxRange(), 0));
+            index,
+            new Remainder.Input(
+                index, List.of(), BY_KEY, splits, stage.maxRange(), 0, List.of(), false));
       } else {
         stillRead.addAll(operator.reads());
         laterMicros += operator.micros();

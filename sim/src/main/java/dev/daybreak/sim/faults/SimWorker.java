@@ -203,7 +203,8 @@ final class SimWorker {
       stop(task, ErrorCode.CORRUPT_RUN, micros);
       return;
     } catch (StoreException e) {
-      stop(task, e.asJobException().code(), micros);
+      boolean gone = e.kind() == StoreException.Kind.UPLOAD_GONE;
+      stop(task, gone ? ErrorCode.UPLOAD_GONE : ErrorCode.STORE_UNAVAILABLE, micros);
       return;
     }
     running.remove(task);

@@ -1,14 +1,15 @@
 package dev.daybreak.sim.scale;
 
 import static dev.daybreak.sim.Timeline.HOUR;
+import static dev.daybreak.sim.Timeline.MINUTE;
+import static dev.daybreak.sim.Timeline.SECOND;
+
+import dev.daybreak.scheduler.Policy;
 import java.util.List;
 import java.util.function.LongFunction;
-import static dev.daybreak.sim.Timeline.MINUTE;
-import dev.daybreak.scheduler.Policy;
-import static dev.daybreak.sim.Timeline.SECOND;
-import java.util.stream.Stream;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The command {@code Contests NAME SEEDS}, which runs one contest and prints its table. */
 public final class Contests {
@@ -36,16 +37,20 @@ public final class Contests {
   }
 
   private static Scenario night(long seed, int workers, long arrivalMicros) {
-    return Scenario.of(seed, workers, SLOTS, Workloads.night(seed, 1, arrivalMicros)).losing(LOSSES_PER_HOUR);
+    return Scenario.of(seed, workers, SLOTS, Workloads.night(seed, 1, arrivalMicros))
+        .losing(LOSSES_PER_HOUR);
   }
 
   private static void losses(int seeds) {
     record Result(double longerPercent, double rackPercent, double network, double aborted) {}
-    LongFunction<Scenario> clean = seed -> Scenario.of(seed, WORKERS, SLOTS, List.of(Workloads.fiveHourJob()));
+    LongFunction<Scenario> clean =
+        seed -> Scenario.of(seed, WORKERS, SLOTS, List.of(Workloads.fiveHourJob()));
     UnaryOperator<Scenario> steady = scenario -> scenario.losing(LOSSES_PER_HOUR);
     UnaryOperator<Scenario> rack = scenario -> steady.apply(scenario).losingRack(270 * MINUTE, 30);
     // No design is faster than one with no losses and no copies.
-    double fastest = ModelPool.run(clean.apply(1).with(Policy.DEFAULT.withProtection(Policy.Protection.NONE))).makespanMicros;
+    double fastest =
+        ModelPool.run(clean.apply(1).with(Policy.DEFAULT.withProtection(Policy.Protection.NONE)))
+            .makespanMicros;
     ToDoubleFunction<Long> longer = micros -> 100 * (micros / fastest - 1);
     var table =
         new Table<Result>("A five-hour job on 600 workers that fail at 1% an hour", seeds)
@@ -82,7 +87,8 @@ public final class Contests {
     return new Table<Night>(title, seeds)
         .column("Makespan / packed", "%.3f", Night::overPacked)
         .column("Redone, %", "%.2f", Night::percentRedone)
-        .column("Idle with work ready, %", "%.2f", n -> n.percentOfSlotTime(n.tally().starvedMicros))
+        .column(
+            "Idle with work ready, %", "%.2f", n -> n.percentOfSlotTime(n.tally().starvedMicros))
         .column("Network per byte written", "%.2f", Night::networkPerByteWritten);
   }
 
@@ -98,15 +104,25 @@ public final class Contests {
   private static void barriers(int seeds) {
     var table =
         nights("When consumers fetch: 60 workers, a tenth of the night", seeds)
-            .column("Slots held waiting, %", "%.2f", n -> n.percentOfSlotTime(n.tally().slotTime.waiting()));
+            .column(
+                "Slots held waiting, %",
+                "%.2f", n -> n.percentOfSlotTime(n.tally().slotTime.waiting()));
     for (double network : List.of(1250e6, 50e6)) {
-      LongFunction<Scenario> base = seed -> Scenario.of(seed, 60, SLOTS, Workloads.night(seed, 0.1, MINUTE));
+      LongFunction<Scenario> base =
+          seed -> Scenario.of(seed, 60, SLOTS, Workloads.night(seed, 0.1, MINUTE));
       String speed = "%.0f MB/s, ".formatted(network / 1e6);
-      table.row(speed + "in the slot", seed -> Night.run(base.apply(seed).withNetwork(network, true)));
-      table.row(speed + "before the slot", seed -> Night.run(base.apply(seed).withNetwork(network, false)));
+      table.row(
+          speed + "in the slot", seed -> Night.run(base.apply(seed).withNetwork(network, true)));
+      table.row(
+          speed + "before the slot",
+          seed -> Night.run(base.apply(seed).withNetwork(network, false)));
       table.row(
           speed + "before the barrier",
-          seed -> Night.run(base.apply(seed).withNetwork(network, false).with(Policy.DEFAULT.withPullEarly(true))));
+          seed ->
+              Night.run(
+                  base.apply(seed)
+                      .withNetwork(network, false)
+                      .with(Policy.DEFAULT.withPullEarly(true))));
     }
   }
 
@@ -115,21 +131,33 @@ public final class Contests {
         nights("The benchmark night's shape, on 8 workers of 2 slots", seeds)
             .column("Splits in a task", "%.1f", n -> (double) n.tally().splits / n.tally().tasks)
             .column("Small jobs' slowdown", "%.1f", Night::smallJobSlowdown);
-    LongFunction<Scenario> burst = seed -> Scenario.of(seed, 8, 2, Workloads.benchmarkNight(seed, 170 * SECOND, 4 * SECOND));
+    LongFunction<Scenario> burst =
+        seed -> Scenario.of(seed, 8, 2, Workloads.benchmarkNight(seed, 170 * SECOND, 4 * SECOND));
     UnaryOperator<Scenario> losing =
         scenario ->
             scenario.withFaults(
                 Stream.of(50, 70, 85)
-                    .map(at -> new Scenario.Loss((long) scenario.packedMicros() * at / 100, at % 8, false, 2 * SECOND))
+                    .map(
+                        at ->
+                            new Scenario.Loss(
+                                (long) scenario.packedMicros() * at / 100,
+                                at % 8,
+                                false,
+                                2 * SECOND))
                     .toList(),
                 List.of());
     table.row("Crews", seed -> Night.run(burst.apply(seed)));
     table.row("All workers", seed -> Night.run(burst.apply(seed).with(ALL_WORKERS)));
     table.row("Crews, three losses", seed -> Night.run(losing.apply(burst.apply(seed))));
-    table.row("All workers, three losses", seed -> Night.run(losing.apply(burst.apply(seed).with(ALL_WORKERS))));
+    table.row(
+        "All workers, three losses",
+        seed -> Night.run(losing.apply(burst.apply(seed).with(ALL_WORKERS))));
     table.row(
         "Two minutes long, arrivals spread",
-        seed -> Night.run(Scenario.of(seed, 8, 2, Workloads.benchmarkNight(seed, 1900 * SECOND, 100 * SECOND))));
+        seed ->
+            Night.run(
+                Scenario.of(
+                    seed, 8, 2, Workloads.benchmarkNight(seed, 1900 * SECOND, 100 * SECOND))));
   }
 
   private static void sharing(int seeds) {
@@ -139,7 +167,9 @@ public final class Contests {
         .row("Half of the jobs have one", seed -> Night.run(Sharing.deadlines(seed)));
     var table =
         new Table<Double>("One team's job beside another team's flood", seeds)
-            .column("The job's share of the slots until it ends, % (50 is fair)", "%.1f", share -> 100 * share);
+            .column(
+                "The job's share of the slots until it ends, % (50 is fair)",
+                "%.1f", share -> 100 * share);
     table.row("Small jobs", seed -> Sharing.shareUnderFlood(seed, false));
     table.row("Small jobs with early deadlines", seed -> Sharing.shareUnderFlood(seed, true));
   }
@@ -149,7 +179,8 @@ public final class Contests {
         nights("The full night, losing 1% of workers an hour and one leader", seeds)
             .column("Hours", "%.2f", n -> n.seconds() / 3600)
             .column("Forecast's error half-way, %", "%.1f", Night::halfWayForecastErrorPercent)
-            .column("Failover, s", "%.1f", n -> (double) n.tally().failoverMicros.getFirst() / SECOND)
+            .column(
+                "Failover, s", "%.1f", n -> (double) n.tally().failoverMicros.getFirst() / SECOND)
             .column("Scheduler busy, %", "%.2f", Night::percentLeaderBusy)
             .column("Longest step, ms", "%.0f", n -> n.tally().longestStepNanos / 1e6);
     for (int workers : pools) {
@@ -157,7 +188,8 @@ public final class Contests {
           workers + " workers",
           seed -> {
             Scenario night = night(seed, workers, MINUTE);
-            return Night.run(night.withFaults(night.losses(), List.of((long) night.packedMicros() / 3)));
+            return Night.run(
+                night.withFaults(night.losses(), List.of((long) night.packedMicros() / 3)));
           });
     }
   }

@@ -1,15 +1,15 @@
 package dev.daybreak.sim.scale;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import dev.daybreak.plan.Node;
-import org.jspecify.annotations.Nullable;
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job as a chain of stages, each of which reads all of the one before.
@@ -79,7 +79,8 @@ record JobSpec(
         long bytes = input.outputBytes() / spec.splits;
         slices = List.of(new Slice(0, number - 1, split, split + 1, 0, input.splits, false, bytes));
       }
-      splits.add(new Split(List.of(), slices, 1, (long) (spec.micros(split) * estimateError), null));
+      splits.add(
+          new Split(List.of(), slices, 1, (long) (spec.micros(split) * estimateError), null));
     }
     int buckets = number + 1 < stages.size() ? stages.get(number + 1).splits : 1;
     Program program = new Program(NOTHING, new Sink.Hash(List.of(), buckets), Map.of());

@@ -1,21 +1,22 @@
 package dev.daybreak.sim.scale;
 
-import java.util.ArrayList;
+import static dev.daybreak.sim.Timeline.MILLI;
+import static dev.daybreak.sim.Timeline.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Command;
 import dev.daybreak.scheduler.Event;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import static dev.daybreak.sim.Timeline.MILLI;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.daybreak.scheduler.PoolView;
-import static dev.daybreak.sim.Timeline.SECOND;
 import dev.daybreak.scheduler.Scheduler;
 import dev.daybreak.sim.Timeline;
-import dev.daybreak.protocol.ToWorker;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Hosts the real scheduler, and stands in for the job log and the stager with fixed delays. */
 final class ModelLeader {

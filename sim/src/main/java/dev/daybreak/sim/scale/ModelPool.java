@@ -1,16 +1,17 @@
 package dev.daybreak.sim.scale;
 
-import java.util.ArrayList;
-import dev.daybreak.scheduler.Event;
 import static dev.daybreak.sim.Timeline.HOUR;
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.scheduler.Event;
+import dev.daybreak.sim.Timeline;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import dev.daybreak.protocol.StageId;
-import dev.daybreak.sim.Timeline;
-import dev.daybreak.protocol.ToLeader;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.IntStream;
 
 /** Runs a scenario. */
 final class ModelPool {

@@ -1,12 +1,12 @@
 package dev.daybreak.sim.scale;
 
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.daybreak.protocol.Range;
-import dev.daybreak.plan.stage.Stage;
 
 /** The truth about one stage: which of its splits some live machine holds. */
 final class ModelStage {

@@ -1,24 +1,25 @@
 package dev.daybreak.sim.scale;
 
-import java.util.ArrayList;
+import static dev.daybreak.sim.Timeline.MILLI;
+import static dev.daybreak.sim.Timeline.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
+import dev.daybreak.sim.Timeline;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import static dev.daybreak.sim.Timeline.MILLI;
 import java.util.Map;
-import dev.daybreak.protocol.Peer;
-import dev.daybreak.protocol.Range;
-import dev.daybreak.protocol.RunId;
-import static dev.daybreak.sim.Timeline.SECOND;
 import java.util.Set;
-import dev.daybreak.protocol.StageId;
-import dev.daybreak.plan.stage.StageSummary;
-import dev.daybreak.sim.Timeline;
-import dev.daybreak.protocol.ToLeader;
-import dev.daybreak.protocol.ToWorker;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A worker reduced to its queues: slots, a network card each way, and the runs that it holds. It
@@ -77,7 +78,8 @@ final class ModelWorker {
         tell(new ToLeader.Heartbeat(ping.number(), ModelPool.AMPLE_DISK));
       }
       case ToWorker.RunTask order -> accept(order);
-      case ToWorker.Holders _ -> tasks.values().stream().filter(task -> task.lacking).toList().forEach(this::gather);
+      case ToWorker.Holders _ ->
+          tasks.values().stream().filter(task -> task.lacking).toList().forEach(this::gather);
       case ToWorker.TakeBack(long id) -> giveBack(id, false);
       case ToWorker.CancelTask(long id) -> giveBack(id, true);
       case ToWorker.Summarize order ->
@@ -111,13 +113,25 @@ final class ModelWorker {
             held.add(
                 new ToLeader.HeldRuns(
                     id,
-                    ranges.stream().map(r -> new ToLeader.HeldRun(r, pool.stage(id).bytes(r))).toList())));
+                    ranges.stream()
+                        .map(r -> new ToLeader.HeldRun(r, pool.stage(id).bytes(r)))
+                        .toList())));
     List<ToLeader.HeldTask> underWay =
         tasks.values().stream()
             .map(t -> new ToLeader.HeldTask(t.order.task(), t.order.run(), t.startedAt >= 0))
             .toList();
     List<String> jobs = runs.keySet().stream().map(StageId::job).distinct().toList();
-    tell(new ToLeader.Register(peer, 1, scenario.slots(), 1L << 34, ModelPool.AMPLE_DISK, poolSize, jobs, held, underWay));
+    tell(
+        new ToLeader.Register(
+            peer,
+            1,
+            scenario.slots(),
+            1L << 34,
+            ModelPool.AMPLE_DISK,
+            poolSize,
+            jobs,
+            held,
+            underWay));
     tasks.values().stream().filter(task -> task.lacking).toList().forEach(this::gather);
   }
 
@@ -157,7 +171,9 @@ final class ModelWorker {
           if (task.lacking) {
             task.unfetched = gaps.stream().mapToDouble(Range::size).sum() / input.spec.splits();
             StageId id = new StageId(input.job.id(), input.number, "");
-            tell(new ToLeader.InputsMissing(task.order.task(), id, gaps, List.copyOf(input.deadHolders)));
+            tell(
+                new ToLeader.InputsMissing(
+                    task.order.task(), id, gaps, List.copyOf(input.deadHolders)));
           }
           startWhatFits();
         });
@@ -177,7 +193,8 @@ final class ModelWorker {
       List<ModelWorker> holders = input.bytesHeld.keySet().stream().filter(h -> h != this).toList();
       double held = holders.stream().mapToLong(h -> input.bytesHeld.getOrDefault(h, 0L)).sum();
       for (ModelWorker holder : holders) {
-        micros = Math.max(micros, holder.send(remote * input.bytesHeld.getOrDefault(holder, 0L) / held));
+        micros =
+            Math.max(micros, holder.send(remote * input.bytesHeld.getOrDefault(holder, 0L) / held));
       }
     }
     return micros;
@@ -205,7 +222,9 @@ final class ModelWorker {
     while (running < scenario.slots()) {
       Task best = null;
       for (Task task : tasks.values()) {
-        if (task.gathered && task.startedAt < 0 && (best == null || task.order.priority() < best.order.priority())) {
+        if (task.gathered
+            && task.startedAt < 0
+            && (best == null || task.order.priority() < best.order.priority())) {
           best = task;
         }
       }
@@ -240,7 +259,9 @@ final class ModelWorker {
     pool.tally.tasks++;
     pool.tally.splits += run.range().size();
     long micros = time.now() - task.startedAt;
-    tell(new ToLeader.TaskFinished(task.order.task(), micros, task.waitMicros, task.stage.bytes(run.range())));
+    tell(
+        new ToLeader.TaskFinished(
+            task.order.task(), micros, task.waitMicros, task.stage.bytes(run.range())));
     startWhatFits();
   }
 
@@ -256,7 +277,8 @@ final class ModelWorker {
 
   private void copy(ToWorker.CopyRuns order) {
     ModelWorker from = pool.worker(order.from().name());
-    long bytes = order.runs().stream().mapToLong(run -> pool.stage(run.stage()).bytes(run.range())).sum();
+    long bytes =
+        order.runs().stream().mapToLong(run -> pool.stage(run.stage()).bytes(run.range())).sum();
     pool.tally.copiedBytes += bytes;
     after(
         Math.max(receive((double) bytes), from.send((double) bytes)),

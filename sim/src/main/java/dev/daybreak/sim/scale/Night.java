@@ -1,9 +1,10 @@
 package dev.daybreak.sim.scale;
 
-import java.util.Comparator;
-import java.util.List;
 import static dev.daybreak.sim.Timeline.SECOND;
 import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
 
 /** A scenario that has been run, and the figures that the contests compare. */
 record Night(Scenario scenario, Tally tally) {
@@ -42,7 +43,9 @@ record Night(Scenario scenario, Tally tally) {
     return tally.jobsTouched.stream().mapToInt(Integer::intValue).average().orElse(0);
   }
 
-  /** The 95th percentile, over the smaller 70% of jobs, of their time over that on an empty pool. */
+  /**
+   * The 95th percentile, over the smaller 70% of jobs, of their time over that on an empty pool.
+   */
   double smallJobSlowdown() {
     List<JobSpec> small =
         scenario.jobs().stream()
@@ -50,13 +53,17 @@ record Night(Scenario scenario, Tally tally) {
             .limit(scenario.jobs().size() * 7L / 10)
             .toList();
     double[] slowdowns =
-        small.stream().mapToDouble(job -> (double) tally.latency(job) / aloneMicros(job)).sorted().toArray();
+        small.stream()
+            .mapToDouble(job -> (double) tally.latency(job) / aloneMicros(job))
+            .sorted()
+            .toArray();
     return slowdowns[(int) (slowdowns.length * 0.95)];
   }
 
   private long aloneMicros(JobSpec job) {
     List<JobSpec> alone = List.of(job.submittedAt(0));
-    return ModelPool.run(Scenario.of(scenario.seed(), scenario.workers(), scenario.slots(), alone)).makespanMicros;
+    return ModelPool.run(Scenario.of(scenario.seed(), scenario.workers(), scenario.slots(), alone))
+        .makespanMicros;
   }
 
   double halfWayForecastErrorPercent() {
@@ -66,7 +73,10 @@ record Night(Scenario scenario, Tally tally) {
 
   long deadlinesMissed() {
     return scenario.jobs().stream()
-        .filter(job -> job.deadlineMicros() instanceof Long due && job.submitMicros() + tally.latency(job) > due)
+        .filter(
+            job ->
+                job.deadlineMicros() instanceof Long due
+                    && job.submitMicros() + tally.latency(job) > due)
         .count();
   }
 

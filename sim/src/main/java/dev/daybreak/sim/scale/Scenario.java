@@ -1,13 +1,14 @@
 package dev.daybreak.sim.scale;
 
+import static dev.daybreak.sim.Timeline.HOUR;
+import static dev.daybreak.sim.Timeline.MINUTE;
+
+import dev.daybreak.scheduler.Policy;
 import java.util.ArrayList;
 import java.util.Comparator;
-import static dev.daybreak.sim.Timeline.HOUR;
-import java.util.stream.IntStream;
 import java.util.List;
-import static dev.daybreak.sim.Timeline.MINUTE;
-import dev.daybreak.scheduler.Policy;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,19 +36,39 @@ record Scenario(
   record Loss(long micros, int place, boolean silent, long replacedAfterMicros) {}
 
   static Scenario of(long seed, int workers, int slots, List<JobSpec> jobs) {
-    return new Scenario(seed, workers, slots, 1.25e9, Policy.DEFAULT, false, jobs, List.of(), List.of());
+    return new Scenario(
+        seed, workers, slots, 1.25e9, Policy.DEFAULT, false, jobs, List.of(), List.of());
   }
 
   Scenario with(Policy other) {
-    return new Scenario(seed, workers, slots, networkBytesPerSecond, other, fetchHoldsSlot, jobs, losses, leaderDeaths);
+    return new Scenario(
+        seed,
+        workers,
+        slots,
+        networkBytesPerSecond,
+        other,
+        fetchHoldsSlot,
+        jobs,
+        losses,
+        leaderDeaths);
   }
 
   Scenario withNetwork(double bytesPerSecond, boolean inSlot) {
-    return new Scenario(seed, workers, slots, bytesPerSecond, policy, inSlot, jobs, losses, leaderDeaths);
+    return new Scenario(
+        seed, workers, slots, bytesPerSecond, policy, inSlot, jobs, losses, leaderDeaths);
   }
 
   Scenario withFaults(List<Loss> machines, List<Long> leaders) {
-    return new Scenario(seed, workers, slots, networkBytesPerSecond, policy, fetchHoldsSlot, jobs, machines, leaders);
+    return new Scenario(
+        seed,
+        workers,
+        slots,
+        networkBytesPerSecond,
+        policy,
+        fetchHoldsSlot,
+        jobs,
+        machines,
+        leaders);
   }
 
   /** Machines go silent at random, at this rate each, and are replaced two minutes later. */
@@ -66,15 +87,19 @@ record Scenario(
   Scenario losingRack(long micros, int size) {
     int first = new SplittableRandom(seed).nextInt(workers / size) * size;
     Stream<Loss> rack =
-        IntStream.range(first, first + size).mapToObj(place -> new Loss(micros, place, true, 2 * MINUTE));
+        IntStream.range(first, first + size)
+            .mapToObj(place -> new Loss(micros, place, true, 2 * MINUTE));
     return withFaults(
-        Stream.concat(losses.stream(), rack).sorted(Comparator.comparingLong(Loss::micros)).toList(),
+        Stream.concat(losses.stream(), rack)
+            .sorted(Comparator.comparingLong(Loss::micros))
+            .toList(),
         leaderDeaths);
   }
 
   /** How much longer or shorter than its mean a split is, whichever policy runs it. */
   double luck(String job, int stage, int split) {
-    return new SplittableRandom(seed + 1_000_003L * (31L * job.hashCode() + stage) + split).nextDouble(0.8, 1.2);
+    return new SplittableRandom(seed + 1_000_003L * (31L * job.hashCode() + stage) + split)
+        .nextDouble(0.8, 1.2);
   }
 
   /** The jobs' work divided by the pool's slots. */

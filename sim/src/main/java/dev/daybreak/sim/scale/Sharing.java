@@ -1,10 +1,11 @@
 package dev.daybreak.sim.scale;
 
+import static dev.daybreak.sim.Timeline.MINUTE;
+import static dev.daybreak.sim.Timeline.SECOND;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import static dev.daybreak.sim.Timeline.MINUTE;
-import static dev.daybreak.sim.Timeline.SECOND;
 import java.util.SplittableRandom;
 
 /** Scenarios in which teams and deadlines compete. */
@@ -27,13 +28,17 @@ final class Sharing {
     for (int i = 0; i < jobs.size() / 2; i++) {
       JobSpec job = jobs.get(i);
       // A stage's last wave takes a whole split's time, and splits vary by a fifth.
-      end += job.shortestMicros(WORKERS * SLOTS) + job.stages().size() * job.stages().getFirst().splitMicros() / 2;
+      end +=
+          job.shortestMicros(WORKERS * SLOTS)
+              + job.stages().size() * job.stages().getFirst().splitMicros() / 2;
       jobs.set(i, job.dueAt((long) (SPARE * end)));
     }
     return Scenario.of(seed, WORKERS, SLOTS, jobs);
   }
 
-  /** The part of the pool that one large job gets while another team keeps it full of small ones. */
+  /**
+   * The part of the pool that one large job gets while another team keeps it full of small ones.
+   */
   static double shareUnderFlood(long seed, boolean withDeadlines) {
     var random = new SplittableRandom(seed);
     JobSpec victim = Workloads.chain("victim", "quiet", 20_000, 15 * SECOND, random);
@@ -41,7 +46,8 @@ final class Sharing {
     for (long work = 0; work < 3 * victim.totalMicros(); work += jobs.getLast().totalMicros()) {
       JobSpec small = Workloads.chain("flood" + jobs.size(), "loud", 100, 15 * SECOND, random);
       long at = work / (WORKERS * SLOTS) / 2;
-      jobs.add(withDeadlines ? small.submittedAt(at).dueAt(at + 3 * MINUTE) : small.submittedAt(at));
+      jobs.add(
+          withDeadlines ? small.submittedAt(at).dueAt(at + 3 * MINUTE) : small.submittedAt(at));
     }
     Tally tally = ModelPool.run(Scenario.of(seed, WORKERS, SLOTS, jobs));
     return (double) victim.totalMicros() / tally.latency(victim) / (WORKERS * SLOTS);

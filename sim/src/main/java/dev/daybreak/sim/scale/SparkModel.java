@@ -1,18 +1,19 @@
 package dev.daybreak.sim.scale;
 
+import static dev.daybreak.sim.Timeline.SECOND;
+
+import dev.daybreak.sim.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
-import static dev.daybreak.sim.Timeline.SECOND;
 import java.util.Set;
-import dev.daybreak.sim.Timeline;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Spark's default recovery policy, for one job alone on the pool. It is a model of documented

@@ -1,13 +1,13 @@
 package dev.daybreak.sim.scale;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.function.ToDoubleFunction;
 
 /** Prints a contest's results as a Markdown table: a row for each design, over several seeds. */
 final class Table<T> {

@@ -1,13 +1,14 @@
 package dev.daybreak.sim.scale;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.scheduler.SlotTime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import dev.daybreak.scheduler.SlotTime;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
 
 /** What a modelled night measured. Times are simulated, but for the scheduler's own. */
 final class Tally {

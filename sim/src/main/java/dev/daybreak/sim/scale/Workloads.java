@@ -1,14 +1,14 @@
 package dev.daybreak.sim.scale;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import static dev.daybreak.sim.Timeline.MILLI;
 import static dev.daybreak.sim.Timeline.MINUTE;
 import static dev.daybreak.sim.Timeline.SECOND;
-import java.util.SplittableRandom;
 
 import dev.daybreak.sim.scale.JobSpec.StageSpec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
 
 /** The jobs that the contests run. */
 final class Workloads {
@@ -36,19 +36,24 @@ final class Workloads {
     for (int i = 0; i < 80; i++) {
       double fraction = i == 0 ? 1 : StrictMath.pow(1e-4, random.nextDouble());
       int splits = (int) Math.ceil(LARGEST_SCAN * size * fraction);
-      jobs.add(chain("j" + i, "t" + random.nextInt(TEAMS), splits, 15 * SECOND, random)
+      jobs.add(
+          chain("j" + i, "t" + random.nextInt(TEAMS), splits, 15 * SECOND, random)
               .submittedAt(random.nextLong(arrivalMicros)));
     }
     return jobs;
   }
 
-  /** A scan and two or three redistributions, which shrink. Estimates are off by up to 1.5 times. */
-  static JobSpec chain(String id, String team, int splits, long splitMicros, SplittableRandom random) {
+  /**
+   * A scan and two or three redistributions, which shrink. Estimates are off by up to 1.5 times.
+   */
+  static JobSpec chain(
+      String id, String team, int splits, long splitMicros, SplittableRandom random) {
     List<StageSpec> stages = new ArrayList<>();
     double count = splits;
     for (int left = 3 + random.nextInt(2); left > 0; left--) {
       // About 2 MB leave a slot each second, and the last stage's go to the store.
-      long bytes = left == 1 ? 0 : (long) (random.nextDouble(1, 3) * MEGABYTE * splitMicros / SECOND);
+      long bytes =
+          left == 1 ? 0 : (long) (random.nextDouble(1, 3) * MEGABYTE * splitMicros / SECOND);
       double hot = !stages.isEmpty() && random.nextInt(4) == 0 ? 4 : 1;
       stages.add(new StageSpec((int) Math.ceil(count), splitMicros, bytes, hot));
       count *= random.nextDouble(0.2, 0.6);
@@ -70,7 +75,8 @@ final class Workloads {
     for (int i = 0; i < 80; i++) {
       int size = i < 56 ? 1 : i < 74 ? 7 : 30;
       int splits = (int) Math.ceil(size * smallScan * random.nextDouble(0.5, 1.5));
-      jobs.add(chain("j" + i, "t" + random.nextInt(TEAMS), splits, splitMicros, random)
+      jobs.add(
+          chain("j" + i, "t" + random.nextInt(TEAMS), splits, splitMicros, random)
               .submittedAt(random.nextLong(arrivalMicros)));
     }
     return jobs;
