@@ -1,12 +1,15 @@
 package dev.daybreak.sql;
 
 import dev.daybreak.plan.Select;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.bind.QueryBinder;
+import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
 import java.time.LocalDateTime;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
@@ -23,6 +26,15 @@ public final class SqlCompiler {
       String sql, Set<String> knownTables, Environment environment) {
     SqlText text = new SqlText(sql);
     return TableNames.usedBy(Parser.parse(text, environment.parameters()), knownTables, text);
+  }
+
+  /** The type that a declared column has, by the names that a cast takes. */
+  public static Type type(String name) {
+    String bare = name.strip().toUpperCase(Locale.ROOT).replaceAll("\\s*([(),])\\s*", "$1");
+    return Coercion.named(
+        bare.replaceFirst("^(?:DECIMAL|NUMERIC)\\((\\d+)\\)$", "DECIMAL($1,0)")
+            .replaceFirst("^(?:DECIMAL|NUMERIC)\\((\\d{1,9}),(\\d{1,9})\\)$", "DECIMAL($1, $2)")
+            .replaceFirst("^VARCHAR\\(\\d+\\)$", "VARCHAR"));
   }
 
   /** Checks a query against its tables, and builds its operator tree. */
