@@ -1,0 +1,264 @@
+package dev.daybreak.engine.aggregate;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.RandomRows;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AggregationTest {
+  @TempDir Path folder;
+
+  /** One call over random keys and arguments. */
+  private static final class Case {
+    final RandomRows data;
+    final List<Symbol> keys;
+    final List<Symbol> layout;
+    final AggregateCall call;
+    final List<List<Object>> rows;
+
+    Case(long seed, AggregateFunction function, int rowCount, int keyCount, int distinctKeys) {
+      data = new RandomRows(seed);
+      keys = data.symbols(data.types(keyCount));
+      List<Supplier<Object>> columns = new ArrayList<>();
+      keys.forEach(key -> columns.add(data.values(key.type(), distinctKeys)));
+      Type any = data.anyType();
+      List<Type> args =
+          switch (function) {
+            case COUNT -> data.types(data.oneOf(0, 1));
+            case SUM -> List.of(any.bytes() ? Type.DOUBLE : any);
+            case MIN, MAX -> List.of(any);
+            case BIT_AND, BIT_OR, BIT_XOR -> List.of(Type.BIGINT);
+            case VAR_SAMP, VAR_POP -> List.of(Type.DOUBLE);
+            case COVAR_SAMP, COVAR_POP, CORR -> List.of(Type.DOUBLE, Type.DOUBLE);
+            case ARG_MIN, ARG_MAX -> data.types(2);
+            case STRING_AGG, STRING_AGG_DESC ->
+                List.of(Type.VARCHAR, Type.VARCHAR, any).subList(0, data.oneOf(2, 3));
+          };
+      args.forEach(type -> columns.add(data.values(type, data.oneOf(3, 1000))));
+      if (function.name().startsWith("STRING_AGG")) {
+        columns.set(keyCount + 1, () -> ", ");
+      } else if (function.name().contains("VAR") || function == AggregateFunction.CORR) {
+        for (int i = keyCount; i < columns.size(); i++) {
+          columns.set(
+              i, () -> data.random.nextInt(9) == 0 ? null : 1e9 + data.random.nextGaussian());
+        }
+      }
+      Type result =
+          switch (function) {
+            case COUNT -> Type.BIGINT;
+            case SUM -> args.getFirst().floating() ? Type.DOUBLE : Type.decimal(38, 2);
+            default -> args.getFirst();
+          };
+      call = AggregateCall.of(data.symbol(result), function, data.symbols(args), false);
+      layout = Nodes.concat(keys, call.args());
+      rows = data.rows(rowCount, columns);
+    }
+
+    List<List<Object>> expected() {
+      Map<List<Object>, List<List<Object>>> groups = new HashMap<>();
+      if (keys.isEmpty()) {
+        groups.put(List.of(), new ArrayList<>());
+      }
+      for (List<Object> row : rows) {
+        groups
+            .computeIfAbsent(row.subList(0, keys.size()), _ -> new ArrayList<>())
+            .add(row.subList(keys.size(), row.size()));
+      }
+      List<List<Object>> expected = new ArrayList<>();
+      groups.forEach(
+          (key, args) -> {
+            expected.add(new ArrayList<>(key));
+            expected.getLast().add(PlainAggregates.of(call.function(), args));
+          });
+      return expected;
+    }
+
+    /** Runs the call in the given steps, of which all but the last are partial. */
+    BatchStream open(TaskContext task, AggregateCall.Step... steps) {
+      Node node = RandomRows.leaf(layout);
+      BatchStream stream = data.stream(Columns.types(layout), rows);
+      List<Symbol> args = call.args();
+      for (AggregateCall.Step step : steps) {
+        Symbol output = step.writesStates() ? data.symbol(call.stateType()) : call.output();
+        var stepCall =
+            new AggregateCall(output, call.function(), args, call.argTypes(), false, step);
+        var aggregate = new Node.Aggregate(node, keys, List.of(stepCall), step.writesStates());
+        stream = Aggregation.open(aggregate, stream, task);
+        node = aggregate;
+        args = List.of(output);
+      }
+      return stream;
+    }
+
+    void check(TaskContext task) {
+      List<Type> types = Columns.types(Nodes.concat(keys, List.of(call.output())));
+      List<List<Object>> expected = expected();
+      RandomRows.assertSameRows(
+          expected, RandomRows.collect(types, open(task, AggregateCall.Step.VALUES_TO_RESULT)));
+      BatchStream inSteps =
+          open(
+              task,
+              AggregateCall.Step.VALUES_TO_STATE,
+              AggregateCall.Step.STATES_TO_STATE,
+              AggregateCall.Step.STATES_TO_RESULT);
+      RandomRows.assertSameRows(expected, RandomRows.collect(types, inSteps));
+      assertEquals(0, task.reservedBytes());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void agreesWithPlainArithmeticInOneStepOrThree(AggregateFunction function) {
+    int[] rowCounts = {0, 1, 40, 3000};
+    for (int seed = 0; seed < 36; seed++) {
+      new Case(
+              100L * function.name().hashCode() + seed, function, rowCounts[seed % 4], seed % 3, 50)
+          .check(new MemoryPool(1 << 28, 1).openTask(folder));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void spillsAndBypassesWithoutChangingTheAnswer(AggregateFunction function) {
+    for (int seed = 0; seed < 2; seed++) {
+      TaskContext task = new MemoryPool(1 << 17, 1).openTask(folder);
+      new Case(100L * function.name().hashCode() + seed, function, 15_000, 2, 15_000).check(task);
+      assertTrue(task.spilledBytes() > 0);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void combiningGroupsGivesRunningResults(AggregateFunction function) {
+    int count = 60;
+    int[] later = IntStream.range(1, count).toArray();
+    for (int seed = 0; seed < 12; seed++) {
+      Case test = new Case(seed, function, count, 0, 1);
+      List<Type> types = test.call.argTypes();
+      Column[] args = new Column[types.size()];
+      Arrays.setAll(
+          args,
+          i ->
+              RandomRows.column(
+                  types.get(i), test.rows.stream().map(row -> row.get(i)).toList(), false));
+      Accumulator accumulator = Accumulator.of(function, types);
+      accumulator.ensureCapacity(count);
+      for (int round = 0; round < 2; round++) {
+        accumulator.clear(0, count);
+        accumulator.addValues(Scratch.IDENTITY, args, count);
+        accumulator.combine(later, Scratch.IDENTITY, count - 1);
+        Column results = accumulator.results(0, count);
+        for (int row = 0; row < count; row++) {
+          assertEquals(
+              PlainAggregates.of(function, test.rows.subList(0, row + 1)),
+              RandomRows.valueAt(results, row, test.call.output().type()));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aKeyThatTurnsHotLateIsCollapsedWhileOthersBypass() {
+    RandomRows data = new RandomRows(0);
+    List<Symbol> keys = data.symbols(List.of(Type.BIGINT));
+    List<List<Object>> rows =
+        IntStream.range(0, 800_000)
+            .mapToObj(i -> List.<Object>of(BigInteger.valueOf(i > 200_000 && i % 2 == 0 ? -1 : i)))
+            .toList();
+    var node = new Node.Aggregate(RandomRows.leaf(keys), keys, List.of(), true);
+    MemoryPool pool = new MemoryPool(1 << 28, 1);
+    BatchStream output =
+        Aggregation.open(node, data.stream(Columns.types(keys), rows), pool.openTask(folder));
+
+    List<List<Object>> passed = RandomRows.collect(Columns.types(keys), output);
+    assertTrue(Collections.frequency(passed, List.of(BigInteger.valueOf(-1))) < 35_000);
+    assertEquals(new HashSet<>(rows), new HashSet<>(passed));
+    assertTrue(pool.peakBytes() < 8 << 20, "the table stayed small");
+  }
+
+  @Test
+  void onlyTheFinalTotalOfASumCanOverflow() {
+    Type type = Type.decimal(38, 0);
+    BigInteger most = BigInteger.TEN.pow(38).subtract(BigInteger.ONE);
+    List<Object> values = new ArrayList<>(Collections.nCopies(9, most));
+    values.addAll(Collections.nCopies(8, most.negate()));
+    assertEquals(most, sum(type, values));
+    values.add(BigInteger.ONE);
+    assertEquals(
+        ErrorCode.OVERFLOW, assertThrows(JobException.class, () -> sum(type, values)).code());
+  }
+
+  @Test
+  void doubleSumsAreRoundedOnceAtTheEdges() {
+    double max = Double.MAX_VALUE;
+    double infinity = Double.POSITIVE_INFINITY;
+    assertEquals(1.0, sum(Type.DOUBLE, List.of(max, max, 1.0, -max, -max)));
+    assertEquals(infinity, sum(Type.DOUBLE, List.of(max, max)));
+    assertEquals(-infinity, sum(Type.DOUBLE, List.of(-infinity, max)));
+    assertEquals(Double.NaN, sum(Type.DOUBLE, List.of(-infinity, infinity)));
+    assertEquals(Double.NaN, sum(Type.DOUBLE, List.of(1.0, Double.NaN)));
+    assertEquals(0.0, sum(Type.DOUBLE, List.of(-1.5, 1.5)));
+    assertEquals(
+        -2 * Double.MIN_VALUE, sum(Type.DOUBLE, List.of(-Double.MIN_VALUE, -Double.MIN_VALUE)));
+    assertEquals(1.0, sum(Type.DOUBLE, List.of(1.0, 0x1p-53)));
+    assertEquals(Math.nextUp(1.0), sum(Type.DOUBLE, List.of(1.0, 0x1p-53, Double.MIN_VALUE)));
+  }
+
+  @Test
+  void carryingChangesNoSum() {
+    ExactSums sums = new ExactSums(6);
+    sums.ensureCapacity(2);
+    BigDecimal expected = BigDecimal.ZERO;
+    Random random = new Random(3);
+    for (int i = 0; i < 2000; i++) {
+      double value = Math.scalb(random.nextGaussian(), random.nextInt(-200, 200));
+      sums.add(1, value);
+      expected = expected.add(new BigDecimal(value));
+      if (i % 100 == 0) {
+        sums.carryAll();
+      }
+      assertEquals(expected.doubleValue(), sums.get(1).round());
+    }
+    assertFalse(sums.get(0).seen());
+  }
+
+  private static Object sum(Type type, List<?> values) {
+    Accumulator accumulator = Accumulator.of(AggregateFunction.SUM, List.of(type));
+    accumulator.ensureCapacity(1);
+    Column[] args = {RandomRows.column(type, values, false)};
+    accumulator.addValues(new int[values.size()], args, values.size());
+    return RandomRows.valueAt(accumulator.results(0, 1), 0, type);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.daybreak.engine.exchange;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.daybreak.engine.block.BlockReader;
+import dev.daybreak.engine.block.BlockSink;
+import dev.daybreak.engine.block.BlockSource;
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.RandomRows;
+import dev.daybreak.engine.hash.KeyHash;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.StageSummary;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExchangeTest {
+  @TempDir Path folder;
+
+  /** A run in memory. */
+  private static final class Run implements BlockSink {
+    final Map<Integer, List<byte[]>> blocks = new TreeMap<>();
+
+    @Override
+    public void append(int bucket, int rows, byte[] bytes, int offset, int length) {
+      blocks
+          .computeIfAbsent(bucket, _ -> new ArrayList<>())
+          .add(Arrays.copyOfRange(bytes, offset, offset + length));
+    }
+
+    List<List<Object>> read(int bucket, List<Type> types, TaskContext task) {
+      Iterator<byte[]> each = blocks.get(bucket).iterator();
+      BlockSource source =
+          new BlockSource() {
+            @Override
+            public ByteBuffer next() {
+              return each.hasNext() ? ByteBuffer.wrap(each.next()) : null;
+            }
+
+            @Override
+            public void close() {}
+          };
+      return RandomRows.collect(types, new BlockReader(types, source, task));
+    }
+  }
+
+  @Test
+  void everyRowReachesItsKeysBucketInOrderWhateverTheFormOrMemory() {
+    for (int seed = 0; seed < 60; seed++) {
+      RandomRows data = new RandomRows(seed);
+      List<Type> types = new ArrayList<>(data.types(4));
+      List<List<Object>> rows = data.rows(types, data.oneOf(1, 700, 30_000));
+      List<Symbol> layout = data.symbols(types);
+      Sink sink = new Sink.Hash(layout.subList(0, 2), data.oneOf(1, 4, 64, 16_384));
+      MemoryPool pool = new MemoryPool(data.oneOf(1 << 18, 1 << 28), 2);
+      TaskContext task = pool.openTask(folder);
+      Run run = new Run();
+      StageSummary summary =
+          ExchangeWriter.write(data.stream(types, rows), layout, sink, run, task);
+
+      assertEquals(0, pool.reservedBytes());
+      assertEquals(rows.size(), summary.rows());
+      Map<Integer, List<List<Object>>> expected = byBucket(types, rows, sink.buckets());
+      assertEquals(expected.keySet(), run.blocks.keySet());
+      expected.forEach(
+          (bucket, own) -> {
+            assertEquals(own, run.read(bucket, types, task));
+            assertEquals(own.size(), summary.bucketRows()[bucket]);
+            assertEquals(
+                run.blocks.get(bucket).stream().mapToLong(block -> block.length).sum(),
+                summary.bucketBytes()[bucket]);
+          });
+      for (int i = 0; i < types.size(); i++) {
+        StageSummary.Bounds bounds = summary.bounds().get(i);
+        for (List<Object> row : rows) {
+          if (row.get(i) instanceof BigInteger value) {
+            assertTrue(bounds.min() <= value.longValue() && value.longValue() <= bounds.max());
+          }
+        }
+      }
+    }
+  }
+
+  /** Hashes each row alone, in the plainest form. */
+  private static Map<Integer, List<List<Object>>> byBucket(
+      List<Type> types, List<List<Object>> rows, int buckets) {
+    KeyHash hash = KeyHash.routing(new int[] {0, 1});
+    int[] bucket = new int[1];
+    Map<Integer, List<List<Object>>> groups = new TreeMap<>();
+    for (List<Object> row : rows) {
+      Column[] keys = new Column[2];
+      Arrays.setAll(keys, i -> RandomRows.column(types.get(i), row.subList(i, i + 1), false));
+      KeyHash.toBuckets(hash.hash(new Batch(1, keys)), 1, buckets, bucket);
+      groups.computeIfAbsent(bucket[0], _ -> new ArrayList<>()).add(row);
+    }
+    return groups;
+  }
+
+  @Test
+  void namesTheHotKeyAndSpreadsTheRest() {
+    RandomRows data = new RandomRows(1);
+    List<Type> types = List.of(Type.DATE, Type.VARCHAR);
+    List<List<Object>> rows =
+        IntStream.range(0, 100_000)
+            .map(i -> data.random.nextInt(10) == 0 ? 31 : 1000 + i * 1024)
+            .mapToObj(day -> List.<Object>of(BigInteger.valueOf(day), "x"))
+            .toList();
+    List<Symbol> layout = data.symbols(types);
+    StageSummary summary = write(data.stream(types, rows), layout, new Sink.Hash(layout, 16));
+
+    assertEquals(1, summary.hotKeys().size());
+    assertEquals("c1 = 1970-02-01, c2 = 'x'", summary.hotKeys().getFirst().key());
+    assertEquals(10_000, summary.hotKeys().getFirst().rows(), 2000.0);
+    assertEquals(
+        15, Arrays.stream(summary.bucketRows()).filter(n -> Math.abs(n - 5625) < 400).count());
+  }
+
+  @Test
+  void samplesComeFromAllAlongTheStream() {
+    RandomRows data = new RandomRows(2);
+    List<Type> types = List.of(Type.BIGINT);
+    List<List<Object>> rows =
+        IntStream.range(0, 50_000).mapToObj(i -> List.<Object>of(BigInteger.valueOf(i))).toList();
+    List<Symbol> layout = data.symbols(types);
+    List<StageSummary.Sample> samples =
+        write(data.stream(types, rows), layout, new Sink.Single(layout, 100)).samples();
+
+    assertEquals(100, samples.size(), 35);
+    assertEquals(50_000, samples.stream().mapToDouble(StageSummary.Sample::weight).sum(), 1e-6);
+    for (int i = 0; i < samples.size(); i++) {
+      Literal.Exact value = (Literal.Exact) samples.get(i).values().getFirst();
+      assertEquals((i + 0.5) * 50_000 / samples.size(), value.value().doubleValue(), 1500);
+    }
+  }
+
+  @Test
+  void routingAndTheBlockFormatNeverChange() {
+    List<Type> types = List.of(Type.BIGINT, Type.VARCHAR, Type.decimal(38, 0), Type.VARCHAR);
+    List<List<Object>> rows =
+        List.of(
+            Arrays.asList(
+                BigInteger.valueOf(-5), "a rather long string", BigInteger.TEN.pow(30), "b"),
+            Arrays.asList(null, "", BigInteger.ONE, "b"));
+    Column[] columns = new Column[types.size()];
+    Arrays.setAll(
+        columns,
+        i ->
+            RandomRows.column(types.get(i), rows.stream().map(row -> row.get(i)).toList(), i == 3));
+    long[] hashes = KeyHash.routing(new int[] {0, 1, 2, 3}).hash(new Batch(2, columns));
+    Run saved = new Run();
+    byte[] block =
+        HexFormat.of()
+            .parseHex(
+                "0102000400800203fbffffffffffffff28020500000000000000001400612072617468657220"
+                    + "6c6f6e6720737472696e6701400100000000000000ffffff3feaed7446000000000000000024"
+                    + "0000000000000000d09c2c9f0c000000000301000a0000000001000000000000006200000000"
+                    + "000000000000000000000000");
+    saved.append(0, 2, block, 0, block.length);
+    assertArrayEquals(
+        new long[] {-6756523102288687548L, -459563899022173677L}, Arrays.copyOf(hashes, 2));
+    assertEquals(rows, saved.read(0, types, new MemoryPool(1 << 20, 1).openTask(folder)));
+  }
+
+  private StageSummary write(BatchStream rows, List<Symbol> layout, Sink sink) {
+    return ExchangeWriter.write(
+        rows, layout, sink, new Run(), new MemoryPool(1 << 26, 1).openTask(folder));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.daybreak.engine.hash;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.RandomRows;
+import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.plan.Type;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class KeyTableTest {
+  @Test
+  void numbersKeysInOrderOfArrivalAndFindsExactlyThose() {
+    for (int seed = 0; seed < 150; seed++) {
+      RandomRows data = new RandomRows(seed);
+      List<Type> types = data.types(data.oneOf(0, 1, 1, 2, 3, 5));
+      List<List<Object>> rows = data.rows(types, data.oneOf(3, 900, 20_000));
+      List<List<Object>> inserted = rows.subList(0, rows.size() * 2 / 3);
+      Map<List<Object>, Integer> expected = new LinkedHashMap<>();
+      inserted.forEach(key -> expected.putIfAbsent(key, expected.size()));
+
+      KeyTable table = new KeyTable(types);
+      assertEquals(
+          inserted.stream().map(expected::get).toList(),
+          ids(data.stream(types, inserted), table::insert),
+          "seed " + seed);
+      assertEquals(
+          rows.stream().map(key -> expected.getOrDefault(key, -1)).toList(),
+          ids(data.stream(types, rows), table.newFinder()::find),
+          "seed " + seed);
+      RowBuffer keys = new RowBuffer(types);
+      for (int from = 0; from < table.size(); from += Batch.MAX_ROWS) {
+        int count = Math.min(Batch.MAX_ROWS, table.size() - from);
+        keys.append(new Batch(count, table.keys(from, count)));
+      }
+      assertEquals(List.copyOf(expected.keySet()), RandomRows.collect(types, keys.stream()));
+    }
+  }
+
+  @Test
+  void findsNothingInAnEmptyTable() {
+    List<Type> types = List.of(Type.BIGINT);
+    List<List<Object>> zero = List.of(List.of(BigInteger.ZERO));
+    assertEquals(
+        List.of(-1),
+        ids(new RandomRows(0).stream(types, zero), new KeyTable(types).newFinder()::find));
+  }
+
+  private interface Lookup {
+    void apply(Column[] keys, int count, int[] ids);
+  }
+
+  private static List<Integer> ids(BatchStream keys, Lookup lookup) {
+    List<Integer> all = new ArrayList<>();
+    int[] ids = new int[Batch.MAX_ROWS];
+    for (Batch batch = keys.next(); batch != null; batch = keys.next()) {
+      lookup.apply(batch.columns(), batch.rows(), ids);
+      Arrays.stream(ids, 0, batch.rows()).forEach(all::add);
+    }
+    return all;
+  }
+}
