@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.daybreak</groupId>
-      <artifactId>daybreak-engine</artifactId>
+      <artifactId>daybreak-storage</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package dev.daybreak.plan;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator with its inputs. Rows have no order, except straight out of a {@link Sort}.
@@ -31,8 +32,21 @@ public sealed interface Node {
    * The rows that an earlier stage wrote. Each split's slices say which.
    *
    * @param whole whether every split reads them all
+   * @param only the buckets to read, if not all
    */
-  record Read(int id, int stage, boolean whole, List<Symbol> outputs) implements Node {}
+  record Read(int id, int stage, boolean whole, List<Symbol> outputs, @Nullable Buckets only)
+      implements Node {
+    /** A range of buckets, which includes its start only. */
+    public record Buckets(int from, int to) {}
+
+    public Read(int id, int stage, boolean whole, List<Symbol> outputs) {
+      this(id, stage, whole, outputs, null);
+    }
+
+    public Read withWhole(boolean copied) {
+      return new Read(id, stage, copied, outputs, only);
+    }
+  }
 
   record Values(List<Symbol> outputs, List<List<Literal>> rows) implements Node {}
 

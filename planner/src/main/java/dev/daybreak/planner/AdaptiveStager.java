@@ -1,0 +1,69 @@
+package dev.daybreak.planner;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.stage.Stager;
+import dev.daybreak.plan.stage.Step;
+import dev.daybreak.planner.cost.Costs;
+import dev.daybreak.planner.cost.Estimator;
+import dev.daybreak.planner.rewrite.JoinOrder;
+import dev.daybreak.planner.rewrite.Pruning;
+import dev.daybreak.planner.stage.Cutter;
+import dev.daybreak.planner.stage.Distributor;
+import dev.daybreak.planner.stage.OutputStages;
+import dev.daybreak.planner.stage.Sizing;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a query into stages from the tables upwards. Each call starts every pipeline whose inputs
+ * are complete and whose rows must move, and leaves a read of its runs in its place.
+ */
+public final class AdaptiveStager implements Stager {
+  /** A stage that is this many times larger or smaller than expected reopens the order of joins. */
+  private static final double SURPRISE = 10;
+
+  private final Sizing sizing;
+
+  public AdaptiveStager() {
+    this(Sizing.DEFAULT);
+  }
+
+  public AdaptiveStager(Sizing sizing) {
+    this.sizing = sizing;
+  }
+
+  @Override
+  public Remainder start(Query query) {
+    Node root = query.select().root();
+    long cost = (long) new Costs(new Estimator(query.tables(), root)).micros(root);
+    return new Remainder(root, List.of(), cost, 0, query.select().nextId());
+  }
+
+  @Override
+  public Step advance(
+      Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool) {
+    Cutter cutter = new Cutter(query, remainder, complete, pool, sizing);
+    Node node = remainder.node();
+    if (remainder.inputs().stream()
+        .anyMatch(input -> surprises(input, complete.get(input.stage())))) {
+      node =
+          Pruning.apply(
+              new JoinOrder(cutter.estimator(), cutter.ids()).apply(node), node.outputs());
+    }
+    return new OutputStages(query, cutter).finish(new Distributor(cutter).visit(node));
+  }
+
+  private boolean surprises(Remainder.Input input, @Nullable StageSummary summary) {
+    if (summary == null) {
+      return false;
+    }
+    double larger = Math.max(input.estimatedRows(), (double) summary.rows());
+    return larger > sizing.laneRows()
+        && larger > SURPRISE * Math.min(input.estimatedRows(), (double) summary.rows());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.daybreak.planner;
+
+import dev.daybreak.plan.Ids;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.planner.cost.Estimator;
+import dev.daybreak.planner.rewrite.DistinctAggregates;
+import dev.daybreak.planner.rewrite.JoinOrder;
+import dev.daybreak.planner.rewrite.Pruning;
+import dev.daybreak.planner.rewrite.Pushdown;
+import dev.daybreak.planner.rewrite.RankFilters;
+import dev.daybreak.planner.rewrite.SharedQueries;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Rewrites a query into a cheaper one with the same answer.
+ *
+ * <p>Invariant: every rewrite keeps the relative order of a node's columns, because ties break on
+ * them. So statistics, which steer the rewrites, cannot change an answer.
+ */
+public final class Optimizer {
+  private Optimizer() {}
+
+  public static Select optimize(Select select, Map<String, PinnedTable> tables) {
+    Ids ids = new Ids(select.nextId());
+    List<Symbol> needed =
+        Stream.concat(select.columns().stream(), select.order().stream().map(SortKey::symbol))
+            .distinct()
+            .toList();
+    Node node = SharedQueries.hoist(select.root());
+    node = Pushdown.apply(node);
+    node = Nodes.rewrite(node, RankFilters::rewrite);
+    node = Pruning.apply(node, needed);
+    node = Nodes.rewrite(node, each -> DistinctAggregates.rewrite(each, ids));
+    node = new JoinOrder(new Estimator(tables, node), ids).apply(node);
+    node = Pruning.apply(node, needed);
+    return new Select(node, select.columns(), select.names(), select.order(), ids.next());
+  }
+}

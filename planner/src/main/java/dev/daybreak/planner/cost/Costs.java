@@ -1,0 +1,58 @@
+package dev.daybreak.planner.cost;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.Sink;
+
+/** Estimates slot time. The rates are rough: they size splits and rank jobs. */
+public final class Costs {
+  public static final int UPLOAD_BYTES_PER_MICRO = 200;
+
+  private static final double SCAN_NANOS_PER_VALUE = 5;
+  private static final double MOVE_NANOS_PER_VALUE = 3;
+  private static final double HASH_NANOS_PER_ROW = 15;
+  private static final double SORT_NANOS_PER_ROW = 60;
+  private static final double ENCODE_NANOS_PER_VALUE = 20;
+  private static final double PAIR_NANOS = 3;
+
+  private final Estimator estimator;
+
+  public Costs(Estimator estimator) {
+    this.estimator = estimator;
+  }
+
+  /** Of running the tree. */
+  public double micros(Node node) {
+    return ownNanos(node) / 1000 + Nodes.inputs(node).stream().mapToDouble(this::micros).sum();
+  }
+
+  /** Of running the tree and writing its rows to a sink. */
+  public double micros(Node node, Sink sink) {
+    boolean encodes =
+        sink instanceof Sink.Encode || (sink instanceof Sink.Upload upload && !upload.encoded());
+    return micros(node)
+        + values(node) * (encodes ? ENCODE_NANOS_PER_VALUE : MOVE_NANOS_PER_VALUE) / 1000;
+  }
+
+  private double ownNanos(Node node) {
+    return switch (node) {
+      case Node.Scan n ->
+          estimator.rowsRead(n) * Math.max(1, n.columns().size()) * SCAN_NANOS_PER_VALUE;
+      case Node.Read n -> values(n) * MOVE_NANOS_PER_VALUE;
+      case Node.Aggregate n -> estimator.rows(n.input()) * HASH_NANOS_PER_ROW;
+      case Node.TopPerGroup n -> estimator.rows(n.input()) * HASH_NANOS_PER_ROW;
+      case Node.Sort n ->
+          estimator.rows(n.input()) * HASH_NANOS_PER_ROW + estimator.rows(n) * SORT_NANOS_PER_ROW;
+      case Node.Window n -> estimator.rows(n) * SORT_NANOS_PER_ROW;
+      case Node.Join n when n.keys().isEmpty() ->
+          estimator.rows(n.left()) * estimator.rows(n.right()) * PAIR_NANOS;
+      case Node.Join n ->
+          (estimator.rows(n.left()) + estimator.rows(n.right())) * HASH_NANOS_PER_ROW + values(n);
+      default -> values(node) / 2;
+    };
+  }
+
+  private double values(Node node) {
+    return estimator.rows(node) * (1 + node.outputs().size());
+  }
+}

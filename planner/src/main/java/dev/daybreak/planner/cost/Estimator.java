@@ -1,0 +1,240 @@
+package dev.daybreak.planner.cost;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.table.ColumnStats;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.storage.table.Splits;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Estimates each operator's output, from the tables' statistics and the sizes of finished stages.
+ */
+public final class Estimator {
+  /** An anti join's sides are usually related, so it keeps more than independence predicts. */
+  private static final double MIN_ANTI_SHARE = 0.2;
+
+  /** A computed key is usually coarser than what it is computed from. */
+  private static final double CALL_DOMAIN_SHARE = 0.1;
+
+  private final Map<String, PinnedTable> tables;
+  private final Map<Integer, Node> definitions = new HashMap<>();
+  private final Map<Integer, Estimate> stages = new HashMap<>();
+  private final Map<Integer, StageSummary> summaries = new HashMap<>();
+  private final Map<Node.Scan, Long> rowsRead = new HashMap<>();
+  private final IdentityHashMap<Node, Estimate> known = new IdentityHashMap<>();
+
+  public Estimator(Map<String, PinnedTable> tables, Node root) {
+    this.tables = tables;
+    Nodes.find(root, Node.Let.class).forEach(let -> definitions.put(let.id(), let.definition()));
+  }
+
+  /** Says what a stage wrote, or is expected to. */
+  public void learn(Remainder.Input stage) {
+    Map<Symbol, Spread> columns = new HashMap<>();
+    for (int i = 0; i < stage.columns().size(); i++) {
+      Remainder.Belief belief = stage.beliefs().get(i);
+      columns.put(
+          stage.columns().get(i),
+          new Spread(
+              belief.domain(),
+              belief.counted(),
+              belief.tableRows(),
+              Double.NaN,
+              Double.NaN,
+              belief.bytes()));
+    }
+    stages.put(stage.stage(), new Estimate(Math.max(1, stage.estimatedRows()), columns));
+  }
+
+  /** Says how a complete stage's rows are spread over its buckets. */
+  public void learn(int stage, StageSummary summary) {
+    summaries.put(stage, summary);
+  }
+
+  /** What to remember of the node's columns once it has become a stage. */
+  public List<Remainder.Belief> beliefs(Node node) {
+    return node.outputs().stream()
+        .map(of(node)::column)
+        .map(
+            spread ->
+                new Remainder.Belief(
+                    spread.domain(), spread.counted(), spread.tableRows(), spread.bytes()))
+        .toList();
+  }
+
+  public double rows(Node node) {
+    return of(node).rows();
+  }
+
+  /** The size of the node's output in memory. */
+  public double bytes(Node node) {
+    Estimate estimate = of(node);
+    return estimate.rows()
+        * (1
+            + node.outputs().stream().mapToDouble(column -> estimate.column(column).bytes()).sum());
+  }
+
+  public PinnedTable table(Node.Scan scan) {
+    return Objects.requireNonNull(tables.get(scan.table()), scan.table());
+  }
+
+  /** The rows in the parts of the table that the scan cannot skip. */
+  public double rowsRead(Node.Scan scan) {
+    return rowsRead.computeIfAbsent(scan, _ -> Splits.survivingRows(table(scan), scan));
+  }
+
+  public Estimate of(Node node) {
+    Estimate estimate = known.get(node);
+    if (estimate == null) {
+      estimate = compute(node);
+      known.put(node, estimate);
+    }
+    return estimate;
+  }
+
+  private Estimate compute(Node node) {
+    return switch (node) {
+      case Node.Scan n -> scan(n);
+      case Node.Read n -> read(n);
+      case Node.Use n -> of(Objects.requireNonNull(definitions.get(n.id())));
+      case Node.Let n -> of(n.body());
+      case Node.Values n -> new Estimate(Math.max(1, n.rows().size()), Map.of());
+      case Node.Filter n -> Selectivity.filter(of(n.input()), n.conjuncts());
+      case Node.Project n -> project(of(n.input()), n.outputs(), n.exprs());
+      case Node.Expand n ->
+          concatenated(
+              n.outputs(),
+              n.projections().stream()
+                  .map(exprs -> project(of(n.input()), n.outputs(), exprs))
+                  .toList());
+      case Node.Union n ->
+          concatenated(
+              n.outputs(),
+              n.inputs().stream()
+                  .map(input -> project(of(input), n.outputs(), input.outputs()))
+                  .toList());
+      case Node.Aggregate n -> of(n.input()).withRows(of(n.input()).groups(n.keys()));
+      case Node.TopPerGroup n ->
+          of(n.input())
+              .withRows(Math.min(rows(n.input()), of(n.input()).groups(n.partition()) * n.limit()));
+      case Node.Sort n -> of(n.input()).withRows(Math.min(rows(n.input()), (double) n.limit()));
+      case Node.Join n -> join(n);
+      case Node.KeyFilter n -> of(n.input());
+      case Node.BuildKeyFilter _ -> new Estimate(1, Map.of());
+      case Node.Window n -> of(n.input());
+      case Node.Shared n -> project(of(n.input()), n.outputs(), n.input().outputs());
+    };
+  }
+
+  private Estimate read(Node.Read read) {
+    Estimate all = Objects.requireNonNull(stages.get(read.stage()));
+    Node.Read.Buckets only = read.only();
+    if (only == null) {
+      return all;
+    }
+    long[] rows = Objects.requireNonNull(summaries.get(read.stage())).bucketRows();
+    return all.withRows((double) Arrays.stream(rows, only.from(), only.to()).sum());
+  }
+
+  private Estimate scan(Node.Scan scan) {
+    PinnedTable table = table(scan);
+    double rows = Math.max(1, table.rows());
+    Map<Symbol, Spread> columns = new HashMap<>();
+    for (Symbol column : scan.columns()) {
+      ColumnStats stats = table.stats().get(column.name());
+      columns.put(
+          column,
+          stats == null
+              ? Spread.unknown(column.type(), rows)
+              : Spread.of(column.type(), stats, rows));
+    }
+    Estimate filtered = Selectivity.filter(new Estimate(rows, columns), scan.filters());
+    return filtered.withRows(Math.min(filtered.rows(), rowsRead(scan)));
+  }
+
+  private static Estimate project(
+      Estimate input, List<Symbol> outputs, List<? extends Expr> exprs) {
+    Map<Symbol, Spread> columns = new HashMap<>();
+    for (int i = 0; i < outputs.size(); i++) {
+      columns.put(outputs.get(i), spread(input, exprs.get(i)));
+    }
+    return new Estimate(input.rows(), columns);
+  }
+
+  private static Spread spread(Estimate input, Expr expr) {
+    return switch (expr) {
+      case Symbol symbol -> input.column(symbol);
+      case Literal _ -> Spread.unknown(expr.type(), 1);
+      case Call call -> {
+        List<Spread> args = call.args().stream().map(arg -> spread(input, arg)).toList();
+        double domain = args.stream().mapToDouble(Spread::domain).max().orElse(1);
+        double tableRows = args.stream().mapToDouble(Spread::tableRows).max().orElse(1);
+        boolean coarser =
+            call.function() == Function.DATE_PART
+                || call.function() == Function.DATE_TRUNC
+                || call.function() == Function.CASE;
+        yield Spread.unknown(expr.type(), tableRows)
+            .withDomain(
+                expr.type().equals(Type.BOOLEAN) ? 2 : domain * (coarser ? CALL_DOMAIN_SHARE : 1));
+      }
+    };
+  }
+
+  private static Estimate concatenated(List<Symbol> outputs, List<Estimate> parts) {
+    Map<Symbol, Spread> columns = new HashMap<>();
+    for (Symbol output : outputs) {
+      columns.put(
+          output,
+          parts.stream()
+              .map(part -> part.column(output))
+              .max(Comparator.comparingDouble(Spread::domain))
+              .orElseThrow());
+    }
+    return new Estimate(parts.stream().mapToDouble(Estimate::rows).sum(), columns);
+  }
+
+  /** Takes the side with the smaller domain to hold the key that the other side refers to. */
+  private Estimate join(Node.Join join) {
+    Estimate left = of(join.left());
+    Estimate right = of(join.right());
+    double domain = Math.min(left.domain(join.leftKeys()), right.domain(join.rightKeys()));
+    Estimate both = left.with(right.columns());
+    Map<Symbol, Spread> keys = new HashMap<>();
+    for (Node.Join.Key key : join.keys()) {
+      double shared =
+          Math.min(left.column(key.left()).domain(), right.column(key.right()).domain());
+      keys.put(key.left(), left.column(key.left()).withDomain(shared));
+      keys.put(key.right(), right.column(key.right()).withDomain(shared));
+    }
+    Estimate inner =
+        Selectivity.filter(
+            both.with(keys).withRows(left.rows() * right.rows() / domain), join.residual());
+    double matches = inner.rows();
+    return switch (join.kind()) {
+      case INNER -> inner;
+      case LEFT -> both.withRows(Math.max(matches, left.rows()));
+      case RIGHT -> both.withRows(Math.max(matches, right.rows()));
+      case FULL -> both.withRows(Math.max(matches, left.rows() + right.rows()));
+      case SEMI -> left.withRows(Math.min(left.rows(), matches));
+      case RIGHT_SEMI -> right.withRows(Math.min(right.rows(), matches));
+      case ANTI -> left.withRows(Math.max(left.rows() * MIN_ANTI_SHARE, left.rows() - matches));
+      case RIGHT_ANTI ->
+          right.withRows(Math.max(right.rows() * MIN_ANTI_SHARE, right.rows() - matches));
+    };
+  }
+}

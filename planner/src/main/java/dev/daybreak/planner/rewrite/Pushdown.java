@@ -1,0 +1,139 @@
+package dev.daybreak.planner.rewrite;
+
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.WindowCall;
+import java.util.List;
+
+/** Moves each condition as near to the tables as it can go, simplifying expressions on the way. */
+public final class Pushdown {
+  private Pushdown() {}
+
+  public static Node apply(Node root) {
+    return push(root, List.of());
+  }
+
+  /**
+   * The node's rows that meet the conditions. A node's own conditions stay ahead of those from
+   * above, since they may guard them against errors.
+   */
+  private static Node push(Node node, List<Expr> predicates) {
+    List<Expr> above = Simplifier.conjuncts(predicates);
+    return switch (node) {
+      case Node.Scan n ->
+          new Node.Scan(
+              n.id(),
+              n.table(),
+              n.columns(),
+              Simplifier.conjuncts(Nodes.concat(n.filters(), above)),
+              n.outputs());
+      case Node.Filter n ->
+          Nodes.select(push(n.input(), Nodes.concat(n.conjuncts(), above)), n.outputs());
+      case Node.Project n -> project(n, above);
+      case Node.Union n ->
+          Nodes.mapInputs(
+              n, input -> push(input, Exprs.substitute(above, n.outputs(), input.outputs())));
+      case Node.Aggregate n when !n.keys().isEmpty() -> through(n, n.keys(), above);
+      case Node.Window n -> through(simplified(n), n.partition(), above);
+      case Node.Sort n when n.offset() == 0 && n.limit() == Node.Sort.NO_LIMIT ->
+          push(n.input(), above);
+      case Node.Join n -> join(n, above);
+      default -> Nodes.filter(Nodes.mapInputs(node, Pushdown::apply), above);
+    };
+  }
+
+  private static Node project(Node.Project node, List<Expr> above) {
+    List<Expr> exprs = Simplifier.simplify(node.exprs());
+    Node input = push(node.input(), Exprs.substitute(above, node.outputs(), exprs));
+    return exprs.equals(node.outputs())
+        ? Nodes.select(input, node.outputs())
+        : new Node.Project(input, node.outputs(), exprs);
+  }
+
+  private static Node.Window simplified(Node.Window node) {
+    List<WindowCall> calls =
+        node.calls().stream()
+            .map(
+                c ->
+                    new WindowCall(
+                        c.output(),
+                        c.function(),
+                        c.aggregate(),
+                        Simplifier.simplify(c.args()),
+                        c.frame(),
+                        c.ignoreNulls()))
+            .toList();
+    return new Node.Window(node.input(), node.partition(), node.order(), calls);
+  }
+
+  /** A condition on the columns that define groups keeps or drops whole groups. */
+  private static Node through(Node.Unary node, List<Symbol> groupColumns, List<Expr> above) {
+    List<Expr> below =
+        above.stream().filter(each -> groupColumns.containsAll(Exprs.symbols(each))).toList();
+    return Nodes.filter(Nodes.withInput(node, push(node.input(), below)), without(above, below));
+  }
+
+  private static Node join(Node.Join written, List<Expr> above) {
+    Node.Join join = preservingLeft(strengthened(written, above));
+    List<Expr> on = Simplifier.conjuncts(Joins.conditions(join));
+    List<Expr> toLeft = List.of();
+    List<Expr> toRight = List.of();
+    List<Expr> kept = above;
+    switch (join.kind()) {
+      case INNER, SEMI -> {
+        List<Expr> all = Simplifier.conjuncts(Nodes.concat(on, above));
+        toLeft = Implications.on(join.left(), all);
+        toRight = Implications.on(join.right(), all);
+        on = without(without(all, toLeft), toRight);
+        kept = List.of();
+      }
+      case LEFT, ANTI -> {
+        toLeft = Implications.on(join.left(), above);
+        // A right row matters only if it matches a left row that survives.
+        toRight = Implications.on(join.right(), Nodes.concat(on, toLeft));
+        on = without(on, toRight);
+        kept = without(above, toLeft);
+      }
+      default -> {}
+    }
+    Node joined =
+        new Node.Join(
+            join.kind(),
+            push(join.left(), toLeft),
+            push(join.right(), toRight),
+            List.of(),
+            on,
+            join.outputs());
+    return Nodes.filter(joined, kept);
+  }
+
+  /** An outer join need not make the padded rows that a condition above it would drop. */
+  private static Node.Join strengthened(Node.Join join, List<Expr> above) {
+    JoinKind kind = join.kind();
+    if (!kind.emitsLeft() || !kind.emitsRight()) {
+      return join;
+    }
+    boolean left =
+        kind.keepsUnmatchedLeft()
+            && above.stream().noneMatch(each -> Exprs.rejectsNulls(each, join.right().outputs()));
+    boolean right =
+        kind.keepsUnmatchedRight()
+            && above.stream().noneMatch(each -> Exprs.rejectsNulls(each, join.left().outputs()));
+    JoinKind stronger =
+        left ? (right ? JoinKind.FULL : JoinKind.LEFT) : (right ? JoinKind.RIGHT : JoinKind.INNER);
+    return new Node.Join(
+        stronger, join.left(), join.right(), join.keys(), join.residual(), join.outputs());
+  }
+
+  private static Node.Join preservingLeft(Node.Join join) {
+    return join.kind().mayCopyRight() ? join : Joins.flipped(join);
+  }
+
+  private static List<Expr> without(List<Expr> all, List<Expr> removed) {
+    return all.stream().filter(each -> !removed.contains(each)).toList();
+  }
+}

@@ -1,0 +1,202 @@
+package dev.daybreak.planner.stage;
+
+import dev.daybreak.plan.Ids;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.stage.Program;
+import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.stage.Step;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.planner.cost.Costs;
+import dev.daybreak.planner.cost.Estimator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The state of one step: what is known of earlier stages, and the new ones cut so far. */
+public final class Cutter {
+  private static final int MIN_BUCKETS = 16;
+  private static final int MAX_BUCKETS = 1 << 14;
+
+  /** So that a hot bucket can be read by this many consumers. */
+  private static final int MIN_RANGES = 32;
+
+  private final Query query;
+  private final Map<Integer, StageSummary> complete;
+  private final PoolShape pool;
+  private final Sizing sizing;
+  private final Ids ids;
+  private final Estimator estimator;
+  private final Costs costs;
+  private final Map<Integer, Remainder.Input> inputs = new TreeMap<>();
+  private final List<Stage> stages = new ArrayList<>();
+  private int nextStage;
+
+  public Cutter(
+      Query query,
+      Remainder remainder,
+      Map<Integer, StageSummary> complete,
+      PoolShape pool,
+      Sizing sizing) {
+    this.query = query;
+    this.complete = complete;
+    this.pool = pool;
+    this.sizing = sizing;
+    ids = new Ids(remainder.nextId());
+    nextStage = remainder.nextStage();
+    estimator = new Estimator(query.tables(), remainder.node());
+    costs = new Costs(estimator);
+    for (Remainder.Input input : remainder.inputs()) {
+      StageSummary summary = complete.get(input.stage());
+      remember(summary == null ? input : input.withRows((double) summary.rows()));
+      if (summary != null) {
+        estimator.learn(input.stage(), summary);
+      }
+    }
+  }
+
+  public Estimator estimator() {
+    return estimator;
+  }
+
+  public Ids ids() {
+    return ids;
+  }
+
+  Costs costs() {
+    return costs;
+  }
+
+  PoolShape pool() {
+    return pool;
+  }
+
+  Sizing sizing() {
+    return sizing;
+  }
+
+  Remainder.Input input(Node.Read read) {
+    return Objects.requireNonNull(inputs.get(read.stage()));
+  }
+
+  boolean isComplete(Node.Read read) {
+    return complete.containsKey(read.stage());
+  }
+
+  StageSummary summary(Node.Read read) {
+    return Objects.requireNonNull(complete.get(read.stage()));
+  }
+
+  /** Whether the subtree is too little work to share among splits. */
+  boolean isSmall(Node node) {
+    return costs.micros(node) <= sizing.minSplitMicros();
+  }
+
+  /** Everything that a stage wrote to a range of its buckets. */
+  Slice slice(Node.Read read, int fromBucket, int toBucket) {
+    long bytes = Arrays.stream(summary(read).bucketBytes(), fromBucket, toBucket).sum();
+    return new Slice(
+        read.id(),
+        read.stage(),
+        fromBucket,
+        toBucket,
+        0,
+        input(read).splits(),
+        read.whole(),
+        bytes);
+  }
+
+  Slice slice(Node.Read read) {
+    return slice(read, buckets(read).from(), buckets(read).to());
+  }
+
+  Node.Read.Buckets buckets(Node.Read read) {
+    return Objects.requireNonNullElse(
+        read.only(), new Node.Read.Buckets(0, input(read).sink().buckets()));
+  }
+
+  /** A sink that brings rows with equal keys together, in buckets sized for so many rows. */
+  Sink sinkBy(List<Symbol> keys, double rows) {
+    if (keys.isEmpty()) {
+      return new Sink.Single(List.of(), 0);
+    }
+    int wanted = (int) Math.clamp(rows / (double) sizing.laneRows(), MIN_BUCKETS, MAX_BUCKETS);
+    return new Sink.Hash(keys, Integer.highestOneBit(2 * wanted - 1));
+  }
+
+  /** Makes the flow a stage, and returns the read that takes its place. */
+  Node.Read cut(Flow flow, Sink sink) {
+    return cut(flow, sink, false);
+  }
+
+  Node.Read cut(Flow flow, Sink sink, boolean shared) {
+    double micros = costs.micros(flow.node(), sink);
+    List<Split> splits = new SplitLayout(this, flow.node(), micros).splits(flow.isSingle());
+    return cut(flow.node(), sink, splits, maxRange(splits.size(), micros), shared);
+  }
+
+  Node.Read cut(Node node, Sink sink, List<Split> splits, int maxRange, boolean shared) {
+    Map<String, TableSchema> tables = new TreeMap<>();
+    Nodes.find(node, Node.Scan.class)
+        .forEach(scan -> tables.put(scan.table(), estimator.table(scan).schema()));
+    Program program = new Program(node, sink, tables);
+    int id = nextStage++;
+    // Runs hold narrowed columns, about half their size in memory.
+    stages.add(
+        new Stage(
+            id, Labels.of(program), program, splits, maxRange, (long) estimator.bytes(node) / 2));
+    remember(
+        new Remainder.Input(
+            id,
+            node.outputs(),
+            sink,
+            splits.size(),
+            maxRange,
+            estimator.rows(node),
+            estimator.beliefs(node),
+            shared));
+    return new Node.Read(ids.fresh(), id, false, node.outputs());
+  }
+
+  /** Another leaf that reads the same stage. */
+  Node.Read again(Node.Read read) {
+    return new Node.Read(ids.fresh(), read.stage(), false, read.outputs(), read.only());
+  }
+
+  /** The stages cut so far, with this much of the query still to come. */
+  Step step(Node rest) {
+    List<Remainder.Input> needed =
+        Nodes.find(rest, Node.Read.class).stream().map(this::input).distinct().toList();
+    Sink output = new Sink.Encode(OutputStages.layout(query));
+    return new Step(
+        List.copyOf(stages),
+        new Remainder(rest, needed, (long) costs.micros(rest, output), nextStage, ids.next()));
+  }
+
+  Step lastStep() {
+    return new Step(List.copyOf(stages), null);
+  }
+
+  private void remember(Remainder.Input input) {
+    inputs.put(input.stage(), input);
+    estimator.learn(input);
+  }
+
+  private int maxRange(int splits, double micros) {
+    double rangeMicros =
+        Math.clamp(micros / MIN_RANGES, sizing.minRangeMicros(), sizing.maxRangeMicros());
+    return Integer.highestOneBit(
+        (int) Math.clamp(rangeMicros * splits / Math.max(1, micros), 1, 2 * splits - 1));
+  }
+}

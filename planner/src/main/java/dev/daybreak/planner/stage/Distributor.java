@@ -1,0 +1,220 @@
+package dev.daybreak.planner.stage;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.planner.rewrite.AggregateSteps;
+import java.util.List;
+import java.util.Set;
+
+/** Walks what is left of a query, and cuts a stage wherever an operator needs its rows moved. */
+public final class Distributor {
+  /**
+   * An aggregate is spread by only some of its keys if they have this many values for each slot.
+   */
+  private static final int MIN_KEYS_PER_SLOT = 256;
+
+  private final Cutter cutter;
+
+  public Distributor(Cutter cutter) {
+    this.cutter = cutter;
+  }
+
+  public Flow visit(Node node) {
+    return visit(node, List.of());
+  }
+
+  /**
+   * The subtree after every cut that can be made now.
+   *
+   * @param wanted columns by which the operator above will need rows grouped
+   */
+  private Flow visit(Node node, List<Symbol> wanted) {
+    return switch (node) {
+      case Node.Scan _ -> Flow.spread(node);
+      case Node.Values _ -> Flow.single(node);
+      case Node.Use _ -> Flow.waiting(node);
+      case Node.Read n -> read(n);
+      case Node.Project n -> project(n, wanted);
+      case Node.Aggregate n when !n.partial() -> aggregate(n, wanted);
+      case Node.TopPerGroup n when !n.partial() -> top(n);
+      case Node.Window n ->
+          grouped(
+              n,
+              visit(n.input(), n.partition()),
+              n.partition(),
+              input -> exchange(n, input, n.partition()));
+      case Node.Sort n -> limit(n);
+      case Node.Join n -> new JoinStaging(cutter, this).visit(n);
+      case Node.Union n -> union(n);
+      case Node.Let n -> let(n);
+      case Node.KeyFilter n -> keyFilter(n);
+      case Node.Unary n -> {
+        Flow input = visit(n.input(), wanted);
+        yield input.with(Nodes.withInput(n, input.node()));
+      }
+    };
+  }
+
+  private Flow read(Node.Read node) {
+    Node.Read read = node.withWhole(false);
+    if (!cutter.isComplete(read)) {
+      return Flow.waiting(read);
+    }
+    List<Symbol> keys =
+        cutter.input(read).sink() instanceof Sink.Hash hash ? hash.keys() : List.of();
+    return new Flow(read, Flow.State.SPREAD, keys.stream().map(Set::of).toList(), false);
+  }
+
+  private Flow project(Node.Project node, List<Symbol> wanted) {
+    List<Symbol> below =
+        wanted.stream()
+            .filter(node.outputs()::contains)
+            .map(symbol -> node.exprs().get(node.outputs().indexOf(symbol)))
+            .filter(Symbol.class::isInstance)
+            .map(Symbol.class::cast)
+            .toList();
+    Flow flow = visit(node.input(), below);
+    for (int i = 0; i < node.exprs().size(); i++) {
+      if (node.exprs().get(i) instanceof Symbol source) {
+        flow = flow.withAlias(source, node.outputs().get(i));
+      }
+    }
+    return flow.with(Nodes.withInput(node, flow.node()));
+  }
+
+  private Flow keyFilter(Node.KeyFilter node) {
+    Flow input = visit(node.input());
+    boolean ready =
+        Nodes.find(node.filter(), Node.Read.class).stream().allMatch(cutter::isComplete);
+    Node filtered = new Node.KeyFilter(input.node(), node.keys(), node.filter());
+    return ready ? input.with(filtered) : Flow.waiting(filtered);
+  }
+
+  /** An operator that needs each group whole: in place if it can be, or else after a move. */
+  private Flow grouped(
+      Node.Unary node,
+      Flow input,
+      List<Symbol> keys,
+      java.util.function.Function<Flow, Node> move) {
+    Node inPlace = Nodes.withInput(node, input.node());
+    if (input.isWaiting()) {
+      return input.with(inPlace);
+    }
+    if (input.groups(keys)) {
+      Node cooled = new HotGroups(cutter, input).apart(node, keys, move);
+      return cooled == null ? input.with(inPlace) : visit(cooled);
+    }
+    Node.Read stored = input.stored();
+    boolean gathered = keys.isEmpty() && stored != null && !cutter.input(stored).shared();
+    return gathered || cutter.isSmall(inPlace)
+        ? Flow.single(inPlace)
+        : Flow.waiting(move.apply(input));
+  }
+
+  private Node exchange(Node.Unary consumer, Flow input, List<Symbol> keys) {
+    return Nodes.withInput(
+        consumer, cutter.cut(input, cutter.sinkBy(keys, cutter.estimator().rows(input.node()))));
+  }
+
+  private Flow aggregate(Node.Aggregate node, List<Symbol> wanted) {
+    return grouped(
+        node,
+        visit(node.input(), node.keys()),
+        node.keys(),
+        input -> {
+          AggregateSteps steps = AggregateSteps.of(node.calls(), cutter.ids());
+          Node partial = new Node.Aggregate(input.node(), node.keys(), steps.first(), true);
+          Node merging = new Node.Aggregate(partial, node.keys(), steps.second(), false);
+          return exchange(
+              (Node.Unary) merging,
+              input.with(partial),
+              input.isPart() ? node.keys() : spreadingKeys(node, wanted));
+        });
+  }
+
+  /** Those of its keys that also suit the operator above, which saves that one a move. */
+  private List<Symbol> spreadingKeys(Node.Aggregate node, List<Symbol> wanted) {
+    List<Symbol> common = node.keys().stream().filter(wanted::contains).toList();
+    double values = cutter.estimator().of(node).groups(common);
+    return values >= (double) MIN_KEYS_PER_SLOT * cutter.pool().slots() ? common : node.keys();
+  }
+
+  private Flow top(Node.TopPerGroup node) {
+    return grouped(
+        node,
+        visit(node.input(), node.partition()),
+        node.partition(),
+        input ->
+            exchange(
+                node,
+                input.with(
+                    new Node.TopPerGroup(
+                        input.node(), node.partition(), node.order(), node.limit(), true)),
+                node.partition()));
+  }
+
+  private Flow limit(Node.Sort node) {
+    long needed =
+        node.limit() > Node.Sort.NO_LIMIT - node.offset()
+            ? Node.Sort.NO_LIMIT
+            : node.offset() + node.limit();
+    return grouped(
+        node,
+        visit(node.input()),
+        List.of(),
+        input ->
+            exchange(
+                node,
+                needed == Node.Sort.NO_LIMIT
+                    ? input
+                    : input.with(new Node.Sort(input.node(), node.order(), 0, needed)),
+                List.of()));
+  }
+
+  /**
+   * Each split of a spread union runs one branch, so a branch that is one split is stored first.
+   */
+  private Flow union(Node.Union node) {
+    List<Flow> branches = node.inputs().stream().map(this::visit).toList();
+    Node union = new Node.Union(branches.stream().map(Flow::node).toList(), node.outputs());
+    if (branches.stream().anyMatch(Flow::isWaiting)) {
+      return Flow.waiting(union);
+    }
+    if (cutter.isSmall(union)) {
+      return Flow.single(union);
+    }
+    if (branches.stream().noneMatch(Flow::isSingle)) {
+      return Flow.spread(union);
+    }
+    List<Node> stored =
+        branches.stream()
+            .map(
+                branch ->
+                    branch.isSingle()
+                        ? cutter.cut(branch, cutter.sinkBy(List.of(), 0))
+                        : branch.node())
+            .toList();
+    return Flow.waiting(new Node.Union(stored, node.outputs()));
+  }
+
+  private Flow let(Node.Let node) {
+    Flow definition = visit(node.definition());
+    if (definition.isWaiting()) {
+      return Flow.waiting(new Node.Let(node.id(), definition.node(), visit(node.body()).node()));
+    }
+    List<Symbol> columns = definition.node().outputs();
+    List<Symbol> keys = definition.hashedAmong(columns).stream().map(columns::get).toList();
+    Node.Read read =
+        cutter.cut(
+            definition, cutter.sinkBy(keys, cutter.estimator().rows(definition.node())), true);
+    return visit(
+        Nodes.rewrite(
+            node.body(),
+            each ->
+                each instanceof Node.Use use && use.id() == node.id()
+                    ? Nodes.select(cutter.again(read), use.outputs())
+                    : each));
+  }
+}

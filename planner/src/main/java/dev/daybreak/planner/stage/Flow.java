@@ -1,0 +1,95 @@
+package dev.daybreak.planner.stage;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subtree, and how its rows would lie if it ran now.
+ *
+ * @param hashedOn if not empty, rows are in buckets by the hash of these keys; each is a set of
+ *     columns with equal values
+ * @param skewed whether a hot bucket should be cut among splits, which would part equal keys
+ */
+public record Flow(Node node, State state, List<Set<Symbol>> hashedOn, boolean skewed) {
+  /** Whether a subtree can run, and on how many splits. */
+  public enum State {
+    /** It reads a stage that is not complete. */
+    WAITING,
+    /** One split makes all its rows. */
+    SINGLE,
+    SPREAD
+  }
+
+  static Flow waiting(Node node) {
+    return new Flow(node, State.WAITING, List.of(), false);
+  }
+
+  static Flow single(Node node) {
+    return new Flow(node, State.SINGLE, List.of(), false);
+  }
+
+  static Flow spread(Node node) {
+    return new Flow(node, State.SPREAD, List.of(), false);
+  }
+
+  boolean isWaiting() {
+    return state == State.WAITING;
+  }
+
+  boolean isSingle() {
+    return state == State.SINGLE;
+  }
+
+  /** The flow after an operator that leaves each row where it is. */
+  Flow with(Node next) {
+    return new Flow(next, state, hashedOn, skewed);
+  }
+
+  /** The flow, knowing that a column has the value of another. */
+  Flow withAlias(Symbol known, Symbol alias) {
+    List<Set<Symbol>> keys =
+        hashedOn.stream()
+            .map(key -> key.contains(known) ? Set.copyOf(Nodes.concat(key, List.of(alias))) : key)
+            .toList();
+    return new Flow(node, state, keys, skewed);
+  }
+
+  /** For each key of the hash, its position among the columns; or nothing, if one is not there. */
+  List<Integer> hashedAmong(List<Symbol> columns) {
+    List<Integer> positions =
+        hashedOn.stream()
+            .map(
+                key ->
+                    IntStream.range(0, columns.size())
+                        .filter(i -> key.contains(columns.get(i)))
+                        .findFirst()
+                        .orElse(-1))
+            .toList();
+    return positions.contains(-1) ? List.of() : positions;
+  }
+
+  /** Whether rows that agree on these columns are sure to be in one split. */
+  boolean groups(List<Symbol> columns) {
+    return isSingle() || (!skewed && !hashedAmong(columns).isEmpty());
+  }
+
+  /** Whether it is some buckets of a stage, which have been set apart from the rest. */
+  boolean isPart() {
+    Node.Read read = stored();
+    return read != null && read.only() != null;
+  }
+
+  /** The stored rows that this flow merely picks columns from, or null if it does any real work. */
+  Node.@Nullable Read stored() {
+    Node below = node;
+    while (below instanceof Node.Project project) {
+      below = project.input();
+    }
+    return below instanceof Node.Read read ? read : null;
+  }
+}

@@ -1,0 +1,207 @@
+package dev.daybreak.planner.stage;
+
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.planner.cost.Estimator;
+import dev.daybreak.planner.rewrite.Joins;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Decides how a join's sides meet. The smaller side is stored first, so that its real size decides
+ * whether it is copied to the larger one, or both are spread by their keys.
+ */
+final class JoinStaging {
+  /** A copied side may fill this share of a slot's memory. */
+  private static final double COPY_MEMORY_SHARE = 0.25;
+
+  /** Building a row into a worker's copy costs about as much as moving this many rows. */
+  private static final double MOVES_PER_COPIED_ROW = 2;
+
+  /** A worker joins a crew for about this many lanes of rows. */
+  private static final int LANES_PER_WORKER = 64;
+
+  private final Cutter cutter;
+  private final Distributor distributor;
+  private final Estimator estimator;
+
+  JoinStaging(Cutter cutter, Distributor distributor) {
+    this.cutter = cutter;
+    this.distributor = distributor;
+    estimator = cutter.estimator();
+  }
+
+  Flow visit(Node.Join written) {
+    Node.Join join = oriented(written);
+    Flow small = distributor.visit(join.right());
+    Node largeNode = join.left();
+    KeyFilters filters = new KeyFilters(cutter, join);
+    if (!cutter.isSmall(join) && filters.promising()) {
+      // The larger side waits, so that its scans can skip what the smaller one lacks.
+      Node.Read stored = small.stored();
+      if (small.isWaiting() || stored == null) {
+        return waiting(
+            join,
+            largeNode,
+            small.isWaiting() ? small.node() : storeRight(join, small, everyKey(join)));
+      }
+      largeNode = filters.place(small, stored, copies(join, small));
+    }
+    Flow large = distributor.visit(largeNode);
+    if (small.isWaiting()) {
+      return waiting(join, large.node(), small.node());
+    }
+    if (large.isWaiting()) {
+      boolean keep =
+          small.stored() != null
+              || cutter.isSmall(small.node()) && cutter.isSmall(large.node())
+              || staysInPlace(join, small);
+      return waiting(
+          join, large.node(), keep ? small.node() : storeRight(join, small, everyKey(join)));
+    }
+    return meet(withSides(join, large.node(), small.node()), large, small);
+  }
+
+  /**
+   * With the side to build from on the right: the smaller, unless only the other can be copied and
+   * must be.
+   */
+  private Node.Join oriented(Node.Join join) {
+    if (join.keys().isEmpty()
+        && join.kind().mayCopyRight() != join.kind().flipped().mayCopyRight()) {
+      return join.kind().mayCopyRight() ? join : Joins.flipped(join);
+    }
+    return estimator.bytes(join.left()) < estimator.bytes(join.right())
+        ? Joins.flipped(join)
+        : join;
+  }
+
+  private Flow meet(Node.Join join, Flow large, Flow small) {
+    if (cutter.isSmall(join)) {
+      return Flow.single(join);
+    }
+    List<Integer> largeKeys = large.hashedAmong(join.leftKeys());
+    List<Integer> smallKeys = small.hashedAmong(join.rightKeys());
+    if (!largeKeys.isEmpty() && largeKeys.equals(smallKeys)) {
+      return byBucket(join, large, small);
+    }
+    if (small.stored() == null && !staysInPlace(join, small)) {
+      return waiting(
+          join,
+          large.node(),
+          storeRight(join, small, largeKeys.isEmpty() ? everyKey(join) : largeKeys));
+    }
+    if (small.stored() != null && copies(join, small)) {
+      return byCopy(join, large);
+    }
+    if (join.keys().isEmpty()) {
+      return Flow.single(
+          join); // A full join: one split must see every row to know what is unmatched.
+    }
+    if (!largeKeys.isEmpty()) {
+      return waiting(join, large.node(), storeRight(join, small, largeKeys));
+    }
+    List<Integer> keys = smallKeys.isEmpty() ? everyKey(join) : smallKeys;
+    return waiting(
+        join,
+        storeRight(Joins.flipped(join), large, keys),
+        smallKeys.isEmpty() ? storeRight(join, small, keys) : small.node());
+  }
+
+  /** Whether the right side is already spread by its keys, and too large to be worth copying. */
+  private boolean staysInPlace(Node.Join join, Flow right) {
+    return !right.hashedAmong(join.rightKeys()).isEmpty() && !copies(join, right);
+  }
+
+  private boolean copies(Node.Join join, Flow right) {
+    if (!join.kind().mayCopyRight() || join.keys().isEmpty()) {
+      return join.kind().mayCopyRight();
+    }
+    double copied = estimator.rows(right.node());
+    double probing = estimator.rows(join.left());
+    double crew =
+        Math.clamp(
+            probing / (double) cutter.sizing().laneRows() / LANES_PER_WORKER,
+            1,
+            Math.max(1, cutter.pool().workers()));
+    return estimator.bytes(right.node())
+            <= COPY_MEMORY_SHARE * (double) cutter.pool().slotMemoryBytes()
+        && (copied <= (double) cutter.sizing().alwaysCopiedRows()
+            || copied * crew * MOVES_PER_COPIED_ROW <= probing);
+  }
+
+  private Flow byCopy(Node.Join join, Flow large) {
+    Node copy =
+        Nodes.rewrite(
+            join.right(), each -> each instanceof Node.Read read ? read.withWhole(true) : each);
+    return withEqualKeys(join, large.with(withSides(join, join.left(), copy)));
+  }
+
+  private Flow byBucket(Node.Join join, Flow large, Flow small) {
+    HotJoins hot = new HotJoins(cutter, join);
+    if (hot.pinnedByPadding(large, small)) {
+      return distributor.visit(hot.withoutPadding(large, small));
+    }
+    Flow preserved = join.kind().mayCopyRight() ? large : small;
+    List<Set<Symbol>> keys = join.kind() == JoinKind.FULL ? List.of() : preserved.hashedOn();
+    return withEqualKeys(join, new Flow(join, Flow.State.SPREAD, keys, hot.cuttable()));
+  }
+
+  private static Flow withEqualKeys(Node.Join join, Flow flow) {
+    Flow result = flow;
+    for (Node.Join.Key key :
+        join.kind() == JoinKind.INNER ? join.keys() : List.<Node.Join.Key>of()) {
+      result = result.withAlias(key.left(), key.right());
+    }
+    return result;
+  }
+
+  /** Stores the right side, spread by the keys at these positions, less rows that cannot matter. */
+  private Node storeRight(Node.Join join, Flow right, List<Integer> positions) {
+    Node node = right.node();
+    if (!join.kind().keepsUnmatchedRight()) {
+      node =
+          Nodes.filter(
+              node,
+              join.keys().stream()
+                  .filter(key -> !key.nullsMatch())
+                  .map(key -> Exprs.test(Function.IS_NOT_NULL, key.right()))
+                  .toList());
+    }
+    if (!join.kind().emitsRight() && !join.keys().isEmpty() && !right.groups(node.outputs())) {
+      node =
+          new Node.Aggregate(node, node.outputs(), List.of(), true); // One of each row is enough.
+    }
+    List<Symbol> keys = positions.stream().map(join.rightKeys()::get).toList();
+    // The sides are read in the same lanes, so the larger decides how many there must be.
+    return cutter.cut(
+        right.with(node),
+        cutter.sinkBy(keys, Math.max(rowsInLanes(join.left()), rowsInLanes(node))));
+  }
+
+  private double rowsInLanes(Node node) {
+    double rows = estimator.rows(node);
+    return node instanceof Node.Unary unary
+            && !(node instanceof Node.Filter)
+            && rows > (double) cutter.sizing().laneRows()
+        ? Math.max(rows, rowsInLanes(unary.input()))
+        : rows;
+  }
+
+  private static List<Integer> everyKey(Node.Join join) {
+    return IntStream.range(0, join.keys().size()).boxed().toList();
+  }
+
+  private static Flow waiting(Node.Join join, Node left, Node right) {
+    return Flow.waiting(withSides(join, left, right));
+  }
+
+  private static Node.Join withSides(Node.Join join, Node left, Node right) {
+    return (Node.Join) Nodes.withInputs(join, List.of(left, right));
+  }
+}

@@ -1,0 +1,189 @@
+package dev.daybreak.planner.stage;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.Slice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The buckets of the stages that a pipeline reads side by side, grouped into lanes that fit a cache
+ * and lanes into splits. A hot lane is cut by producer, if the operators above one read allow it.
+ */
+final class Lanes {
+  private static final double HOT_OVER_TARGET = 2;
+  private static final double HOT_OVER_MEDIAN = 4;
+
+  private final Cutter cutter;
+  private final List<Node.Read> reads;
+  private final Set<Node.Read> cuttable = new HashSet<>();
+  private final double targetRows;
+  private final int count;
+  private final long[] rows;
+  private final double hotRows;
+
+  /** {@code rowWise} says whether the operators above the node treat each row by itself. */
+  Lanes(Cutter cutter, Node node, boolean rowWise, double targetRows) {
+    this.cutter = cutter;
+    this.targetRows = targetRows;
+    reads = Nodes.find(node, Node.Read.class).stream().filter(read -> !read.whole()).toList();
+    if (rowWise) {
+      findCuttable(node);
+    }
+    int buckets = reads.stream().mapToInt(this::buckets).min().orElseThrow();
+    double total = reads.stream().mapToDouble(cutter.estimator()::rows).sum();
+    double laneRows = Math.min(targetRows, (double) cutter.sizing().laneRows());
+    // Some buckets of a stage are only ever read alone, and their number need not be a power of
+    // two.
+    count =
+        reads.getFirst().only() != null
+            ? buckets
+            : Integer.highestOneBit((int) Math.clamp(2 * total / laneRows, 1, buckets));
+    rows =
+        IntStream.range(0, count)
+            .mapToLong(lane -> reads.stream().mapToLong(read -> rows(read, lane)).sum())
+            .toArray();
+    double median =
+        count == 1 ? 0 : (double) LongStream.of(rows).sorted().toArray()[(count - 1) / 2];
+    hotRows = Math.max(HOT_OVER_TARGET * targetRows, HOT_OVER_MEDIAN * median);
+  }
+
+  /** Whether an operator's output for some rows is right whichever other rows it is given. */
+  static boolean isRowWise(Node.Unary node) {
+    return switch (node) {
+      case Node.Aggregate aggregate -> aggregate.partial();
+      case Node.TopPerGroup top -> top.partial();
+      case Node.Window _ -> false;
+      default -> true; // A sort in a spread stage only thins rows for a later one.
+    };
+  }
+
+  /** For each hot lane, the read that has most of its rows. */
+  List<Node.Read> hotReads() {
+    return IntStream.range(0, count)
+        .filter(this::isHot)
+        .mapToObj(lane -> heaviest(reads, lane))
+        .toList();
+  }
+
+  /** The buckets of the first read that are in hot lanes, in order. */
+  List<Node.Read.Buckets> hotBuckets() {
+    Node.Read read = reads.getFirst();
+    return IntStream.range(0, count)
+        .filter(this::isHot)
+        .mapToObj(lane -> new Node.Read.Buckets(start(read, lane), start(read, lane + 1)))
+        .toList();
+  }
+
+  boolean mayCut(Node.Read read) {
+    return cuttable.contains(read);
+  }
+
+  List<Share> shares() {
+    List<Share> shares = new ArrayList<>();
+    int lane = 0;
+    while (lane < count) {
+      int first = lane;
+      long taken = rows[lane++];
+      if (isHot(first) && !cuttable.isEmpty()) {
+        shares.addAll(cutByProducer(first));
+        continue;
+      }
+      while (lane < count
+          && (double) taken + (double) rows[lane] / 2 < targetRows
+          && !isHot(lane)) {
+        taken += rows[lane++];
+      }
+      shares.add(new Share(List.of(), slices(first, lane), lane - first, (double) taken));
+    }
+    return shares;
+  }
+
+  /** Each share has some producers' rows of one read, and all rows of the others. */
+  private List<Share> cutByProducer(int lane) {
+    Node.Read hot = heaviest(reads.stream().filter(this::mayCut).toList(), lane);
+    Remainder.Input input = cutter.input(hot);
+    double cutRows = (double) rows(hot, lane);
+    double copiedRows = (double) rows[lane] - cutRows;
+    int ranges = Math.ceilDiv(input.splits(), input.maxRange());
+    int pieces = (int) Math.clamp(cutRows / Math.max(targetRows, copiedRows / 4), 1, ranges);
+    List<Slice> whole = slices(lane, lane + 1);
+    List<Share> shares = new ArrayList<>();
+    for (int piece = 0; piece < pieces; piece++) {
+      int from = (int) ((long) ranges * piece / pieces) * input.maxRange();
+      int to =
+          Math.min(input.splits(), (int) ((long) ranges * (piece + 1) / pieces) * input.maxRange());
+      List<Slice> slices =
+          whole.stream()
+              .map(
+                  s ->
+                      s.read() != hot.id()
+                          ? s
+                          : new Slice(
+                              s.read(),
+                              s.stage(),
+                              s.fromBucket(),
+                              s.toBucket(),
+                              from,
+                              to,
+                              false,
+                              s.bytes() / pieces))
+              .toList();
+      shares.add(new Share(List.of(), slices, 1, cutRows / pieces + copiedRows));
+    }
+    return shares;
+  }
+
+  private void findCuttable(Node node) {
+    switch (node) {
+      case Node.Read read when !read.whole() -> cuttable.add(read);
+      case Node.Unary unary when isRowWise(unary) -> findCuttable(unary.input());
+      case Node.Join join -> {
+        if (join.kind().mayCopyRight()) {
+          findCuttable(join.left());
+        }
+        if (join.kind().flipped().mayCopyRight()) {
+          findCuttable(join.right());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private boolean isHot(int lane) {
+    return (double) rows[lane] > hotRows;
+  }
+
+  private Node.Read heaviest(List<Node.Read> among, int lane) {
+    return Collections.max(among, Comparator.comparingLong(read -> rows(read, lane)));
+  }
+
+  private List<Slice> slices(int fromLane, int toLane) {
+    return reads.stream()
+        .map(read -> cutter.slice(read, start(read, fromLane), start(read, toLane)))
+        .toList();
+  }
+
+  private long rows(Node.Read read, int lane) {
+    return Arrays.stream(
+            cutter.summary(read).bucketRows(), start(read, lane), start(read, lane + 1))
+        .sum();
+  }
+
+  /** The first of the read's buckets in a lane. */
+  private int start(Node.Read read, int lane) {
+    return cutter.buckets(read).from() + lane * (buckets(read) / count);
+  }
+
+  private int buckets(Node.Read read) {
+    return cutter.buckets(read).to() - cutter.buckets(read).from();
+  }
+}

@@ -1,0 +1,211 @@
+package dev.daybreak.planner.stage;
+
+import dev.daybreak.engine.sort.RangeFinder;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.stage.Step;
+import dev.daybreak.planner.cost.Costs;
+import dev.daybreak.storage.output.OutputEncoder;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The stages that sort, encode and upload a job's rows. One split does all three for a small
+ * output. A large one is sampled, spread by ranges of its order, encoded in chunks that start at
+ * fixed row numbers, and uploaded in parts, so its bytes are those that one split would have
+ * written.
+ */
+public final class OutputStages {
+  private static final int MAX_RANGES = 1 << 14;
+  private static final int SAMPLES_PER_RANGE = 4;
+  private static final int MIN_SAMPLES_PER_TASK = 8;
+  private static final int MAX_SAMPLES_PER_TASK = 256;
+
+  /** Neighbouring splits both sort the range that straddles them, so each takes several. */
+  private static final int RANGES_PER_SPLIT = 8;
+
+  private final Cutter cutter;
+  private final Sink.Layout layout;
+  private final List<SortKey> order;
+
+  public OutputStages(Query query, Cutter cutter) {
+    this.cutter = cutter;
+    layout = layout(query);
+    Map<Symbol, SortKey> keys = new LinkedHashMap<>();
+    query.select().order().forEach(key -> keys.putIfAbsent(key.symbol(), key));
+    layout.columns().forEach(column -> keys.putIfAbsent(column, SortKey.ascending(column)));
+    order = List.copyOf(keys.values());
+  }
+
+  static Sink.Layout layout(Query query) {
+    return new Sink.Layout(query.format(), query.select().columns(), query.select().fields());
+  }
+
+  public Step finish(Flow flow) {
+    Node node = flow.node();
+    if (flow.isWaiting()) {
+      return cutter.step(node);
+    }
+    if (node instanceof Node.Read read) {
+      switch (cutter.input(read).sink()) {
+        case Sink.Encode _ -> {
+          return upload(read);
+        }
+        case Sink.Range _ -> {
+          return cutter.step(encode(read));
+        }
+        case Sink.Single single when single.samples() > 0 -> {
+          return fitsOneSplit(read) ? atOnce(read) : cutter.step(spreadByOrder(read));
+        }
+        default -> {}
+      }
+    }
+    if (fitsOneSplit(node) && cutter.isSmall(node)) {
+      return atOnce(node);
+    }
+    List<Symbol> sampled = order.stream().map(SortKey::symbol).toList();
+    int samples =
+        (int)
+            Math.clamp(
+                cutter.estimator().rows(node) / (double) rangeRows(),
+                MIN_SAMPLES_PER_TASK,
+                MAX_SAMPLES_PER_TASK);
+    return cutter.step(
+        cutter.cut(
+            flow, new Sink.Single(sampled, flow.isSingle() ? MAX_SAMPLES_PER_TASK : samples)));
+  }
+
+  private boolean fitsOneSplit(Node node) {
+    double bytes =
+        node instanceof Node.Read read
+            ? (double) cutter.summary(read).bytes()
+            : cutter.estimator().bytes(node);
+    return cutter.estimator().rows(node) <= (double) cutter.sizing().serialOutputRows()
+        && bytes <= (double) cutter.sizing().serialOutputBytes();
+  }
+
+  private Step atOnce(Node node) {
+    cutter.cut(Flow.single(sorted(node)), new Sink.Upload(layout, false, null));
+    return cutter.lastStep();
+  }
+
+  private Node spreadByOrder(Node.Read read) {
+    StageSummary summary = cutter.summary(read);
+    Comparator<List<Literal>> comparator = RangeFinder.comparator(order);
+    List<StageSummary.Sample> samples =
+        summary.samples().stream()
+            .sorted(Comparator.comparing(StageSummary.Sample::values, comparator))
+            .toList();
+    int ranges =
+        Math.clamp(
+            summary.rows() / rangeRows(),
+            1,
+            Math.clamp(samples.size() / SAMPLES_PER_RANGE, 1, MAX_RANGES));
+    double rangeWeight = samples.stream().mapToDouble(StageSummary.Sample::weight).sum() / ranges;
+    List<List<Literal>> bounds = new ArrayList<>();
+    double passed = 0;
+    for (StageSummary.Sample sample : samples) {
+      if (passed >= rangeWeight
+          && (bounds.isEmpty() || comparator.compare(bounds.getLast(), sample.values()) < 0)) {
+        bounds.add(sample.values());
+        passed = 0;
+      }
+      passed += sample.weight();
+    }
+    return cutter.cut(Flow.spread(read), new Sink.Range(order, bounds));
+  }
+
+  private Node encode(Node.Read read) {
+    long[] rows = cutter.summary(read).bucketRows();
+    long total = cutter.summary(read).rows();
+    long splitRows =
+        Math.ceilDiv(Math.max(1, total / rows.length * RANGES_PER_SPLIT), OutputEncoder.CHUNK_ROWS)
+            * OutputEncoder.CHUNK_ROWS;
+    Node node = sorted(read);
+    Sink sink = new Sink.Encode(layout);
+    double microsPerRow = cutter.costs().micros(node, sink) / (double) Math.max(1, total);
+    List<Split> splits = new ArrayList<>();
+    int from = 0;
+    long before = 0;
+    for (long start = 0; start < total; start += splitRows) {
+      while (before + rows[from] <= start) {
+        before += rows[from++];
+      }
+      long take = Math.min(splitRows, total - start);
+      int to = from;
+      for (long reached = before; reached < start + take; ) {
+        reached += rows[to++];
+      }
+      splits.add(
+          new Split(
+              List.of(),
+              List.of(cutter.slice(read, from, to)),
+              to - from,
+              1 + (long) (microsPerRow * (double) take),
+              new Split.Rows(start - before, take)));
+    }
+    return cutter.cut(node, sink, splits, 1, false);
+  }
+
+  /**
+   * Each part is the chunks of neighbouring encoders. The last also has the footer, which needs all
+   * their metadata.
+   */
+  private Step upload(Node.Read read) {
+    List<StageSummary.Result> encoded = cutter.summary(read).results();
+    long partBytes =
+        Math.max(
+            ObjectStore.MIN_PART_BYTES,
+            Math.ceilDiv(
+                encoded.stream().mapToLong(StageSummary.Result::bytes).sum(),
+                ObjectStore.MAX_PARTS - 1));
+    List<Split> splits = new ArrayList<>();
+    int from = 0;
+    long bytes = 0;
+    for (int to = 1; to <= encoded.size(); to++) {
+      bytes += encoded.get(to - 1).bytes();
+      if (bytes >= partBytes || to == encoded.size()) {
+        List<Slice> slices = new ArrayList<>();
+        slices.add(
+            new Slice(
+                read.id(),
+                read.stage(),
+                Sink.Encode.CHUNKS,
+                Sink.Encode.CHUNKS + 1,
+                from,
+                to,
+                false,
+                bytes));
+        if (to == encoded.size()) {
+          slices.add(cutter.slice(read, Sink.Encode.METADATA, Sink.Encode.METADATA + 1));
+        }
+        splits.add(
+            new Split(
+                List.of(), List.copyOf(slices), 1, 1 + bytes / Costs.UPLOAD_BYTES_PER_MICRO, null));
+        from = to;
+        bytes = 0;
+      }
+    }
+    cutter.cut(read, new Sink.Upload(layout, true, null), splits, 1, false);
+    return cutter.lastStep();
+  }
+
+  private Node sorted(Node node) {
+    return new Node.Sort(node, order, 0, Node.Sort.NO_LIMIT);
+  }
+
+  private long rangeRows() {
+    return Math.max(1, cutter.sizing().laneRows() / 4);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.daybreak.planner.stage;
+
+/**
+ * How finely work is cut. Every threshold follows from one number, so that tests can make small
+ * tables take the paths of large ones. It never changes an answer.
+ *
+ * @param laneRows the rows that an operator should hold at once to stay in a core's cache
+ */
+public record Sizing(long laneRows) {
+  public static final Sizing DEFAULT = new Sizing(1 << 17);
+
+  /** The least work that is worth a split, or a stage, of its own: 20 ms by default. */
+  double minSplitMicros() {
+    return (double) laneRows * 0.15;
+  }
+
+  double maxSplitMicros() {
+    return minSplitMicros() * 200;
+  }
+
+  /** A run may always cover this much work, however few ranges that leaves its stage. */
+  double minRangeMicros() {
+    return minSplitMicros() * 16;
+  }
+
+  /** The most work that one lost run may cost. */
+  double maxRangeMicros() {
+    return minSplitMicros() * 3000;
+  }
+
+  long maxSplitBytes() {
+    return laneRows * 1024;
+  }
+
+  /** An output of more rows than this is sorted by several workers. */
+  long serialOutputRows() {
+    return laneRows * 4;
+  }
+
+  long serialOutputBytes() {
+    return laneRows * 192;
+  }
+
+  /** A join's side of at most this many rows is copied, whatever the other's size. */
+  long alwaysCopiedRows() {
+    return laneRows / 2;
+  }
+}

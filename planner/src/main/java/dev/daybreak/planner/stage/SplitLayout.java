@@ -1,0 +1,133 @@
+package dev.daybreak.planner.stage;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.storage.table.Splits;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Cuts a stage's input into splits of about equal cost. */
+final class SplitLayout {
+  /** Several splits for each slot let the scheduler even out the stage's end. */
+  private static final int SPLITS_PER_SLOT = 4;
+
+  private final Cutter cutter;
+  private final Node root;
+  private final double micros;
+
+  SplitLayout(Cutter cutter, Node root, double micros) {
+    this.cutter = cutter;
+    this.root = root;
+    this.micros = micros;
+  }
+
+  /** The input rows that a split of this pipeline should have, given the cost of them all. */
+  static double targetRows(Cutter cutter, Node root, double micros) {
+    double rows = 1;
+    for (Node node : Nodes.find(root, Node.class)) {
+      if (node instanceof Node.Scan scan) {
+        rows += cutter.estimator().rowsRead(scan);
+      } else if (node instanceof Node.Read read && !read.whole()) {
+        rows += cutter.estimator().rows(read);
+      }
+    }
+    Sizing sizing = cutter.sizing();
+    double splitMicros =
+        Math.clamp(
+            micros / Math.max(1, cutter.pool().slots()) / SPLITS_PER_SLOT,
+            sizing.minSplitMicros(),
+            sizing.maxSplitMicros());
+    return Math.max(1, rows * splitMicros / Math.max(micros, splitMicros));
+  }
+
+  List<Split> splits(boolean single) {
+    List<Share> shares = single ? List.of() : shares(root, true, targetRows(cutter, root, micros));
+    if (shares.isEmpty()) {
+      shares = List.of(everything());
+    }
+    double rows = shares.stream().mapToDouble(share -> share.rows() + 1).sum();
+    return shares.stream()
+        .map(
+            share ->
+                new Split(
+                    share.parts(),
+                    share.slices(),
+                    share.lanes(),
+                    1 + (long) (micros * (share.rows() + 1) / rows),
+                    null))
+        .toList();
+  }
+
+  private Share everything() {
+    List<Split.TablePart> parts = new ArrayList<>();
+    for (Node.Scan scan : Nodes.find(root, Node.Scan.class)) {
+      List<Splits.Cut> cuts = Splits.cut(cutter.estimator().table(scan), scan, Integer.MAX_VALUE);
+      parts.add(
+          new Split.TablePart(
+              scan.id(), cuts.stream().flatMap(cut -> cut.pieces().stream()).toList()));
+    }
+    return new Share(
+        parts,
+        Nodes.find(root, Node.Read.class).stream().distinct().map(cutter::slice).toList(),
+        1,
+        0);
+  }
+
+  private List<Share> shares(Node node, boolean rowWise, double targetRows) {
+    return switch (node) {
+      case Node.Scan scan -> scanShares(scan, targetRows);
+      case Node.Union union ->
+          union.inputs().stream()
+              .flatMap(branch -> shares(branch, rowWise, targetRows).stream())
+              .toList();
+      case Node.Unary unary -> shares(unary.input(), rowWise && Lanes.isRowWise(unary), targetRows);
+      case Node.KeyFilter filter ->
+          withCopies(shares(filter.input(), rowWise, targetRows), filter.filter());
+      case Node.Join join
+          when !copies(join.right()).isEmpty()
+              && Nodes.find(join.right(), Node.Read.class).stream().allMatch(Node.Read::whole)
+              && Nodes.find(join.right(), Node.Scan.class).isEmpty() ->
+          withCopies(shares(join.left(), rowWise, targetRows), join.right());
+      default -> withCopies(new Lanes(cutter, node, rowWise, targetRows).shares(), node);
+    };
+  }
+
+  private List<Share> scanShares(Node.Scan scan, double targetRows) {
+    PinnedTable table = cutter.estimator().table(scan);
+    double bytesPerRow =
+        (double) table.files().stream().mapToLong(PinnedFile::size).sum()
+            / (double) Math.max(1, table.rows());
+    long rows =
+        (long)
+            Math.max(
+                1,
+                Math.min(
+                    targetRows,
+                    (double) cutter.sizing().maxSplitBytes() / Math.max(1, bytesPerRow)));
+    return Splits.cut(table, scan, rows).stream()
+        .map(
+            cut ->
+                new Share(
+                    List.of(new Split.TablePart(scan.id(), cut.pieces())),
+                    List.of(),
+                    1,
+                    (double) cut.rows()))
+        .toList();
+  }
+
+  private List<Share> withCopies(List<Share> shares, Node node) {
+    List<Slice> copies = copies(node);
+    return shares.stream().map(share -> share.plus(copies)).toList();
+  }
+
+  private List<Slice> copies(Node node) {
+    return Nodes.find(node, Node.Read.class).stream()
+        .filter(Node.Read::whole)
+        .map(cutter::slice)
+        .toList();
+  }
+}

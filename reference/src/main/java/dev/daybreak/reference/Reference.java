@@ -1,0 +1,159 @@
+package dev.daybreak.reference;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.stage.Stager;
+import dev.daybreak.plan.stage.Step;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.planner.AdaptiveStager;
+import dev.daybreak.planner.Explain;
+import dev.daybreak.planner.Optimizer;
+import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.table.Tables;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Runs one query in this process, to the bytes that a cluster must also write. */
+public final class Reference {
+  /**
+   * How to run. Only the environment can change the output.
+   *
+   * @param workers the pool that stages are cut for, each with {@code slots} slots
+   * @param slots also the number of threads
+   * @param scratch where runs and spill files are kept while the query runs
+   * @param onStage told of each stage before it runs
+   */
+  public record Options(
+      int workers,
+      int slots,
+      long memoryBytes,
+      Sizing sizing,
+      Environment environment,
+      Path scratch,
+      Consumer<Stage> onStage) {
+    public static Options defaults() {
+      Runtime runtime = Runtime.getRuntime();
+      return new Options(
+          1,
+          runtime.availableProcessors(),
+          runtime.maxMemory() / 2,
+          Sizing.DEFAULT,
+          Environment.at(Instant.now()),
+          Path.of(System.getProperty("java.io.tmpdir", ".")),
+          _ -> {});
+    }
+
+    public Options withPool(int workers, int slots, long memoryBytes) {
+      return new Options(workers, slots, memoryBytes, sizing, environment, scratch, onStage);
+    }
+
+    public Options withSizing(Sizing sizing) {
+      return new Options(workers, slots, memoryBytes, sizing, environment, scratch, onStage);
+    }
+
+    public Options withEnvironment(Environment environment) {
+      return new Options(workers, slots, memoryBytes, sizing, environment, scratch, onStage);
+    }
+
+    public Options withOnStage(Consumer<Stage> onStage) {
+      return new Options(workers, slots, memoryBytes, sizing, environment, scratch, onStage);
+    }
+  }
+
+  private Reference() {}
+
+  /** Writes the query's output, which must not exist yet. */
+  public static void run(
+      String sql,
+      Map<String, TableSpec> tables,
+      String outputUrl,
+      ObjectStore store,
+      Options options) {
+    Query query = plan(sql, tables, OutputFormat.of(outputUrl), store, options.environment());
+    try (LocalStages stages = new LocalStages(store, options)) {
+      if (store.head(outputUrl).isPresent()) {
+        throw new JobException(
+            ErrorCode.OUTPUT_EXISTS,
+            "Cannot write %s: it exists. Choose another location.".formatted(outputUrl));
+      }
+      Stager stager = new AdaptiveStager(options.sizing());
+      PoolShape pool =
+          new PoolShape(
+              options.workers(),
+              options.workers() * options.slots(),
+              options.memoryBytes() / options.slots());
+      Map<Integer, StageSummary> complete = new HashMap<>();
+      Step step = stager.advance(query, stager.start(query), complete, pool);
+      for (Remainder rest = step.remainder(); rest != null; rest = step.remainder()) {
+        if (step.stages().isEmpty()) {
+          throw new IllegalStateException(
+              "Every stage is complete, yet the stager has no next one");
+        }
+        step.stages().forEach(stage -> complete.put(stage.id(), stages.run(stage)));
+        stages.keepOnly(rest.inputs().stream().map(Remainder.Input::stage).toList());
+        step = stager.advance(query, rest, complete, pool);
+      }
+      publish(step.stages().getFirst(), stages, outputUrl, store);
+    } catch (StoreException e) {
+      throw e.asJobException();
+    }
+  }
+
+  /** The query's optimised plan. */
+  public static String explain(String sql, Map<String, TableSpec> tables, ObjectStore store) {
+    return Explain.of(
+        plan(sql, tables, OutputFormat.PARQUET, store, Environment.at(Instant.now())));
+  }
+
+  private static Query plan(
+      String sql,
+      Map<String, TableSpec> specs,
+      OutputFormat format,
+      ObjectStore store,
+      Environment environment) {
+    Tables tables = new Tables(store);
+    Map<String, PinnedTable> pinned = new TreeMap<>();
+    Map<String, TableSchema> schemas = new TreeMap<>();
+    for (String name : SqlCompiler.tablesUsed(sql, specs.keySet(), environment)) {
+      PinnedTable table = tables.pin(Objects.requireNonNull(specs.get(name)));
+      pinned.put(name, table);
+      schemas.put(name, table.schema());
+    }
+    return new Query(
+        Optimizer.optimize(SqlCompiler.compile(sql, schemas, environment), pinned), pinned, format);
+  }
+
+  private static void publish(Stage last, LocalStages stages, String url, ObjectStore store) {
+    String uploadId = store.createUpload(url, "reference");
+    try {
+      StageSummary parts = stages.run(last.forUpload(last.id(), new Sink.Target(url, uploadId)));
+      store.completeUpload(
+          url,
+          uploadId,
+          parts.results().stream().map(StageSummary.Result::etag).toList(),
+          Condition.IF_ABSENT);
+    } catch (RuntimeException e) {
+      store.abortUpload(url, uploadId);
+      throw e;
+    }
+  }
+}

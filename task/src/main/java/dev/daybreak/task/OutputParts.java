@@ -1,0 +1,154 @@
+package dev.daybreak.task;
+
+import dev.daybreak.engine.block.BlockSink;
+import dev.daybreak.engine.block.BlockSource;
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.storage.output.Chunk;
+import dev.daybreak.storage.output.ChunkWriter;
+import dev.daybreak.storage.output.OutputEncoder;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Encodes a job's sorted rows, and uploads the parts of its output. A task has one split. */
+final class OutputParts {
+  private final Task task;
+  private final Split split;
+  private final ObjectStore store;
+  private final Reservation memory;
+  private final List<ByteBuffer> part = new ArrayList<>();
+  private long partBytes;
+
+  OutputParts(Task task, TaskContext context, ObjectStore store) {
+    if (task.splits().size() != 1) {
+      throw new IllegalArgumentException(
+          "An output's task has one split, not " + task.splits().size());
+    }
+    this.task = task;
+    this.store = store;
+    split = task.splits().getFirst();
+    memory = context.newReservation();
+  }
+
+  /** Writes the split's rows to a run, as chunks and their metadata. */
+  StageSummary encode(Sink.Encode sink, BatchStream rows, BlockSink run) {
+    long[] blocks = new long[sink.buckets()];
+    long[] bytes = new long[sink.buckets()];
+    write(
+        sink.layout(),
+        rows,
+        chunk -> {
+          for (int bucket = 0; bucket < sink.buckets(); bucket++) {
+            byte[] block = bucket == Sink.Encode.CHUNKS ? chunk.bytes() : chunk.metadata();
+            run.append(bucket, 1, block, 0, block.length);
+            blocks[bucket]++;
+            bytes[bucket] += block.length;
+          }
+        });
+    return summary(
+        blocks, bytes, new StageSummary.Result(task.firstSplit(), bytes[Sink.Encode.CHUNKS], ""));
+  }
+
+  /** Uploads all the rows as the only part. */
+  StageSummary uploadRows(Sink.Upload sink, BatchStream rows) {
+    List<byte[]> metadata = new ArrayList<>();
+    add(encoder(sink.layout()).header());
+    write(
+        sink.layout(),
+        rows,
+        chunk -> {
+          add(chunk.bytes());
+          metadata.add(chunk.metadata());
+        });
+    add(encoder(sink.layout()).footer(metadata));
+    return upload(sink);
+  }
+
+  /** Uploads chunks that encoders wrote. The split that reads their metadata is the last. */
+  StageSummary uploadChunks(Sink.Upload sink, Inputs inputs) {
+    if (task.firstSplit() == 0) {
+      add(encoder(sink.layout()).header());
+    }
+    for (Slice slice : split.slices()) {
+      if (slice.fromBucket() == Sink.Encode.CHUNKS) {
+        read(inputs, slice, this::add);
+      } else {
+        List<byte[]> metadata = new ArrayList<>();
+        read(inputs, slice, metadata::add);
+        add(encoder(sink.layout()).footer(metadata));
+      }
+    }
+    return upload(sink);
+  }
+
+  private void write(Sink.Layout layout, BatchStream rows, Consumer<Chunk> chunks) {
+    Split.Rows wanted = Objects.requireNonNullElse(split.rows(), new Split.Rows(0, Long.MAX_VALUE));
+    int[] positions = Columns.positions(layout.columns(), task.program().root().outputs());
+    BatchGatherer gatherer = new BatchGatherer(positions.length);
+    ChunkWriter writer = encoder(layout).writer(chunks);
+    long skip = wanted.skip();
+    long take = wanted.take();
+    for (Batch batch; take > 0 && (batch = rows.next()) != null; ) {
+      int from = (int) Math.min(skip, batch.rows());
+      int count = (int) Math.min(take, batch.rows() - from);
+      if (count > 0) {
+        writer.append(gatherer.slice(Columns.pick(batch.columns(), positions), from, count));
+      }
+      skip -= from;
+      take -= count;
+    }
+    if (split.rows() != null && take > 0) {
+      throw new IllegalStateException(
+          "The output's split " + task.firstSplit() + " lacks " + take + " of its rows");
+    }
+    writer.finish();
+  }
+
+  private static void read(Inputs inputs, Slice slice, Consumer<byte[]> blocks) {
+    try (BlockSource source = inputs.open(slice)) {
+      for (ByteBuffer block = source.next(); block != null; block = source.next()) {
+        byte[] bytes = new byte[block.remaining()];
+        block.get(bytes);
+        blocks.accept(bytes);
+      }
+    }
+  }
+
+  private void add(byte[] bytes) {
+    part.add(ByteBuffer.wrap(bytes));
+    partBytes += bytes.length;
+    memory.resize(partBytes);
+  }
+
+  private StageSummary upload(Sink.Upload sink) {
+    Sink.Target target = Objects.requireNonNull(sink.target(), "The upload is not open");
+    try (memory) {
+      String etag = store.uploadPart(target.url(), target.uploadId(), task.firstSplit() + 1, part);
+      return summary(
+          new long[1], new long[1], new StageSummary.Result(task.firstSplit(), partBytes, etag));
+    } catch (StoreException e) {
+      throw e.asJobException();
+    }
+  }
+
+  private static OutputEncoder encoder(Sink.Layout layout) {
+    return OutputEncoder.of(layout.format(), layout.fields());
+  }
+
+  private static StageSummary summary(long[] rows, long[] bytes, StageSummary.Result result) {
+    return new StageSummary(rows, bytes, List.of(), List.of(), List.of(), List.of(result));
+  }
+}

@@ -1,0 +1,165 @@
+package dev.daybreak.task;
+
+import dev.daybreak.engine.aggregate.Aggregation;
+import dev.daybreak.engine.block.BlockReader;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.StreamSequence;
+import dev.daybreak.engine.expr.ExpandOperator;
+import dev.daybreak.engine.expr.FilterOperator;
+import dev.daybreak.engine.expr.ProjectOperator;
+import dev.daybreak.engine.expr.ValuesOperator;
+import dev.daybreak.engine.join.JoinTable;
+import dev.daybreak.engine.join.Joins;
+import dev.daybreak.engine.join.KeyFilter;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.sort.SortOperator;
+import dev.daybreak.engine.sort.TopPerGroupOperator;
+import dev.daybreak.engine.window.WindowOperator;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.storage.scan.Scanner;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a task's operators: afresh for each lane, under those that combine rows across lanes. */
+final class Pipelines {
+  private final Task task;
+  private final TaskContext context;
+  private final Inputs inputs;
+  private final Scanner scanner;
+  private final Copies copies;
+  private final Map<Integer, Copies.Loan> loans = new HashMap<>();
+
+  Pipelines(Task task, TaskContext context, Inputs inputs, Scanner scanner, Copies copies) {
+    this.task = task;
+    this.context = context;
+    this.inputs = inputs;
+    this.scanner = scanner;
+    this.copies = copies;
+  }
+
+  static TableSchema schema(Task task, Node.Scan scan) {
+    return Objects.requireNonNull(task.program().tables().get(scan.table()));
+  }
+
+  BatchStream open() {
+    Node root = task.program().root();
+    return combines(root)
+        ? unary((Node.Unary) root, inLanes(((Node.Unary) root).input()))
+        : inLanes(root);
+  }
+
+  /** An encoder's lanes are ranges of the order, so each is sorted by itself. */
+  private boolean combines(Node root) {
+    return switch (root) {
+      case Node.Aggregate aggregate -> aggregate.partial();
+      case Node.TopPerGroup top -> top.partial();
+      case Node.Sort _ -> !(task.program().sink() instanceof Sink.Encode);
+      default -> false;
+    };
+  }
+
+  private BatchStream inLanes(Node node) {
+    List<Lane> lanes = Lane.of(task.splits());
+    return new StreamSequence(
+        lanes.size(),
+        index -> open(node, lanes.get(index)),
+        () -> loans.values().forEach(Copies.Loan::close));
+  }
+
+  private BatchStream open(Node node, Lane lane) {
+    return switch (node) {
+      case Node.Scan scan ->
+          scanner.open(task.job(), scan, schema(task, scan), lane.pieces(scan), context);
+      case Node.Read read ->
+          new BlockReader(
+              Columns.types(read.outputs()),
+              inputs.open(Objects.requireNonNull(lane.slices().get(read.id()))),
+              context);
+      case Node.Values values -> new ValuesOperator(values);
+      case Node.Unary unary -> unary(unary, open(unary.input(), lane));
+      case Node.Join join -> join(join, lane);
+      case Node.KeyFilter filter -> keyFilter(filter, lane);
+      case Node.Union union -> {
+        List<Node> branches = union.inputs().stream().filter(lane::runs).toList();
+        yield new StreamSequence(
+            branches.size(), index -> open(branches.get(index), lane), () -> {});
+      }
+      case Node.Let _, Node.Use _ -> throw unstaged(node);
+    };
+  }
+
+  private BatchStream unary(Node.Unary node, BatchStream input) {
+    return switch (node) {
+      case Node.Filter n -> new FilterOperator(n, input);
+      case Node.Project n -> new ProjectOperator(n, input);
+      case Node.Expand n -> new ExpandOperator(n, input);
+      case Node.Aggregate n -> Aggregation.open(n, input, context);
+      case Node.Window n -> new WindowOperator(n, input, context);
+      case Node.TopPerGroup n -> new TopPerGroupOperator(n, input, context);
+      case Node.Sort n -> new SortOperator(n, input, context);
+      case Node.BuildKeyFilter n -> KeyFilter.build(n, input, context);
+      case Node.Shared _ -> throw unstaged(node);
+    };
+  }
+
+  private BatchStream join(Node.Join join, Lane lane) {
+    Node right = join.right();
+    while (right instanceof Node.Project project) {
+      right = project.input();
+    }
+    if (right instanceof Node.Read read && read.whole()) {
+      JoinTable table =
+          borrow(
+              read,
+              JoinTable.class,
+              memory -> {
+                try (BatchStream rows = open(join.right(), lane)) {
+                  return JoinTable.tryBuild(join, rows, memory);
+                }
+              });
+      if (table != null) {
+        return Joins.probe(join, open(join.left(), lane), table, context);
+      }
+    }
+    return Joins.open(join, open(join.left(), lane), open(join.right(), lane), context);
+  }
+
+  private BatchStream keyFilter(Node.KeyFilter node, Lane lane) {
+    KeyFilter filter =
+        borrow(
+            Nodes.find(node.filter(), Node.Read.class).getFirst(),
+            KeyFilter.class,
+            memory -> {
+              try (BatchStream rows = open(node.filter(), lane)) {
+                KeyFilter built = KeyFilter.read(rows);
+                return memory.tryResize(built.retainedBytes()) ? built : null;
+              }
+            });
+    BatchStream input = open(node.input(), lane);
+    return filter == null ? input : filter.apply(node, input);
+  }
+
+  /**
+   * What the worker has made of a copied input, kept until the task ends; null if it does not fit.
+   */
+  private <T> @Nullable T borrow(Node.Read copied, Class<T> type, Copies.Maker<T> maker) {
+    Copies.Loan loan = loans.get(copied.id());
+    if (loan == null) {
+      loan = copies.borrow(task.job(), copied.id(), maker);
+      loans.put(copied.id(), loan);
+    }
+    return type.cast(loan.value());
+  }
+
+  private static IllegalStateException unstaged(Node node) {
+    return new IllegalStateException(
+        "The stager leaves no " + node.getClass().getSimpleName() + " in a stage");
+  }
+}

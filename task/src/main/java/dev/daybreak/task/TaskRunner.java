@@ -1,0 +1,62 @@
+package dev.daybreak.task;
+
+import dev.daybreak.engine.block.BlockSink;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.exchange.ExchangeWriter;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.storage.scan.Scanner;
+import dev.daybreak.storage.store.ObjectStore;
+
+/** Runs a worker's tasks, and holds what they share. Thread-safe. */
+public final class TaskRunner {
+  private final ObjectStore store;
+  private final Scanner scanner;
+  private final Copies copies;
+
+  public TaskRunner(MemoryPool memory, ObjectStore store) {
+    this(memory, store, true);
+  }
+
+  /** {@code shareScans} lets jobs that run at the same time read and decode a file only once. */
+  public TaskRunner(MemoryPool memory, ObjectStore store, boolean shareScans) {
+    this.store = store;
+    scanner = new Scanner(store, memory, shareScans);
+    copies = new Copies(memory);
+  }
+
+  /** Runs the task on the calling thread, writing its run to {@code run}. */
+  public StageSummary run(Task task, TaskContext context, Inputs inputs, BlockSink run) {
+    Node root = task.program().root();
+    if (task.program().sink() instanceof Sink.Upload upload && upload.encoded()) {
+      return new OutputParts(task, context, store).uploadChunks(upload, inputs);
+    }
+    try (BatchStream rows = new Pipelines(task, context, inputs, scanner, copies).open()) {
+      return switch (task.program().sink()) {
+        case Sink.Upload upload -> new OutputParts(task, context, store).uploadRows(upload, rows);
+        case Sink.Encode encode -> new OutputParts(task, context, store).encode(encode, rows, run);
+        case Sink sink -> ExchangeWriter.write(rows, root.outputs(), sink, run, context);
+      };
+    }
+  }
+
+  /** Starts reading the first of a queued task's input from the store, and returns at once. */
+  public void prefetch(Task task) {
+    Lane first = Lane.of(task.splits()).getFirst();
+    for (Node.Scan scan : Nodes.find(task.program().root(), Node.Scan.class)) {
+      if (!first.pieces(scan).isEmpty()) {
+        scanner.prefetch(task.job(), scan, Pipelines.schema(task, scan), first.pieces(scan));
+      }
+    }
+  }
+
+  /** Frees all that is held for a job that has ended. */
+  public void release(String job) {
+    scanner.release(job);
+    copies.release(job);
+  }
+}
