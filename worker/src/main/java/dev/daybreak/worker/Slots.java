@@ -78,7 +78,7 @@ final class Slots implements AutoCloseable {
         TaskInputs inputs =
             new TaskInputs(store, start.inputs(), file -> events.accept(new Event.FileLost(file)));
         RunWriter output = store.newRun(start.file())) {
-      StageSummary summary = computation.run(work, context, inputs::open, output);
+      StageSummary summary = computation.run(work, context, inputs, output);
       bytes = store.seal(start.file(), output, work.run(), summary);
     } catch (RuntimeException | Error failure) {
       store.delete(start.file());

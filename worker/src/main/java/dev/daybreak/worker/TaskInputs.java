@@ -3,6 +3,7 @@ package dev.daybreak.worker;
 import dev.daybreak.engine.block.BlockSource;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.protocol.Range;
+import dev.daybreak.task.Inputs;
 import dev.daybreak.task.run.CorruptRunException;
 import dev.daybreak.task.run.RunBlocks;
 import dev.daybreak.task.run.RunBytes;
@@ -20,7 +21,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The gathered blocks of one running task. Used on its slot's thread only. */
-final class TaskInputs implements AutoCloseable {
+final class TaskInputs implements Inputs, AutoCloseable {
   private static final int MOST_OPEN_FILES = 128;
 
   private record Run(Command.Source source, RunIndex index, RunBytes bytes) {}
@@ -56,8 +57,8 @@ final class TaskInputs implements AutoCloseable {
     }
   }
 
-  /** The blocks of any of the buckets of one of the task's slices, in order of split. */
-  BlockSource open(Slice slice) {
+  @Override
+  public BlockSource open(Slice slice) {
     Range splits = new Range(slice.fromSplit(), slice.toSplit());
     List<RunBlocks.Part> parts = new ArrayList<>();
     int bucketsFound = 0;

@@ -5,6 +5,7 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.task.run.CorruptRunException;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.control.Command;
@@ -99,7 +100,12 @@ public final class Worker implements AutoCloseable {
   }
 
   /** Returns once the worker listens. It keeps trying to reach the coordinators. */
-  public static Worker start(WorkerConfig config, MemoryPool memory, Computation computation) {
+  public static Worker start(WorkerConfig config, ObjectStore objects) {
+    MemoryPool memory = new MemoryPool(config.poolBytes(), config.slots());
+    return start(config, memory, new SqlComputation(memory, objects));
+  }
+
+  static Worker start(WorkerConfig config, MemoryPool memory, Computation computation) {
     Deque<Runnable> closers = new ArrayDeque<>();
     try {
       return new Worker(config, memory, computation, closers);

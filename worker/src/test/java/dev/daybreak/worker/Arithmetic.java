@@ -6,6 +6,7 @@ import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Range;
+import dev.daybreak.task.Inputs;
 import dev.daybreak.worker.control.Command.Work;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /**
  * Producers write seeded noise of uneven sizes, and consumers add up a hash of each block. A block
@@ -36,8 +36,7 @@ final class Arithmetic implements Computation {
   }
 
   @Override
-  public StageSummary run(
-      Work work, TaskContext context, Function<Slice, BlockSource> inputs, BlockSink output) {
+  public StageSummary run(Work work, TaskContext context, Inputs inputs, BlockSink output) {
     long[] rows = new long[Orders.BUCKETS];
     if (work.run().stage().stage() == 0) {
       Range range = work.run().range();
@@ -61,10 +60,10 @@ final class Arithmetic implements Computation {
   @Override
   public void release(String job) {}
 
-  private static long sum(Slice slice, Function<Slice, BlockSource> inputs) {
+  private static long sum(Slice slice, Inputs inputs) {
     long sum = 0;
     for (int bucket = slice.fromBucket(); bucket < slice.toBucket(); bucket++) {
-      try (BlockSource blocks = inputs.apply(slice.withBuckets(bucket, bucket + 1))) {
+      try (BlockSource blocks = inputs.open(slice.withBuckets(bucket, bucket + 1))) {
         for (ByteBuffer block; (block = blocks.next()) != null; ) {
           sum += block.hashCode();
         }

@@ -8,6 +8,7 @@ import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.task.Inputs;
 import dev.daybreak.wire.NodeCredentials;
 import dev.daybreak.worker.TestPool.Node;
 import dev.daybreak.worker.control.Command.Work;
@@ -16,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 
 /**
  * Measures the CPU time that eight workers spend on moving a gigabyte from producers to consumers,
@@ -89,15 +89,14 @@ final class ShuffleCost implements Computation {
   }
 
   @Override
-  public StageSummary run(
-      Work work, TaskContext context, Function<Slice, BlockSource> inputs, BlockSink output) {
+  public StageSummary run(Work work, TaskContext context, Inputs inputs, BlockSink output) {
     List<Slice> slices = work.splits().getFirst().slices();
     for (int bucket = 0; slices.isEmpty() && bucket < BUCKETS; bucket++) {
       output.append(bucket, 1, BLOCK, 0, BLOCK.length);
     }
     for (Slice slice : slices) {
       for (int bucket = slice.fromBucket(); bucket < slice.toBucket(); bucket++) {
-        try (BlockSource blocks = inputs.apply(slice.withBuckets(bucket, bucket + 1))) {
+        try (BlockSource blocks = inputs.open(slice.withBuckets(bucket, bucket + 1))) {
           for (ByteBuffer block; (block = blocks.next()) != null; ) {
             bytesRead.add(block.remaining());
           }

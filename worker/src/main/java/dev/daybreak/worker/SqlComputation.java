@@ -1,0 +1,42 @@
+package dev.daybreak.worker;
+
+import dev.daybreak.engine.block.BlockSink;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.task.Inputs;
+import dev.daybreak.task.Task;
+import dev.daybreak.task.TaskRunner;
+import dev.daybreak.worker.control.Command.Work;
+
+/** Runs tasks on the engine. */
+final class SqlComputation implements Computation {
+  private final TaskRunner runner;
+
+  SqlComputation(MemoryPool memory, ObjectStore store) {
+    runner = new TaskRunner(memory, store);
+  }
+
+  @Override
+  public StageSummary run(Work work, TaskContext context, Inputs inputs, BlockSink output) {
+    return runner.run(task(work), context, inputs, output);
+  }
+
+  @Override
+  public void prefetch(Work work) {
+    runner.prefetch(task(work));
+  }
+
+  @Override
+  public void release(String job) {
+    runner.release(job);
+  }
+
+  private static Task task(Work work) {
+    StageId stage = work.run().stage();
+    return new Task(
+        stage.job(), stage.stage(), work.program(), work.run().range().start(), work.splits());
+  }
+}
