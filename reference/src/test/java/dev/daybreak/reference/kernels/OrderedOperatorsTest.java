@@ -1,0 +1,214 @@
+package dev.daybreak.reference.kernels;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.Dictionary;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
+import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.ValueOrder;
+import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.spill.SpillFile;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+import dev.daybreak.engine.aggregate.Accumulator;
+import dev.daybreak.engine.column.Int128;
+import dev.daybreak.engine.expr.Evaluator;
+import dev.daybreak.engine.expr.Projection;
+import dev.daybreak.engine.expr.Result;
+import dev.daybreak.engine.sort.RowOrder;
+import dev.daybreak.engine.sort.SortedRows;
+import dev.daybreak.engine.sort.Sorter;
+import dev.daybreak.engine.spill.PagedSpill;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.WindowCall;
+import dev.daybreak.plan.WindowCall.Bound;
+import dev.daybreak.plan.WindowCall.Frame;
+import dev.daybreak.plan.WindowCall.Side;
+import dev.daybreak.plan.WindowFunction;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.BitSet;
+import dev.daybreak.engine.aggregate.Aggregation;
+import dev.daybreak.engine.expr.FilterOperator;
+import dev.daybreak.engine.expr.ProjectOperator;
+import dev.daybreak.engine.expr.Predicate;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.sort.SortOperator;
+import dev.daybreak.engine.sort.RangeFinder;
+import dev.daybreak.engine.sort.TopPerGroupOperator;
+import dev.daybreak.engine.text.TextParser;
+import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.engine.window.WindowOperator;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Sorts, windows and the first rows of groups against DuckDB, in memory and when they spill. */
+class OrderedOperatorsTest {
+  private static final long AMPLE_BYTES = 1L << 30;
+  private static final long SCANT_BYTES = 1L << 19;
+
+  @TempDir static Path spillFolder;
+  private static DuckDb db;
+  private static MemoryTable table;
+
+  @BeforeAll
+  static void makeTable() throws IOException {
+    db = DuckDb.open();
+    db.execute(MemoryTable.lines("ordered-table.sql").collect(Collectors.joining("\n")));
+    table = MemoryTable.copyOf(db).shuffled(1);
+  }
+
+  @AfterAll
+  static void closeDatabase() {
+    db.close();
+  }
+
+  static Stream<String> windows() throws IOException {
+    return MemoryTable.lines("windows.txt");
+  }
+
+  static Stream<String> orders() {
+    return Stream.of(
+        "k",
+        "big DESC",
+        "x NULLS FIRST, k DESC",
+        "w DESC NULLS FIRST",
+        "s, big",
+        "s DESC NULLS FIRST, few",
+        "few DESC, hot, x DESC");
+  }
+
+  @ParameterizedTest
+  @MethodSource("windows")
+  void windowAgreesWithDuckDb(String calls) {
+    String sql = "SELECT id, " + calls + " FROM t ORDER BY id";
+    Select select = table.compile(sql);
+    check(select, db.rows(sql));
+  }
+
+  @ParameterizedTest
+  @MethodSource("orders")
+  void sortBreaksTiesOnTheOtherColumns(String order) {
+    for (String limit : List.of("", " LIMIT 1", " LIMIT 70 OFFSET 2100")) {
+      Select select = table.compile("SELECT * FROM t ORDER BY " + order + limit);
+      check(select, db.rows("FROM t ORDER BY " + order + ", id" + limit));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("orders")
+  void topPerGroupAgreesWithRowNumber(String order) {
+    for (String groups : List.of("hot", "s, few")) {
+      for (int limit : List.of(1, 3)) {
+        String over = "row_number() OVER (PARTITION BY %s ORDER BY %s".formatted(groups, order);
+        Select all = table.compile("SELECT * FROM t ORDER BY " + groups + ", " + order);
+        int keys = groups.split(",", -1).length;
+        List<Symbol> partition = all.order().stream().limit(keys).map(SortKey::symbol).toList();
+        List<SortKey> within = all.order().subList(keys, all.order().size());
+        Node partial = new Node.TopPerGroup(all.root(), partition, within, limit, true);
+        Node top = new Node.TopPerGroup(partial, partition, within, limit, false);
+        List<Symbol> id = all.columns().subList(0, 1);
+        check(
+
+            new Select(top, id, List.of("id"), List.of(SortKey.ascending(id.getFirst())), 0),
+            db.rows("SELECT id FROM t QUALIFY %s, id) <= %d ORDER BY id".formatted(over, limit)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("orders")
+  void rangeIsTheNumberOfBoundsNotAfterTheRow(String order) {
+    Select select = table.compile("SELECT * FROM t ORDER BY " + order);
+    List<Symbol> layout = select.root().outputs();
+    int[] keys = Columns.positions(select.order().stream().map(SortKey::symbol).toList(), layout);
+    Comparator<List<Literal>> comparator = RangeFinder.comparator(select.order());
+    List<List<Literal>> values =
+        table.rows().stream().map(row -> Arrays.stream(keys).mapToObj(row::get).toList()).toList();
+    List<List<Literal>> bounds = values.subList(0, 37).stream().sorted(comparator).toList();
+    int[] ranges = new int[Batch.MAX_ROWS];
+    Batch batch = table.open(select.root(), null).next();
+    new RangeFinder(select.order(), layout, bounds).find(batch, ranges);
+    for (int row = 0; row < batch.rows(); row++) {
+      List<Literal> value = values.get(row);
+      assertThat(ranges[row])
+          .isEqualTo(bounds.stream().filter(b -> comparator.compare(b, value) <= 0).count());
+    }
+  }
+
+  @Test
+  void windowTiesBreakOnTheOtherColumns() {
+    String sql = "SELECT id, lag(big) OVER (PARTITION BY few ORDER BY k%s) FROM t ORDER BY id";
+    Select select = table.compile(sql.formatted(""));
+    check(select, db.rows(sql.formatted(", id")));
+  }
+
+  private static void check(Select query, List<List<String>> expected) {
+    for (long bytes : List.of(AMPLE_BYTES, SCANT_BYTES)) {
+      MemoryPool pool = new MemoryPool(bytes, 1);
+      try (TaskContext task = pool.openTask(spillFolder)) {
+        List<List<String>> actual =
+            (bytes == AMPLE_BYTES ? table.withDictionaries() : table).run(query, task);
+        for (int row = 0; row < Math.min(actual.size(), expected.size()); row++) {
+          if (!actual.get(row).equals(expected.get(row))) {
+            assertThat(actual.get(row)).as("in %d bytes", bytes).isEqualTo(expected.get(row));
+          }
+        }
+        assertThat(actual.size()).isEqualTo(expected.size());
+        assertThat(pool.reservedBytes()).isZero();
+        if (bytes == SCANT_BYTES && expected.size() == table.rows().size()) {
+          assertThat(task.spilledBytes()).isPositive();
+        }
+      }
+    }
+  }
+}
