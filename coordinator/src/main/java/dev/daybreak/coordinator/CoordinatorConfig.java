@@ -1,11 +1,13 @@
 package dev.daybreak.coordinator;
 
+import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * How to run one coordinator. The same configuration is right whether {@code dir} is intact, empty
@@ -40,6 +42,11 @@ public record CoordinatorConfig(
 
   public Member self() {
     return members.stream().filter(member -> member.name().equals(name)).findAny().orElseThrow();
+  }
+
+  PathGuard guard() {
+    Stream<String> own = Stream.of(state, dir.toString(), credentials.toString());
+    return new PathGuard(allowed, Stream.concat(denied.stream(), own).toList());
   }
 
   /** Leaves out the token. */

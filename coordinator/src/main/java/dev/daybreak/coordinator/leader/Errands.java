@@ -52,10 +52,8 @@ public final class Errands {
     } catch (JobException e) {
       return new Errand.Failed(e.code(), e.getMessage());
     } catch (StoreException e) {
-      boolean refused = e.kind() == StoreException.Kind.REFUSED;
-      return new Errand.Failed(
-          refused ? ErrorCode.ACCESS_DENIED : ErrorCode.STORE_UNAVAILABLE,
-          String.valueOf(e.getMessage()));
+      JobException failure = e.asJobException();
+      return new Errand.Failed(failure.code(), failure.getMessage());
     } catch (RuntimeException | StackOverflowError | AssertionError e) {
       LOG.error("Job {}: {} failed", errand.job(), errand.getClass().getSimpleName(), e);
       return new Errand.Failed(ErrorCode.INTERNAL_ERROR, "A fault in the coordinator: " + e);

@@ -278,9 +278,10 @@ public final class LeaderCore {
           withUnfinished(job, run -> run.stageFailed(stage, code, message));
       case Command.HandOver(String reason) -> effects.add(new Effect.HandOver(reason));
       case Command.Notice notice -> {
-        effects.add(new Effect.Note(notice.text()));
-        pool.record(notice, now);
-        var redo = new JobProfile.Redo(now.wall(), notice.worker(), notice.text());
+        String text = notice.worker() + " " + notice.text() + ".";
+        effects.add(new Effect.Note(text));
+        pool.record(notice, text, now);
+        var redo = new JobProfile.Redo(now.wall(), notice.worker(), text);
         notice.jobs().forEach(job -> withUnfinished(job, run -> run.noteRedo(redo)));
       }
     }

@@ -85,7 +85,7 @@ final class Pool {
         : scheduler.pool();
   }
 
-  void record(Command.Notice notice, Moment now) {
+  void record(Command.Notice notice, String text, Moment now) {
     PoolEvent.Kind kind =
         switch (notice.kind()) {
           case LOST -> PoolEvent.Kind.WORKER_LOST;
@@ -95,7 +95,7 @@ final class Pool {
           case JOINED -> null;
         };
     if (kind != null) {
-      record(new PoolEvent(now.wall(), kind, notice.worker(), notice.text()));
+      record(new PoolEvent(now.wall(), kind, notice.worker(), text));
     }
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How Ratis is set up. */
 final class RatisSettings {
-  static final long SNAPSHOT_EVERY_ENTRIES = 4096;
+  static final long SNAPSHOT_EVERY_ENTRIES = 1024;
   private static final String PEER_SERVICE = "ratis.grpc.RaftServerProtocolService";
 
   private RatisSettings() {}

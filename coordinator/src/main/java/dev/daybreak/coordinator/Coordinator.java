@@ -1,0 +1,105 @@
+package dev.daybreak.coordinator;
+
+import dev.daybreak.coordinator.host.Supervisor;
+import dev.daybreak.coordinator.host.WorkerLinks;
+import dev.daybreak.coordinator.http.ApiServer;
+import dev.daybreak.coordinator.leader.Errands;
+import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.coordinator.raft.RaftDisk;
+import dev.daybreak.coordinator.submit.SqlPlanning;
+import dev.daybreak.coordinator.submit.Submitter;
+import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Witness;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.wire.NodeCredentials;
+import dev.daybreak.wire.Transport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** A running coordinator node. */
+public final class Coordinator implements AutoCloseable {
+  private static final int NETWORK_THREADS = 2;
+  private static final int MIN_TOKEN_LENGTH = 16;
+
+  /** What to close, the last started first. */
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+
+  private Coordinator() {}
+
+  /** Starts a coordinator that finds S3 as AWS tools do. */
+  public static Coordinator start(CoordinatorConfig config) {
+    return start(config, ObjectStores.fromEnvironment());
+  }
+
+  /** Returns once the coordinator listens. It may have no leader yet. */
+  public static Coordinator start(CoordinatorConfig config, ObjectStore store) {
+    return start(config, store, new SqlPlanning(store, config.guard()));
+  }
+
+  /** Starts a coordinator that plans its jobs in some other way, as a benchmark may. */
+  public static Coordinator start(CoordinatorConfig config, ObjectStore store, Planning planning) {
+    var coordinator = new Coordinator();
+    try {
+      coordinator.assemble(config, store, planning);
+      return coordinator;
+    } catch (IOException e) {
+      coordinator.close();
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot start %s: %s. Check its ports and its folder.".formatted(config, e.getMessage()),
+          e);
+    } catch (RuntimeException e) {
+      coordinator.close();
+      throw e;
+    }
+  }
+
+  private void assemble(CoordinatorConfig config, ObjectStore store, Planning planning)
+      throws IOException {
+    if (config.operatorToken().length() < MIN_TOKEN_LENGTH) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The operator's token must have at least " + MIN_TOKEN_LENGTH + " characters.");
+    }
+    Member self = config.self();
+    NodeCredentials credentials = NodeCredentials.load(config.credentials());
+    for (Member member : config.members()) {
+      credentials.requireTlsOffLoopback(new InetSocketAddress(member.host(), member.raftPort()));
+    }
+
+    var errands = new Errands(store, config.state(), planning);
+
+    var links = new WorkerLinks();
+    var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
+    closers.push(transport::close);
+    transport.serve(new InetSocketAddress(self.host(), self.workerPort()), ToLeader.class, links);
+
+    var supervisor =
+        new Supervisor(
+            self,
+            config.members(),
+            new RaftDisk(config.dir()),
+            credentials,
+            new Witness(store, config.state()),
+            errands,
+            links);
+    closers.push(supervisor::close);
+    var submitter = new Submitter(store, config.guard(), planning, errands);
+    var api = new ApiServer(self, credentials.tls(), config.operatorToken(), supervisor, submitter);
+    closers.push(api::close);
+    supervisor.start();
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+}

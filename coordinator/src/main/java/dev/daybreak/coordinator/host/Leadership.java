@@ -1,0 +1,313 @@
+package dev.daybreak.coordinator.host;
+
+import dev.daybreak.coordinator.leader.Effect;
+import dev.daybreak.coordinator.leader.Errand;
+import dev.daybreak.coordinator.leader.Errands;
+import dev.daybreak.coordinator.leader.Input;
+import dev.daybreak.coordinator.leader.LeaderCore;
+import dev.daybreak.coordinator.leader.Moment;
+import dev.daybreak.coordinator.leader.Reports;
+import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.coordinator.raft.RaftNode;
+import dev.daybreak.coordinator.witness.Testifier;
+import dev.daybreak.coordinator.witness.Witness;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Policy;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term of leading: the one thread that runs the {@link LeaderCore}, and the doors into it. */
+public final class Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+  private static final long TICK_MILLIS = 20;
+  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(10);
+
+  /** What a leader works with, whatever the term. */
+  record Tools(
+      String name,
+      Witness witness,
+      Errands errands,
+      WorkerLinks links,
+      Policy policy,
+      Runnable onStop) {}
+
+  /** Why a term's leading has stopped. */
+  record Stop(String reason, Testifier.Standing standing) {}
+
+  private final Tools tools;
+  private final RaftNode raft;
+  private final long epoch;
+  private final WitnessWriter writer;
+
+  /** Holds inputs, and questions to answer after them. */
+  private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
+
+  private final CompletableFuture<Void> firstTestimony = new CompletableFuture<>();
+  private final AtomicReference<@Nullable Stop> stop = new AtomicReference<>();
+  private final AtomicLong requests = new AtomicLong();
+  private final Map<Long, CompletableFuture<Verdict>> answers = new ConcurrentHashMap<>();
+  private final Map<CompletableFuture<?>, Set<String>> waiters = new ConcurrentHashMap<>();
+
+  /** By id, the uploads that were opened in this term and are not in the log yet. */
+  private final Map<String, Errand.Open> unlogged = new ConcurrentHashMap<>();
+
+  private final AtomicLong busyNanos = new AtomicLong();
+
+  private record Question(Consumer<Reports> answer) {}
+
+  private interface Task {
+    void run() throws InterruptedException;
+  }
+
+  Leadership(Tools tools, RaftNode raft, long epoch) {
+    this.tools = tools;
+    this.raft = raft;
+    this.epoch = epoch;
+    var testifier = new Testifier(tools.witness(), epoch, version -> raft.evidence(epoch, version));
+    writer =
+        new WitnessWriter(
+            tools.witness(),
+            testifier,
+            new WitnessWriter.Listener() {
+              @Override
+              public void witnessed(long version) {
+                inbox.add(new Input.Witnessed(version));
+                firstTestimony.complete(null);
+              }
+
+              @Override
+              public void lost(Testifier.Standing standing) {
+                stop(new Stop("the witness shows it to be " + standing, standing));
+              }
+            });
+  }
+
+  void start() {
+    tools.links().listen(event -> inbox.add(new Input.FromPool(event)));
+    startThread("witness", writer::run);
+    startThread("leader-loop", this::loop);
+  }
+
+  private void startThread(String name, Task task) {
+    Thread.ofPlatform()
+        .name(name)
+        .daemon()
+        .start(
+            () -> {
+              try {
+                task.run();
+              } catch (InterruptedException | RuntimeException | Error e) {
+                if (raft.leadingEpoch() == epoch && stop.get() == null) {
+                  LOG.error("The {} thread failed", name, e);
+                }
+                resign("its " + name + " thread stopped: " + e);
+              }
+            });
+  }
+
+  private void loop() throws InterruptedException {
+    JobLog log = JobLog.of(raft.state());
+    firstTestimony.join();
+    var core = new LeaderCore(tools.name(), epoch, log, tools.policy(), now());
+    LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
+    List<Object> taken = new ArrayList<>();
+    while (stop.get() == null) {
+      Optional.ofNullable(inbox.poll(TICK_MILLIS, TimeUnit.MILLISECONDS)).ifPresent(taken::add);
+      long began = System.nanoTime();
+      inbox.drainTo(taken);
+      core.step(now(), only(Input.class, taken)).forEach(this::perform);
+      only(Question.class, taken).forEach(question -> question.answer().accept(core.reports()));
+      taken.clear();
+      busyNanos.addAndGet(System.nanoTime() - began);
+    }
+  }
+
+  private static <T> List<T> only(Class<T> type, List<Object> items) {
+    return items.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private static Moment now() {
+    return new Moment(System.nanoTime() / 1000, Instant.ofEpochMilli(System.currentTimeMillis()));
+  }
+
+  private void perform(Effect effect) {
+    switch (effect) {
+      case Effect.Send(String worker, List<ToWorker> messages) ->
+          tools.links().send(worker, messages);
+      case Effect.Append(Batch batch) -> Thread.startVirtualThread(() -> append(batch));
+      case Effect.Testify() -> writer.urge();
+      case Effect.Run(Errand errand) -> Thread.startVirtualThread(() -> run(errand));
+      case Effect.Answer(long request, Verdict verdict) ->
+          Optional.ofNullable(answers.remove(request)).ifPresent(asker -> asker.complete(verdict));
+      case Effect.Finished(String job) ->
+          waiters.forEach(
+              (waiter, jobs) -> {
+                if (jobs.contains(job)) {
+                  waiter.complete(null);
+                }
+              });
+      case Effect.HandOver(String reason) -> resign(reason);
+      case Effect.Note(String text) -> LOG.info("{}", text.replaceAll("\\p{Cntrl}+", " "));
+    }
+  }
+
+  private void append(Batch batch) {
+    try {
+      raft.append(batch);
+    } catch (IOException | RuntimeException e) {
+      resign("the log refused a batch: " + e.getMessage());
+      return;
+    }
+    for (Change change : batch.changes()) {
+      if (change instanceof Change.UploadOpened opened) {
+        unlogged.remove(opened.uploadId());
+      } else if (change instanceof Change.Cleaned cleaned) {
+        unlogged.values().removeIf(open -> open.job().equals(cleaned.job()));
+      }
+    }
+    writer.logGrew();
+    inbox.add(new Input.Appended());
+  }
+
+  private void run(Errand errand) {
+    Errand.Result result = tools.errands().run(errand);
+    if (errand instanceof Errand.Open open && result instanceof Errand.Opened(String uploadId)) {
+      unlogged.put(uploadId, open);
+      if (stop.get() != null) {
+        abortUnlogged();
+      }
+    }
+    inbox.add(new Input.ErrandDone(errand, result));
+  }
+
+  // The next leader may have ended and swept the job already, if this one was paused.
+  private void abortUnlogged() {
+    for (String uploadId : unlogged.keySet()) {
+      Errand.Open open = unlogged.remove(uploadId);
+      if (open != null) {
+        var _ = tools.errands().run(new Errand.Settle(open.job(), open.url(), uploadId));
+      }
+    }
+  }
+
+  void resign(String reason) {
+    stop(new Stop(reason, Testifier.Standing.LEADING));
+  }
+
+  private void stop(Stop why) {
+    if (stop.compareAndSet(null, why)) {
+      LOG.info("No longer leading: {}.", why.reason());
+      writer.stop();
+      firstTestimony.completeExceptionally(new NotLeading());
+      waiters.keySet().forEach(waiter -> waiter.completeExceptionally(new NotLeading()));
+      Thread.startVirtualThread(this::abortUnlogged);
+      tools.onStop().run();
+    }
+  }
+
+  @Nullable Stop stopped() {
+    return stop.get();
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  Duration witnessStuckFor() {
+    return writer.stuckFor();
+  }
+
+  boolean isServing() {
+    return firstTestimony.isDone() && stop.get() == null;
+  }
+
+  /** The time that the loop has spent at work in this term. */
+  public Duration busy() {
+    return Duration.ofNanos(busyNanos.get());
+  }
+
+  /** Logs the changes together, and gives the verdict on the first once it is witnessed. */
+  public Verdict propose(Change... changes) {
+    return request(id -> new Input.Proposed(id, List.of(changes)));
+  }
+
+  /** Returns once the job's end, or its decision to commit, is witnessed. */
+  public void cancel(String job, String reason) {
+    var _ = request(id -> new Input.CancelAsked(id, job, reason));
+  }
+
+  private Verdict request(Function<Long, Input> input) {
+    long id = requests.incrementAndGet();
+    var answer = new CompletableFuture<Verdict>();
+    answers.put(id, answer);
+    inbox.add(input.apply(id));
+    return await(answer);
+  }
+
+  /** Reads the leader's state on its own thread, so the question must be quick. */
+  public <T> T ask(Function<Reports, T> question) {
+    var answer = new CompletableFuture<T>();
+    inbox.add(
+        new Question(
+            reports -> {
+              try {
+                answer.complete(question.apply(reports));
+              } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
+              }
+            }));
+    return await(answer);
+  }
+
+  /** Returns when one of the jobs has ended, or the time is up. */
+  public void awaitEnd(Set<String> jobs, Duration limit) {
+    var ended = new CompletableFuture<@Nullable Void>();
+    waiters.put(ended, jobs);
+    try {
+      if (!ask(reports -> jobs.stream().anyMatch(reports::isOver))) {
+        var _ = ended.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS);
+        ended.join();
+      }
+    } catch (CompletionException e) {
+      throw new NotLeading();
+    } finally {
+      waiters.remove(ended);
+    }
+  }
+
+  private <T> T await(CompletableFuture<T> answer) {
+    waiters.put(answer, Set.of());
+    try {
+      if (stop.get() != null) {
+        throw new NotLeading();
+      }
+      return answer.orTimeout(ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new NotLeading();
+    } finally {
+      waiters.remove(answer);
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package dev.daybreak.coordinator.host;
+
+import dev.daybreak.coordinator.leader.Errands;
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.raft.RaftDisk;
+import dev.daybreak.coordinator.raft.RaftNode;
+import dev.daybreak.coordinator.witness.Generation;
+import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Testifier;
+import dev.daybreak.coordinator.witness.Witness;
+import dev.daybreak.scheduler.Policy;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.wire.NodeCredentials;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this coordinator in the current generation, and leading whenever Raft says that it may. */
+public final class Supervisor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+  private static final long CHECK_MILLIS = 100;
+  private static final long RETRY_MILLIS = 1000;
+  private static final int CHECKS_BETWEEN_LOOKS = 10;
+  private static final Duration STORE_PATIENCE = Duration.ofSeconds(6);
+
+  private final Member self;
+  private final RaftDisk disk;
+  private final NodeCredentials credentials;
+  private final Witness witness;
+  private final Leadership.Tools tools;
+  private final Semaphore changed = new Semaphore(0);
+  private final Thread thread = Thread.ofPlatform().name("supervisor").unstarted(this::supervise);
+
+  /** The members in the configuration, until they have been put to the witness. */
+  private @Nullable List<Member> configured;
+
+  /** A generation in which Raft has gone wrong. */
+  private int unsound;
+
+  private long lastEpochLed;
+  private volatile @Nullable RaftNode raft;
+  private volatile @Nullable Leadership leadership;
+  private volatile int superseded;
+  private volatile long storeSeenNanos = System.nanoTime();
+  private volatile @Nullable String trouble;
+  private volatile boolean closed;
+
+  public Supervisor(
+      Member self,
+      List<Member> members,
+      RaftDisk disk,
+      NodeCredentials credentials,
+      Witness witness,
+      Errands errands,
+      WorkerLinks links) {
+    this.self = self;
+    this.configured = members;
+    this.disk = disk;
+    this.credentials = credentials;
+    this.witness = witness;
+    this.tools =
+        new Leadership.Tools(
+            self.name(), witness, errands, links, Policy.DEFAULT, changed::release);
+  }
+
+  /** Joins, unless the store is out of reach for now. A fault that will not pass is thrown. */
+  public void start() throws IOException {
+    try {
+      join();
+    } catch (StoreException e) {
+      if (e.kind() == StoreException.Kind.REFUSED) {
+        throw e.asJobException();
+      }
+    }
+    thread.start();
+    Thread.ofPlatform().name("lookout").daemon().start(this::lookOut);
+  }
+
+  private void join() throws IOException {
+    if (!disk.isEmpty() && witness.latest().isEmpty()) {
+      throw witness.erased();
+    }
+    Generation generation =
+        witness.join(
+            configured,
+            last -> last.generation().number() != unsound && disk.bearsOut(last, self.name()));
+    configured = null;
+    Snapshot base = witness.base(generation);
+    if (!generation.members().contains(self)) {
+      throw new IOException("The cluster's coordinators are now " + generation.members());
+    }
+    raft = new RaftNode(self, generation, base, disk, credentials, changed::release);
+    storeSeenNanos = System.nanoTime();
+    trouble = null;
+    LOG.info("Joined generation {}, with {} jobs in it.", generation.number(), base.jobs().size());
+  }
+
+  private void supervise() {
+    while (!closed) {
+      long pause = CHECK_MILLIS;
+      try {
+        RaftNode node = raft;
+        if (node == null) {
+          join();
+        } else {
+          check(node);
+        }
+      } catch (IOException | RuntimeException e) {
+        trouble = "It cannot join the cluster: " + e.getMessage();
+        LOG.warn("{}", trouble);
+        pause = RETRY_MILLIS;
+      }
+      try {
+        var _ = changed.tryAcquire(pause, TimeUnit.MILLISECONDS);
+      } catch (InterruptedException e) {
+        break;
+      }
+    }
+    leave("it is shutting down");
+  }
+
+  private void check(RaftNode node) {
+    int generation = node.generation().number();
+    Leadership current = leadership;
+    Leadership.Stop stop = current == null ? null : current.stopped();
+    if (stop != null && stop.standing() == Testifier.Standing.UNSOUND) {
+      unsound = generation;
+    }
+    if (unsound == generation || superseded == generation || !node.isAlive()) {
+      leave("generation " + generation + " is over for it");
+      changed.release();
+      return;
+    }
+    long epoch = node.leadingEpoch();
+    if (current != null && (stop != null || current.epoch() != epoch)) {
+      stopLeading("Raft has moved on");
+    } else if (current != null && isCutOff(current)) {
+      trouble = "The last leader could not use the state store. Check the store.";
+      stopLeading("it cannot use the state store");
+    }
+    if (epoch > lastEpochLed) {
+      lastEpochLed = epoch;
+      var started = new Leadership(tools, node, epoch);
+      storeSeenNanos = System.nanoTime();
+      started.start();
+      leadership = started;
+    } else if (epoch != 0 && leadership == null) {
+      // A term has one scheduler, so to lead again takes an election.
+      node.handOver();
+    }
+  }
+
+  private boolean isCutOff(Leadership current) {
+    return System.nanoTime() - storeSeenNanos > STORE_PATIENCE.toNanos()
+        || current.witnessStuckFor().compareTo(STORE_PATIENCE) > 0;
+  }
+
+  private void stopLeading(String reason) {
+    Leadership current = leadership;
+    leadership = null;
+    if (current != null) {
+      tools.links().stopListening();
+      current.resign(reason);
+    }
+  }
+
+  private void leave(String reason) {
+    stopLeading(reason);
+    RaftNode node = raft;
+    raft = null;
+    if (node != null) {
+      node.close();
+    }
+  }
+
+  /** Looks for a newer generation: every second, and more often while there is no leader. */
+  private void lookOut() {
+    for (long checks = 0; !closed; checks++) {
+      RaftNode node = raft;
+      if (node != null && (checks % CHECKS_BETWEEN_LOOKS == 0 || !hasLeader(node))) {
+        try {
+          if (witness.isSuperseded(node.generation())) {
+            superseded = node.generation().number();
+            changed.release();
+          }
+          storeSeenNanos = System.nanoTime();
+          trouble = null;
+        } catch (StoreException e) {
+          trouble = "It cannot read the state store: " + e.getMessage();
+        }
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS));
+    }
+  }
+
+  private boolean hasLeader(RaftNode node) {
+    return node.leader().filter(leader -> !leader.equals(self) || isLeading()).isPresent();
+  }
+
+  public boolean isLeading() {
+    Leadership current = leadership;
+    return current != null && current.isServing();
+  }
+
+  /** The term under way. Requests wait in it while it starts. */
+  public Leadership leadership() {
+    Leadership current = leadership;
+    if (current == null) {
+      throw new NotLeading();
+    }
+    return current;
+  }
+
+  /** Empty while this coordinator is between generations. */
+  public Optional<RaftNode> raft() {
+    return Optional.ofNullable(raft);
+  }
+
+  /** The leader, if it is known and ready. */
+  public Optional<Member> leader() {
+    return raft().filter(this::hasLeader).flatMap(RaftNode::leader);
+  }
+
+  /** What is wrong here, if anything is known to be. */
+  public Optional<String> trouble() {
+    return Optional.ofNullable(trouble);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    changed.release();
+    try {
+      if (thread.isAlive() && !thread.join(STORE_PATIENCE)) {
+        thread.interrupt();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

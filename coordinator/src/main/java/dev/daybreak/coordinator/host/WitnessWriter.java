@@ -1,0 +1,106 @@
+package dev.daybreak.coordinator.host;
+
+import dev.daybreak.coordinator.witness.Testifier;
+import dev.daybreak.coordinator.witness.Testimony;
+import dev.daybreak.coordinator.witness.Witness;
+import dev.daybreak.storage.store.StoreException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the witness up with one leader's log. All that waits at one time shares one write. */
+final class WitnessWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessWriter.class);
+  private static final long RETRY_MILLIS = 100;
+
+  /** How long a change that nothing waits for may stay unwitnessed. */
+  private static final long LINGER_MILLIS = 200;
+
+  /** What the writer reports. */
+  interface Listener {
+    void witnessed(long version);
+
+    void lost(Testifier.Standing standing);
+  }
+
+  private final Witness witness;
+  private final Testifier testifier;
+  private final Listener listener;
+  private final Semaphore urged = new Semaphore(1);
+  private final AtomicBoolean behind = new AtomicBoolean();
+  private volatile boolean stopped;
+  private volatile @Nullable Long busySinceNanos;
+  private long prunedUpTo;
+
+  WitnessWriter(Witness witness, Testifier testifier, Listener listener) {
+    this.witness = witness;
+    this.testifier = testifier;
+    this.listener = listener;
+  }
+
+  void urge() {
+    urged.release();
+  }
+
+  void logGrew() {
+    behind.set(true);
+  }
+
+  void stop() {
+    stopped = true;
+    urge();
+  }
+
+  /** How long the present write has been failing or stalling. */
+  Duration stuckFor() {
+    Long since = busySinceNanos;
+    return since == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - since);
+  }
+
+  void run() throws InterruptedException {
+    while (!stopped) {
+      if (urged.tryAcquire(LINGER_MILLIS, TimeUnit.MILLISECONDS) || behind.get()) {
+        busySinceNanos = System.nanoTime();
+        while (!stopped && !write()) {
+          Thread.sleep(RETRY_MILLIS);
+        }
+        busySinceNanos = null;
+      }
+    }
+  }
+
+  private boolean write() {
+    urged.drainPermits();
+    behind.set(false);
+    try {
+      Testifier.Standing standing = testifier.testify();
+      if (standing != Testifier.Standing.LEADING) {
+        stopped = true;
+        listener.lost(standing);
+        return true;
+      }
+    } catch (StoreException e) {
+      LOG.warn("Cannot write to the state store: {}", e.getMessage());
+      return false;
+    }
+    Testimony last = testifier.last();
+    listener.witnessed(last.position().version());
+    if (last.checkpoint() > prunedUpTo) {
+      prunedUpTo = last.checkpoint();
+      Thread.startVirtualThread(() -> prune(last));
+    }
+    return true;
+  }
+
+  private void prune(Testimony last) {
+    try {
+      witness.prune(last);
+    } catch (StoreException e) {
+      LOG.warn("Old records stay in the state store until the next checkpoint: {}", e.getMessage());
+    }
+  }
+}

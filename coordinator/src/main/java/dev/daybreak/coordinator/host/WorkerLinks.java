@@ -1,0 +1,64 @@
+package dev.daybreak.coordinator.host;
+
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Event;
+import dev.daybreak.wire.Link;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Every worker keeps a link to every coordinator, so that a new leader can greet them at once. */
+public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
+  private final Map<String, Link<ToWorker>> links = new ConcurrentHashMap<>();
+  private @Nullable Consumer<Event> listener;
+
+  /** Reports every open link, and from then on all that happens, to this listener alone. */
+  synchronized void listen(Consumer<Event> newListener) {
+    listener = newListener;
+    links.keySet().forEach(worker -> newListener.accept(new Event.WorkerConnected(worker)));
+  }
+
+  synchronized void stopListening() {
+    listener = null;
+  }
+
+  void send(String worker, List<ToWorker> messages) {
+    Link<ToWorker> link = links.get(worker);
+    if (link != null) {
+      messages.forEach(link::send);
+    }
+  }
+
+  @Override
+  public synchronized void opened(Link<ToWorker> link) {
+    Link<ToWorker> replaced = links.put(link.peer(), link);
+    if (replaced != null) {
+      replaced.close();
+      report(new Event.WorkerDisconnected(link.peer()));
+    }
+    report(new Event.WorkerConnected(link.peer()));
+  }
+
+  @Override
+  public synchronized void received(Link<ToWorker> link, ToLeader message) {
+    if (link.equals(links.get(link.peer()))) {
+      report(new Event.Received(link.peer(), message));
+    }
+  }
+
+  @Override
+  public synchronized void closed(Link<ToWorker> link) {
+    if (links.remove(link.peer(), link)) {
+      report(new Event.WorkerDisconnected(link.peer()));
+    }
+  }
+
+  private void report(Event event) {
+    if (listener != null) {
+      listener.accept(event);
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package dev.daybreak.coordinator.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import dev.daybreak.api.Api;
+import dev.daybreak.api.ApiError;
+import dev.daybreak.api.Identity;
+import dev.daybreak.api.Token;
+import dev.daybreak.coordinator.host.NotLeading;
+import dev.daybreak.coordinator.host.Supervisor;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.submit.Submitter;
+import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.wire.TlsFiles;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the routes: it finds each request's, checks its token, and reports failures as JSON. */
+public final class ApiServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+  private static final String BEARER = "Bearer ";
+  private static final int BACKLOG = 4096;
+  private static final int GZIP_FROM_BYTES = 16 << 10;
+
+  static {
+    // The JDK's server is set up by properties alone. Without the first, replies wait 40 ms.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    System.setProperty("sun.net.httpserver.maxReqTime", "60");
+    System.setProperty("jdk.httpserver.maxConnections", "10000");
+  }
+
+  private final HttpServer server;
+  private final Supervisor supervisor;
+  private final Directory directory;
+  private final byte[] operatorDigest;
+  private final List<Route> routes = new ArrayList<>();
+
+  /** Starts listening. */
+  public ApiServer(
+      Member self,
+      @Nullable TlsFiles tls,
+      String operatorToken,
+      Supervisor supervisor,
+      Submitter submitter)
+      throws IOException {
+    this.supervisor = supervisor;
+    directory = new Directory(self, tls != null, supervisor);
+    operatorDigest = Stored.digest(operatorToken).getBytes(UTF_8);
+    routes.addAll(new JobRoutes(supervisor, submitter).routes());
+    routes.addAll(new PoolRoutes(supervisor, directory).routes());
+    routes.addAll(new TeamRoutes(supervisor, submitter).routes());
+    routes.add(new Metrics(supervisor, directory).route());
+    routes.add(OpenApi.route(List.copyOf(routes)));
+    var address = new InetSocketAddress(self.host(), self.httpPort());
+    server = tls == null ? HttpServer.create(address, BACKLOG) : secure(address, tls);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/", this::serve);
+    server.start();
+  }
+
+  private static HttpsServer secure(InetSocketAddress address, TlsFiles tls) throws IOException {
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forServer(tls.certificate().toFile(), tls.key().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+    HttpsServer server = HttpsServer.create(address, BACKLOG);
+    server.setHttpsConfigurator(new HttpsConfigurator(context.context()));
+    return server;
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Route.Raw reply;
+      try {
+        reply = answer(exchange);
+      } catch (NotLeading e) {
+        reply = Route.Raw.json(503, directory.whyNotHere());
+      } catch (JobException e) {
+        reply = failure(e);
+      } catch (StoreException e) {
+        reply = failure(e.asJobException());
+      } catch (RuntimeException | StackOverflowError e) {
+        LOG.error("A request failed", e);
+        reply = failure(new JobException(ErrorCode.INTERNAL_ERROR, "A fault in Daybreak: " + e));
+      }
+      send(exchange, reply);
+    }
+  }
+
+  private Route.Raw answer(HttpExchange exchange) {
+    String method = exchange.getRequestMethod();
+    String path = String.valueOf(exchange.getRequestURI().getPath());
+    if (method.equals("OPTIONS")) {
+      return Route.Raw.json(200, Route.DONE);
+    }
+    List<String> segments = List.of(path.split("/", -1));
+    boolean pathExists = false;
+    for (Route route : routes) {
+      Map<String, String> variables = route.match(segments);
+      pathExists |= variables != null;
+      if (variables != null && route.method().equals(method)) {
+        Identity caller = authorize(exchange, route.access());
+        variables.putAll(queryOf(exchange, route));
+        Object reply = route.handler().apply(new Request(exchange, caller, variables));
+        return reply instanceof Route.Raw raw ? raw : Route.Raw.json(200, reply);
+      }
+    }
+    Route.Raw page = method.equals("GET") ? Pages.find(path) : null;
+    var unknown =
+        new ApiError(
+            ErrorCode.INVALID_ARGUMENT.name(),
+            "There is no such route. " + Api.OPENAPI + " lists them.",
+            null);
+    return page != null ? page : Route.Raw.json(pathExists ? 405 : 404, unknown);
+  }
+
+  private static Map<String, String> queryOf(HttpExchange exchange, Route route) {
+    Map<String, String> values = new HashMap<>();
+    for (String pair :
+        requireNonNullElse(exchange.getRequestURI().getRawQuery(), "").split("&", -1)) {
+      int equals = pair.indexOf('=');
+      if (equals > 0) {
+        values.put(pair.substring(0, equals), URLDecoder.decode(pair.substring(equals + 1), UTF_8));
+      }
+    }
+    if (!route.query().containsAll(values.keySet())) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT, "This route's query parameters are " + route.query() + ".");
+    }
+    return values;
+  }
+
+  private Identity authorize(HttpExchange exchange, Route.Access access) {
+    if (access == Route.Access.ANYONE) {
+      return new Identity("");
+    }
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new JobException(
+          ErrorCode.UNAUTHENTICATED, "This needs a token: send 'Authorization: Bearer TOKEN'.");
+    }
+    Identity caller = identify(Stored.digest(header.substring(BEARER.length()).strip()));
+    if (access == Route.Access.OPERATOR && caller.team() != null) {
+      throw new JobException(ErrorCode.ACCESS_DENIED, "This needs an operator's token.");
+    }
+    return caller;
+  }
+
+  private Identity identify(String digest) {
+    if (MessageDigest.isEqual(operatorDigest, digest.getBytes(UTF_8))) {
+      return new Identity(null);
+    }
+    Token token = supervisor.raft().map(raft -> raft.settings().tokens().get(digest)).orElse(null);
+    if (token != null) {
+      return new Identity(token.team());
+    }
+    if (!supervisor.isLeading()) {
+      // A follower may not have heard of a new token yet.
+      throw new NotLeading();
+    }
+    throw new JobException(
+        ErrorCode.UNAUTHENTICATED, "This token is unknown or revoked. Ask the operator for one.");
+  }
+
+  private static Route.Raw failure(JobException failure) {
+    int status =
+        switch (failure.code()) {
+          case UNAUTHENTICATED -> 401;
+          case ACCESS_DENIED -> 403;
+          case JOB_NOT_FOUND -> 404;
+          case OUTPUT_EXISTS -> 409;
+          default ->
+              switch (failure.code().fault()) {
+                case USER -> 400;
+                case ENVIRONMENT -> 503;
+                case INTERNAL -> 500;
+              };
+        };
+    return Route.Raw.json(status, new ApiError(failure.code().name(), failure.getMessage(), null));
+  }
+
+  private void send(HttpExchange exchange, Route.Raw reply) throws IOException {
+    Headers headers = exchange.getResponseHeaders();
+    headers.set("Content-Type", reply.contentType());
+    headers.set("Cache-Control", "no-store");
+    headers.set("X-Content-Type-Options", "nosniff");
+    if (reply.contentType().startsWith("text/html")) {
+      headers.set("Content-Security-Policy", Pages.policy(directory.urls()));
+    }
+    // A page follows the leader to another coordinator. No cookie carries a token, so a page from
+    // elsewhere gains nothing by this.
+    headers.set("Access-Control-Allow-Origin", "*");
+    headers.set("Access-Control-Allow-Headers", "Authorization, Content-Type");
+    headers.set("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE");
+    headers.set("Access-Control-Max-Age", "3600");
+    String accepted = String.valueOf(exchange.getRequestHeaders().getFirst("Accept-Encoding"));
+    boolean zip = reply.body().length >= GZIP_FROM_BYTES && accepted.contains("gzip");
+    if (zip) {
+      headers.set("Content-Encoding", "gzip");
+    }
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(reply.status(), -1);
+      return;
+    }
+    exchange.sendResponseHeaders(reply.status(), zip ? 0 : reply.body().length);
+    OutputStream plain = exchange.getResponseBody();
+    try (OutputStream body = zip ? new GZIPOutputStream(plain) : plain) {
+      body.write(reply.body());
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.daybreak.coordinator.http;
+
+import static dev.daybreak.coordinator.http.Route.Access.TOKEN;
+
+import dev.daybreak.api.Api;
+import dev.daybreak.api.Explanation;
+import dev.daybreak.api.JobDetail;
+import dev.daybreak.api.JobList;
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.Watch;
+import dev.daybreak.coordinator.host.Leadership;
+import dev.daybreak.coordinator.host.Supervisor;
+import dev.daybreak.coordinator.leader.Reports;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.submit.Submitter;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The routes about jobs. Any token sees every job's status, but only its own team's details. */
+final class JobRoutes {
+  private static final int DEFAULT_PAGE = 100;
+  private static final int MAX_JOBS_AT_ONCE = 10_000;
+
+  private final Supervisor supervisor;
+  private final Submitter submitter;
+
+  JobRoutes(Supervisor supervisor, Submitter submitter) {
+    this.supervisor = supervisor;
+    this.submitter = submitter;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.of("POST", Api.JOBS, TOKEN, "Submits a job, and answers once it is durable")
+            .takes(Submission.class)
+            .gives(JobStatus.class)
+            .by(this::submit),
+        Route.of("GET", Api.JOBS, TOKEN, "Lists jobs, the newest first")
+            .query("team", "state", "since", "limit", "before")
+            .gives(JobList.class)
+            .by(this::list),
+        Route.of("GET", Api.JOB, TOKEN, "Gives a job's status, after waiting for its end if asked")
+            .query("wait_ms")
+            .gives(JobStatus.class)
+            .by(this::status),
+        Route.of("GET", Api.JOB_DETAIL, TOKEN, "Gives a job's SQL, plan and stages")
+            .gives(JobDetail.class)
+            .by(this::detail),
+        Route.of("POST", Api.JOB_CANCEL, TOKEN, "Cancels a job, unless it is already committing")
+            .gives(JobStatus.class)
+            .by(this::cancel),
+        Route.of("POST", Api.WATCH, TOKEN, "Gives some jobs' statuses as soon as one has ended")
+            .takes(Watch.class)
+            .gives(JobList.class)
+            .by(request -> new JobList(watch(request, request.body(Watch.class)), null)),
+        Route.of("POST", Api.EXPLAIN, TOKEN, "Plans a query without running it")
+            .takes(Explanation.Request.class)
+            .gives(Explanation.class)
+            .by(this::explain));
+  }
+
+  private JobStatus submit(Request request) {
+    Submission submission = request.body(Submission.class);
+    Leadership leader = supervisor.leadership();
+    String id = submitter.submit(leader, request.team(submission.team()), submission);
+    return leader.ask(reports -> reports.status(reports.log().get(id)));
+  }
+
+  private Explanation explain(Request request) {
+    var body = request.body(Explanation.Request.class);
+    return submitter.explain(supervisor.leadership(), request.team(body.team()), body);
+  }
+
+  private JobStatus status(Request request) {
+    long waitMs = request.query("wait_ms", Long::valueOf, "a whole number").orElse(0L);
+    return watch(request, new Watch(List.of(request.variable("id")), waitMs)).getFirst();
+  }
+
+  private List<JobStatus> watch(Request request, Watch watch) {
+    if (watch.ids().size() > MAX_JOBS_AT_ONCE) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED, "Watch at most " + MAX_JOBS_AT_ONCE + " jobs at once.");
+    }
+    if (watch.waitMs() > 0) {
+      Duration limit = Duration.ofMillis(Math.min(watch.waitMs(), Api.MAX_WAIT_MS));
+      supervisor.leadership().awaitEnd(Set.copyOf(watch.ids()), limit);
+    }
+    return read(
+        reports ->
+            watch.ids().stream()
+                .map(id -> visible(request, reports.status(job(reports, id))))
+                .toList());
+  }
+
+  private JobDetail detail(Request request) {
+    return read(
+        reports -> {
+          LoggedJob job = job(reports, request.variable("id"));
+          var _ = request.team(job.team());
+          return reports.detail(job);
+        });
+  }
+
+  private JobStatus cancel(Request request) {
+    String id = request.variable("id");
+    String team = request.team(read(reports -> job(reports, id).team()));
+    String by = request.caller().team() == null ? "an operator" : "team " + team;
+    supervisor.leadership().cancel(id, "Cancelled by " + by + ".");
+    return read(reports -> reports.status(job(reports, id)));
+  }
+
+  private JobList list(Request request) {
+    String team = request.query("team");
+    Optional<JobState> state =
+        request.query(
+            "state",
+            text -> JobState.valueOf(text.toUpperCase(Locale.ROOT)),
+            "one of " + List.of(JobState.values()));
+    Instant since = request.query("since", Instant::parse, "an ISO 8601 time").orElse(Instant.MIN);
+    long before = request.query("before", Long::valueOf, "a page's 'next'").orElse(Long.MAX_VALUE);
+    int asked = request.query("limit", Integer::valueOf, "a whole number").orElse(DEFAULT_PAGE);
+    int limit = Math.clamp(asked, 1, MAX_JOBS_AT_ONCE);
+    return read(
+        reports -> {
+          List<LoggedJob> found =
+              reports.log().jobs().headMap(before, false).descendingMap().values().stream()
+                  .filter(job -> team == null || team.equals(job.team()))
+                  .filter(job -> job.ending() == null || !job.ending().at().isBefore(since))
+                  .filter(job -> state.isEmpty() || state.get() == reports.state(job))
+                  .limit(limit + 1)
+                  .toList();
+          return new JobList(
+              found.stream()
+                  .limit(limit)
+                  .map(job -> visible(request, reports.status(job)))
+                  .toList(),
+              found.size() > limit ? Long.toString(found.get(limit - 1).number()) : null);
+        });
+  }
+
+  /** A failure's reason can quote a team's SQL or data. */
+  private static JobStatus visible(Request request, JobStatus status) {
+    return request.actsFor(status.team()) || status.state() != JobState.FAILED
+        ? status
+        : status.withReason("Only team " + status.team() + " and operators can see why.");
+  }
+
+  private <T> T read(Function<Reports, T> question) {
+    Leadership leader = supervisor.leadership();
+    try {
+      return leader.ask(question);
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.JOB_NOT_FOUND) {
+        throw e;
+      }
+      // A deposed leader lacks its successor's jobs, so only the log can say that there is none.
+      var _ = leader.propose(new Change.Barrier());
+      return leader.ask(question);
+    }
+  }
+
+  private static LoggedJob job(Reports reports, String id) {
+    LoggedJob job = reports.log().find(id);
+    if (job == null) {
+      throw new JobException(
+          ErrorCode.JOB_NOT_FOUND,
+          "There is no job %s. 'daybreak jobs' lists those that the cluster remembers."
+              .formatted(id));
+    }
+    return job;
+  }
+}

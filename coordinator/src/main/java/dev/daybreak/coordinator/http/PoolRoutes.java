@@ -1,0 +1,75 @@
+package dev.daybreak.coordinator.http;
+
+import static dev.daybreak.coordinator.http.Route.Access.ANYONE;
+import static dev.daybreak.coordinator.http.Route.Access.OPERATOR;
+import static dev.daybreak.coordinator.http.Route.Access.TOKEN;
+
+import dev.daybreak.api.Api;
+import dev.daybreak.api.Health;
+import dev.daybreak.api.NodeStatus;
+import dev.daybreak.api.PoolStatus;
+import dev.daybreak.coordinator.host.Leadership;
+import dev.daybreak.coordinator.host.Supervisor;
+import dev.daybreak.coordinator.leader.Reports;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The routes about nodes and the pool. */
+final class PoolRoutes {
+  private final Supervisor supervisor;
+  private final Directory directory;
+
+  PoolRoutes(Supervisor supervisor, Directory directory) {
+    this.supervisor = supervisor;
+    this.directory = directory;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.of("GET", Api.NODES, TOKEN, "Lists the coordinators and the workers")
+            .gives(List.class, NodeStatus.class)
+            .by(_ -> nodes()),
+        Route.of("PUT", Api.NODE_DRAIN, OPERATOR, "Moves all work and needed runs off a worker")
+            .by(request -> drain(request.variable("name"), true)),
+        Route.of("DELETE", Api.NODE_DRAIN, OPERATOR, "Gives a drained worker work again")
+            .by(request -> drain(request.variable("name"), false)),
+        Route.of("GET", Api.POOL, TOKEN, "Gives the pool's use, forecast, shares and losses")
+            .gives(PoolStatus.class)
+            .by(_ -> supervisor.leadership().ask(Reports::pool)),
+        Route.of("GET", Api.HEALTH, ANYONE, "Answers as long as this coordinator runs")
+            .gives(Health.class)
+            .by(_ -> directory.health()),
+        Route.of("GET", Api.READY, ANYONE, "Answers 503 unless this coordinator knows a leader")
+            .gives(Health.class)
+            .by(_ -> ready()));
+  }
+
+  private List<NodeStatus> nodes() {
+    List<NodeStatus> workers = supervisor.leadership().ask(Reports::workers);
+    return Stream.concat(directory.coordinators().stream(), workers.stream()).toList();
+  }
+
+  private Object drain(String worker, boolean draining) {
+    Leadership leader = supervisor.leadership();
+    boolean known =
+        leader.ask(
+            reports ->
+                reports.log().settings().draining().contains(worker)
+                    || reports.workers().stream().anyMatch(node -> node.name().equals(worker)));
+    if (!known) {
+      throw new JobException(
+          ErrorCode.UNKNOWN_NAME,
+          "There is no worker %s. 'daybreak nodes' lists them.".formatted(worker));
+    }
+    var _ = leader.propose(new Change.DrainSet(worker, draining));
+    return Route.DONE;
+  }
+
+  private Route.Raw ready() {
+    Health health = directory.health();
+    return Route.Raw.json(health.leader() == null ? 503 : 200, health);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.daybreak.coordinator.http;
+
+import static dev.daybreak.coordinator.http.Route.Access.OPERATOR;
+import static dev.daybreak.coordinator.http.Route.Access.TOKEN;
+
+import dev.daybreak.api.Api;
+import dev.daybreak.api.Identity;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.TeamSettings;
+import dev.daybreak.api.Token;
+import dev.daybreak.coordinator.host.Supervisor;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Settings;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.submit.Names;
+import dev.daybreak.coordinator.submit.Submitter;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The routes about teams: their weights, tokens and named tables. */
+final class TeamRoutes {
+  private static final double MIN_WEIGHT = 0.001;
+  private static final double MAX_WEIGHT = 1000;
+  private static final int MAX_TABLES_OF_TEAM = 1000;
+  private static final int MAX_TABLE_BYTES = 64 << 10;
+  private static final int SECRET_BYTES = 32;
+  private static final int ID_LENGTH = 12;
+
+  private final Supervisor supervisor;
+  private final Submitter submitter;
+  private final SecureRandom random = new SecureRandom();
+
+  TeamRoutes(Supervisor supervisor, Submitter submitter) {
+    this.supervisor = supervisor;
+    this.submitter = submitter;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.of("GET", Api.ME, TOKEN, "Says whom the token stands for")
+            .gives(Identity.class)
+            .by(Request::caller),
+        Route.of("PUT", Api.TEAM, OPERATOR, "Sets a team's weight")
+            .takes(TeamSettings.class)
+            .by(this::setWeight),
+        Route.of("GET", Api.TABLES, TOKEN, "Lists a team's named tables")
+            .gives(Map.class, String.class, TableDefinition.class)
+            .by(request -> settings().tablesOf(team(request))),
+        Route.of("PUT", Api.TABLE, TOKEN, "Names a table for all of a team's later jobs")
+            .takes(TableDefinition.class)
+            .by(this::setTable),
+        Route.of("DELETE", Api.TABLE, TOKEN, "Drops a table's name, and none of its files")
+            .by(request -> log(new Change.TableSet(team(request), tableName(request), null))),
+        Route.of("POST", Api.TOKENS, OPERATOR, "Makes a token for a team")
+            .takes(Token.Request.class)
+            .gives(Token.class)
+            .by(this::issue),
+        Route.of("GET", Api.TOKENS, OPERATOR, "Lists the tokens, without their secrets")
+            .gives(List.class, Token.class)
+            .by(_ -> List.copyOf(settings().tokens().values())),
+        Route.of("DELETE", Api.TOKEN, OPERATOR, "Revokes a token").by(this::revoke));
+  }
+
+  private Object setWeight(Request request) {
+    double weight = request.body(TeamSettings.class).weight();
+    if (!(weight >= MIN_WEIGHT && weight <= MAX_WEIGHT)) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A weight must be from %s to %s.".formatted(MIN_WEIGHT, MAX_WEIGHT));
+    }
+    return log(new Change.WeightSet(team(request), weight));
+  }
+
+  private Object setTable(Request request) {
+    String team = team(request);
+    String name = tableName(request);
+    TableDefinition table = request.body(TableDefinition.class);
+    submitter.check(table);
+    Map<String, TableDefinition> tables = settings().tablesOf(team);
+    if ((tables.size() >= MAX_TABLES_OF_TEAM && !tables.containsKey(name))
+        || Api.JSON.writeValueAsBytes(table).length > MAX_TABLE_BYTES) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A team can name %d tables, each defined in at most %d bytes."
+              .formatted(MAX_TABLES_OF_TEAM, MAX_TABLE_BYTES));
+    }
+    return log(new Change.TableSet(team, name, table));
+  }
+
+  private Token issue(Request request) {
+    String team = Names.check("team", request.body(Token.Request.class).team());
+    byte[] bytes = new byte[SECRET_BYTES];
+    random.nextBytes(bytes);
+    String secret = HexFormat.of().formatHex(bytes);
+    String digest = Stored.digest(secret);
+    var token = new Token(digest.substring(0, ID_LENGTH), team, Instant.now(), null);
+    log(new Change.TokenIssued(digest, token));
+    return new Token(token.id(), team, token.createdAt(), secret);
+  }
+
+  private Object revoke(Request request) {
+    String id = request.variable("id");
+    log(new Change.Barrier());
+    if (settings().tokens().values().stream().noneMatch(token -> token.id().equals(id))) {
+      throw new JobException(
+          ErrorCode.UNKNOWN_NAME, "No token has that id. Give the id, not the secret.");
+    }
+    return log(new Change.TokenRevoked(id));
+  }
+
+  private static String team(Request request) {
+    return request.team(request.variable("team"));
+  }
+
+  /** SQL ignores the case of names. */
+  private static String tableName(Request request) {
+    return Names.check("table", request.variable("name")).toLowerCase(Locale.ROOT);
+  }
+
+  private Settings settings() {
+    return supervisor.leadership().ask(reports -> reports.log().settings());
+  }
+
+  private Object log(Change change) {
+    var _ = supervisor.leadership().propose(change);
+    return Route.DONE;
+  }
+}

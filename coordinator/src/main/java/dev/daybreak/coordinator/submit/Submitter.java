@@ -1,0 +1,243 @@
+package dev.daybreak.coordinator.submit;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.api.Api;
+import dev.daybreak.api.Explanation;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.host.Leadership;
+import dev.daybreak.coordinator.leader.Errands;
+import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.storage.store.ObjectStore;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Takes in submissions, on their requests' threads. */
+public final class Submitter {
+  private static final int MAX_LABEL_LENGTH = 512;
+  private static final int MAX_UPSTREAM_JOBS = 256;
+  private static final int ID_BYTES = 8;
+  private static final Duration FURTHEST_DEADLINE = Duration.ofDays(36_500);
+
+  private final ObjectStore store;
+  private final PathGuard guard;
+  private final Planning planning;
+  private final Errands errands;
+  private final SecureRandom random = new SecureRandom();
+  private final Map<Try, CompletableFuture<String>> underWay = new ConcurrentHashMap<>();
+
+  private record Try(Leadership leader, String team, String key, String fingerprint) {}
+
+  public Submitter(ObjectStore store, PathGuard guard, Planning planning, Errands errands) {
+    this.store = store;
+    this.guard = guard;
+    this.planning = planning;
+    this.errands = errands;
+  }
+
+  /** Returns the job's id once it is durable, or throws the reason for refusing it. */
+  public String submit(Leadership leader, String team, Submission request) {
+    validate(request);
+    String fingerprint = fingerprint(request);
+    String key = request.key();
+    if (key == null) {
+      return take(leader, team, request, fingerprint);
+    }
+    // A client that tires of a long pinning tries again, and then joins the work under way.
+    var mine = new CompletableFuture<String>();
+    var thisTry = new Try(leader, team, key, fingerprint);
+    CompletableFuture<String> earlier = underWay.putIfAbsent(thisTry, mine);
+    if (earlier == null) {
+      var _ = mine.completeAsync(() -> take(leader, team, request, fingerprint), Runnable::run);
+      underWay.remove(thisTry);
+    }
+    try {
+      return requireNonNullElse(earlier, mine).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private String take(Leadership leader, String team, Submission request, String fingerprint) {
+    BooleanSupplier isRepeat =
+        () ->
+            leader.ask(reports -> reports.log().repeatOf(team, request.key(), fingerprint) != null);
+    String job = "j" + HexFormat.of().formatHex(randomBytes());
+    Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
+    // A repeat goes through the log too: the first may not be witnessed yet.
+    Change[] changes = {
+      new Change.Submitted(job, settled(request, team, Map.of(), ""), fingerprint, null, now)
+    };
+    if (!isRepeat.getAsBoolean()) {
+      try {
+        changes = prepare(leader, job, team, request, fingerprint, now);
+      } catch (JobException e) {
+        // The first try may have got in meanwhile, and even have written its output.
+
+        if (!isRepeat.getAsBoolean()) {
+          throw e;
+        }
+      }
+    }
+    Verdict verdict = leader.propose(changes);
+    if (!(verdict instanceof Verdict.Accepted)
+        && changes[changes.length - 1] instanceof Change.Pinned(_, Blob query)
+        && query.bytes() == null) {
+      errands.discardPlans(job);
+    }
+    return switch (verdict) {
+      case Verdict.Accepted() -> job;
+      case Verdict.Repeated(String earlier) -> earlier;
+      case Verdict.Refused(ErrorCode code, String message) -> throw new JobException(code, message);
+      case Verdict.TooLate() -> throw new IllegalStateException("A submission is never late");
+    };
+  }
+
+  private Change[] prepare(
+      Leadership leader,
+      String job,
+      String team,
+      Submission request,
+      String fingerprint,
+      Instant now) {
+    String output = guard.check(request.output());
+    var _ = OutputFormat.of(output);
+    Map<String, TableDefinition> tables =
+        tablesUsed(leader, team, request.sql(), request.tables(), request.parameters());
+    Submission submission = settled(request, team, tables, output);
+    String replaces = store.head(output).map(ObjectInfo::etag).orElse(null);
+    if (replaces != null && !request.overwrite()) {
+      throw new JobException(
+          ErrorCode.OUTPUT_EXISTS,
+          "Cannot write %s: it exists. Choose another output, or submit with --overwrite."
+              .formatted(request.output()));
+    }
+    var submitted = new Change.Submitted(job, submission, fingerprint, replaces, now);
+    if (!request.after().isEmpty()) {
+      return new Change[] {submitted};
+    }
+    Blob query = errands.keep(job, planning.compile(submission, now));
+    return new Change[] {submitted, new Change.Pinned(job, query)};
+  }
+
+  /** The plan that a submission would get now. */
+  public Explanation explain(Leadership leader, String team, Explanation.Request request) {
+    require(request.sql() != null, "The request needs 'sql'.");
+    Map<String, TableDefinition> tables =
+        tablesUsed(leader, team, request.sql(), request.tables(), request.parameters());
+    var job =
+        new Submission(
+            request.sql(),
+            tables,
+            request.parameters(),
+            "unwritten.parquet",
+            false,
+            team,
+            null,
+            null,
+            null,
+            List.of());
+    return new Explanation(planning.explain(planning.compile(job, Instant.now())));
+  }
+
+  /** Refuses a table that no job could use. */
+  public void check(TableDefinition table) {
+    require(table.path() != null, "A table needs a 'path'.");
+    var _ = guard.check(table.path());
+    var _ = table.toSpec(SqlCompiler::type);
+  }
+
+  private Map<String, TableDefinition> tablesUsed(
+      Leadership leader,
+      String team,
+      String sql,
+      Map<String, TableDefinition> given,
+      Map<String, String> parameters) {
+    Map<String, TableDefinition> known = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    known.putAll(leader.ask(reports -> reports.log().settings().tablesOf(team)));
+    given.keySet().forEach(known::remove);
+    Map<String, TableDefinition> used = new TreeMap<>(given);
+    known.forEach(used::putIfAbsent);
+    var environment = new Environment(Instant.EPOCH, ZoneOffset.UTC, parameters);
+    used.keySet().retainAll(SqlCompiler.tablesUsed(sql, used.keySet(), environment));
+    used.values().forEach(this::check);
+    return used;
+  }
+
+  private static Submission settled(
+      Submission request, String team, Map<String, TableDefinition> tables, String output) {
+    return new Submission(
+        request.sql(),
+        tables,
+        request.parameters(),
+        output,
+        request.overwrite(),
+        team,
+        request.name(),
+        request.key(),
+        request.deadline(),
+        request.after());
+  }
+
+  private static void validate(Submission request) {
+    require(request.sql() != null && request.output() != null, "A job needs 'sql' and 'output'.");
+    require(
+        Stream.of(request.name(), request.key())
+            .allMatch(label -> label == null || label.length() <= MAX_LABEL_LENGTH),
+        "A job's name and key can have at most " + MAX_LABEL_LENGTH + " characters each.");
+    require(!"".equals(request.key()), "A job's key cannot be empty. Leave it out instead.");
+    require(
+        request.after().size() <= MAX_UPSTREAM_JOBS,
+        "A job can come after at most " + MAX_UPSTREAM_JOBS + " others.");
+    Instant deadline = request.deadline();
+    require(
+        deadline == null
+            || Duration.between(Instant.now(), deadline).abs().compareTo(FURTHEST_DEADLINE) < 0,
+        "A deadline must be within a hundred years of now.");
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+  }
+
+  /** Leaves out the name and the deadline, which a retry may work out afresh. */
+  private static String fingerprint(Submission request) {
+    return Stored.digest(
+        Api.JSON.writeValueAsBytes(
+            List.of(
+                request.sql(),
+                new TreeMap<>(request.tables()),
+                new TreeMap<>(request.parameters()),
+                request.output())));
+  }
+
+  private byte[] randomBytes() {
+    byte[] bytes = new byte[ID_BYTES];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+}

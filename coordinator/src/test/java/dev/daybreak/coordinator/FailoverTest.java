@@ -1,0 +1,209 @@
+package dev.daybreak.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.api.NodeStatus;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.TeamSettings;
+import dev.daybreak.api.client.Client;
+import dev.daybreak.storage.store.ObjectInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real coordinators, on real Ratis, whose processes and disks come and go. */
+@Timeout(120)
+class FailoverTest {
+  @TempDir private Path root;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start() {
+    cluster = new TestCluster(root, false);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private List<String> submit(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> cluster.submit(prefix + i)).toList();
+  }
+
+  private void assertAllSucceed(List<String> ids) {
+    cluster.startWorker();
+    ids.forEach(cluster::assertSucceeds);
+    assertThat(cluster.client().jobs(Map.of()).jobs()).hasSameSizeAs(ids);
+  }
+
+  private void wipe(int node) throws IOException {
+    FileUtils.deleteFully(cluster.dir(node));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  @Test
+  void jobsAndKeysSurviveTheLeaderAndThenAWholeRestart() {
+    List<String> ids = submit("job", 3);
+    cluster.stop(cluster.leader());
+    assertThat(submit("job", 3)).isEqualTo(ids);
+    cluster.stopAll();
+    cluster.startAll();
+    assertThat(submit("job", 3)).isEqualTo(ids);
+    assertAllSucceed(ids);
+    assertThat(cluster.generation().number()).as("intact disks need no new one").isOne();
+  }
+
+  @Test
+  void withoutAMajorityJobsAreRefusedWithTheReason() {
+    int leader = cluster.leader();
+    cluster.stop((leader + 1) % 3);
+    cluster.stop((leader + 2) % 3);
+    Client impatient = cluster.client(TestCluster.TOKEN, Duration.ofSeconds(3));
+    assertThatThrownBy(() -> impatient.submit(cluster.job("a")))
+        .hasMessageContaining("needs a majority of the 3 coordinators");
+    cluster.start((leader + 1) % 3);
+    assertAllSucceed(List.of(cluster.submit("a")));
+  }
+
+  /** Plain Raft loses these jobs: the two members that are left have never heard of them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldOrEmptyDiskAndALaggingMemberLoseNoJob(boolean empty) throws IOException {
+    List<String> ids = new ArrayList<>(submit("early", 2));
+    cluster.stop(1);
+    Path saved = root.resolve("saved");
+    copy(cluster.dir(1), saved);
+    cluster.start(1);
+    cluster.stop(2);
+    ids.addAll(submit("late", 5));
+    cluster.stopAll();
+    wipe(1);
+    if (!empty) {
+      copy(saved, cluster.dir(1));
+    }
+    cluster.start(2);
+    cluster.start(1);
+    assertThat(cluster.generation().number()).as("before it could vote").isEqualTo(2);
+    assertAllSucceed(ids);
+    cluster.start(0);
+    cluster.stop(1);
+    cluster.assertSucceeds(cluster.submit("last"));
+  }
+
+  @Test
+  void everyDiskMayBeLostAtOnce() throws IOException {
+    List<String> ids = submit("job", 3);
+    String token = cluster.client().createToken("a").secret();
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+    }
+    cluster.startAll();
+    assertAllSucceed(ids);
+    assertThat(cluster.client(token, Duration.ofSeconds(60)).identity().team()).isEqualTo("a");
+  }
+
+  @Test
+  void aDeadCoordinatorIsReplacedByOneWithAnotherNameAndAddress() {
+    List<String> ids = new ArrayList<>(submit("early", 2));
+    cluster.stop(2);
+    cluster.members.set(2, TestCluster.newMember("new"));
+    cluster.start(2);
+    cluster.stop(0);
+    ids.addAll(submit("late", 2));
+    assertThat(cluster.client().nodes())
+        .extracting(NodeStatus::name)
+        .containsExactly("c0", "c1", "new");
+    assertAllSucceed(ids);
+  }
+
+  @Test
+  void aLeaderThatIsCutOffFromTheStoreHandsOver() {
+    List<String> ids = submit("job", 2);
+    int first = cluster.leader();
+    cluster.cutFromStore.add(first);
+    assertAllSucceed(ids);
+    assertThat(cluster.leader()).isNotEqualTo(first);
+  }
+
+  @Test
+  void aDeletedStateStoreStopsACoordinatorRatherThanErasingItsDisk() throws IOException {
+    cluster.submit("a");
+    cluster.stopAll();
+    FileUtils.deleteFully(cluster.state());
+    assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("have been deleted");
+    assertThat(cluster.dir(0).resolve("raft")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void theLogIsCompactedAndALaggingMemberGetsASnapshot() throws IOException {
+    List<String> ids = submit("job", 2);
+    cluster.stop(2);
+    Client client = cluster.client();
+    client.setTeam("a", new TeamSettings(7));
+    // Ratis purges whole segments, so the entries must fill one as well as call for a snapshot.
+    byte[] noise = new byte[10_000];
+    new Random(1).nextBytes(noise);
+    var table =
+        new TableDefinition(
+            root + "/t", null, Map.of(HexFormat.of().formatHex(noise), "INT"), Map.of());
+    for (int i = 0; i < 1100; i++) {
+      client.declareTable("a", "t", table);
+    }
+    TestCluster.await(() -> filesOf(0, "log_0-").isEmpty() && filesOf(1, "log_0-").isEmpty());
+    TestCluster.await(() -> cluster.store.list(cluster.state() + "/witness", 2000).size() < 600);
+    cluster.start(2);
+    TestCluster.await(() -> !filesOf(2, "snapshot.").isEmpty());
+    cluster.stop(0);
+    cluster.submit("job0");
+    cluster.stop(1);
+    cluster.start(0);
+    assertAllSucceed(ids);
+    assertThat(cluster.client().pool().teams()).anyMatch(team -> team.weight() == 7);
+
+    assertThat(cluster.generation().number()).isOne();
+  }
+
+  private List<ObjectInfo> filesOf(int node, String prefix) {
+    return cluster.store.list(cluster.dir(node).toString(), 1000).stream()
+        .filter(
+            file ->
+                file.url().contains("/sm/" + prefix) || file.url().contains("/current/" + prefix))
+        .toList();
+  }
+
+  @Test
+  void everythingWorksOverTls() {
+    try (var secure = new TestCluster(root.resolve("tls"), true)) {
+      secure.startWorker();
+      secure.assertSucceeds(secure.submit("a"));
+      secure.stop(secure.leader());
+      secure.assertSucceeds(secure.submit("b"));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.daybreak.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Program;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Speaks the worker's protocol, and does each task at once. A job's output is the job's id. */
+public final class FakeWorker {
+  public static final String NAME = "worker";
+  private static final ToLeader.Disk DISK = new ToLeader.Disk(0, 1L << 40);
+
+  private final ObjectStore store;
+  private final Map<StageId, Program> programs = new HashMap<>();
+  private final Map<RunId, String> etags = new LinkedHashMap<>();
+  private int scansDone;
+  private long term;
+
+  public FakeWorker(ObjectStore store) {
+    this.store = store;
+  }
+
+  public synchronized int scansDone() {
+    return scansDone;
+  }
+
+  public synchronized int runsHeld() {
+    return etags.size();
+  }
+
+  public synchronized List<ToLeader> answer(ToWorker message) {
+    return switch (message) {
+      case ToWorker.Lead lead when lead.term() >= term -> {
+        term = lead.term();
+        yield List.of(register());
+      }
+      case ToWorker.Ping ping -> List.of(new ToLeader.Heartbeat(ping.number(), DISK));
+      case ToWorker.DefineStage define -> {
+        programs.put(define.stage(), define.program());
+        yield List.of();
+      }
+      case ToWorker.RunTask task -> List.of(new ToLeader.TaskStarted(task.task()), run(task));
+      case ToWorker.Summarize ask -> List.of(summarize(ask));
+      case ToWorker.DropRuns drop -> {
+        drop.runs().forEach(etags::remove);
+        yield List.of();
+      }
+      case ToWorker.DropJob drop -> {
+        etags.keySet().removeIf(run -> run.stage().job().equals(drop.job()));
+        programs.keySet().removeIf(stage -> stage.job().equals(drop.job()));
+        yield List.of();
+      }
+      default -> List.of();
+    };
+  }
+
+  private ToLeader register() {
+    List<String> jobs = programs.keySet().stream().map(StageId::job).distinct().toList();
+    List<ToLeader.HeldRuns> runs =
+        etags.keySet().stream()
+            .map(
+                run ->
+                    new ToLeader.HeldRuns(
+                        run.stage(), List.of(new ToLeader.HeldRun(run.range(), 1))))
+            .toList();
+    var self = new Peer(NAME, "127.0.0.1", 1);
+    return new ToLeader.Register(self, 1, 64, 1L << 30, DISK, 1, jobs, runs, List.of());
+  }
+
+  private ToLeader run(ToWorker.RunTask task) {
+    String etag = "";
+    if (programs.get(task.run().stage()).sink() instanceof Sink.Upload upload) {
+      ByteBuffer content = UTF_8.encode(task.run().stage().job());
+      try {
+        etag =
+            store.uploadPart(
+                upload.target().url(), upload.target().uploadId(), 1, List.of(content));
+      } catch (StoreException e) {
+        boolean gone = e.kind() == StoreException.Kind.UPLOAD_GONE;
+        ErrorCode code = gone ? ErrorCode.UPLOAD_GONE : ErrorCode.STORE_UNAVAILABLE;
+        return new ToLeader.TaskFailed(task.task(), code, e.getMessage(), 1);
+      }
+    } else {
+      scansDone++;
+    }
+    etags.put(task.run(), etag);
+    return new ToLeader.TaskFinished(task.task(), 1000, 0, 1);
+  }
+
+  private ToLeader summarize(ToWorker.Summarize ask) {
+    List<StageSummary.Result> results =
+        ask.ranges().stream()
+            .map(
+                range ->
+                    new StageSummary.Result(
+                        range.start(), 1, etags.getOrDefault(new RunId(ask.stage(), range), "")))
+            .toList();
+    long[] counts = {results.size()};
+    return new ToLeader.Summarized(
+        ask.request(), new StageSummary(counts, counts, List.of(), List.of(), List.of(), results));
+  }
+}

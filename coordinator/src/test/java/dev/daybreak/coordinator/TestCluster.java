@@ -1,0 +1,188 @@
+package dev.daybreak.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.client.Client;
+import dev.daybreak.coordinator.witness.Generation;
+import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Witness;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.wire.Link;
+import dev.daybreak.wire.NodeCredentials;
+import dev.daybreak.wire.TlsFiles;
+import dev.daybreak.wire.Transport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Three real coordinators in this process, on loopback, with a fake worker. */
+final class TestCluster implements AutoCloseable {
+  static final String TOKEN = "the operator's token".replace(' ', '-');
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  final ObjectStore store = ObjectStores.fromEnvironment();
+  final Path root;
+  final List<Member> members = new ArrayList<>();
+  final Set<Integer> cutFromStore = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Coordinator> running = new ConcurrentHashMap<>();
+  private final NodeCredentials credentials;
+  private Transport worker;
+
+  TestCluster(Path root, boolean tls) {
+    this.root = root;
+    credentials =
+        NodeCredentials.create(root.resolve("credentials"), tls ? List.of("127.0.0.1") : List.of());
+    IntStream.range(0, 3).forEach(i -> members.add(newMember("c" + i)));
+    startAll();
+  }
+
+  static Member newMember(String name) {
+    return new Member(name, "127.0.0.1", freePort(), freePort(), freePort());
+  }
+
+  /** Below the range of outgoing connections, so that none takes it while its node is down. */
+  private static int freePort() {
+    while (true) {
+      int port = 10_000 + new SecureRandom().nextInt(20_000);
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return port;
+      } catch (IOException taken) {
+        // Try another.
+      }
+    }
+  }
+
+  Path dir(int node) {
+    return root.resolve(members.get(node).name());
+  }
+
+  Path state() {
+    return root.resolve("state");
+  }
+
+  Generation generation() {
+    return new Witness(store, state().toString()).latest().orElseThrow().generation();
+  }
+
+  void start(int node) {
+    var config =
+        new CoordinatorConfig(
+            members.get(node).name(),
+            dir(node),
+            List.copyOf(members),
+            state().toString(),
+            root.resolve("credentials"),
+            TOKEN,
+            List.of(root.toString()),
+            List.of());
+    ObjectStore reachable =
+        FaultyStore.of(
+            store,
+            (_, _, real) -> {
+              if (cutFromStore.contains(node)) {
+                throw new StoreException(StoreException.Kind.TRY_AGAIN, "No route to the store.");
+              }
+              return real.get();
+            });
+    running.put(node, Coordinator.start(config, reachable, new FakePlanning()));
+  }
+
+  void startAll() {
+    IntStream.range(0, members.size()).parallel().forEach(this::start);
+  }
+
+  void stop(int node) {
+    running.remove(node).close();
+  }
+
+  void stopAll() {
+    List.copyOf(running.keySet()).parallelStream().forEach(this::stop);
+  }
+
+  FakeWorker startWorker() {
+    var fake = new FakeWorker(store);
+    worker = new Transport(credentials, FakeWorker.NAME, 1);
+    var listener =
+        new Link.Listener<ToWorker, ToLeader>() {
+          @Override
+          public void opened(Link<ToLeader> link) {}
+
+          @Override
+          public void received(Link<ToLeader> link, ToWorker message) {
+            fake.answer(message).forEach(link::send);
+          }
+
+          @Override
+          public void closed(Link<ToLeader> link) {}
+        };
+    for (Member member : members) {
+      var address = new InetSocketAddress(member.host(), member.workerPort());
+      worker.keepConnected(address, ToWorker.class, listener);
+    }
+    return fake;
+  }
+
+  Client client() {
+    return client(TOKEN, PATIENCE);
+  }
+
+  Client client(String token, Duration patience) {
+    TlsFiles tls = credentials.tls();
+    List<String> urls = members.stream().map(member -> member.url(tls != null)).toList();
+    return new Client(urls, token, tls == null ? null : tls.authority(), patience);
+  }
+
+  int leader() {
+    return members.stream().map(Member::name).toList().indexOf(client().pool().leader());
+  }
+
+  Submission job(String name) {
+    return Submission.of("SELECT 1", Map.of(), root.resolve(name + ".csv").toString())
+        .withKey(name);
+  }
+
+  String submit(String name) {
+    return client().submit(job(name)).id();
+  }
+
+  void assertSucceeds(String id) {
+    JobStatus status = client().watch(List.of(id), PATIENCE).getFirst();
+    assertThat(status.state()).as(status.toString()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(Path.of(status.output())).hasContent(id);
+  }
+
+  static void await(BooleanSupplier condition) {
+    long giveUp = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - giveUp).as("the condition never held").isNegative();
+      LockSupport.parkNanos(20_000_000);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (worker != null) {
+      worker.close();
+    }
+    stopAll();
+  }
+}

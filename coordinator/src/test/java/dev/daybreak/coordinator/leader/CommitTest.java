@@ -1,0 +1,224 @@
+package dev.daybreak.coordinator.leader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.FaultyStore;
+import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Breaks the commit protocol at every one of its steps, in every way that it must survive. */
+class CommitTest {
+  private static final String JOB = "job";
+
+  /** What becomes of the leader that is replaced. */
+  enum Crash {
+    KILLED,
+    OLD_DISKS,
+    WAKES_AT_ONCE,
+    WAKES_AFTER_THE_END
+  }
+
+  private final ObjectStore store = ObjectStores.fromEnvironment();
+  @TempDir private Path root;
+  private Path output;
+  private int worlds;
+
+  private World start(ObjectStore leaderStore, boolean overwrite) {
+    Path folder = root.resolve("world" + worlds++);
+    output = folder.resolve("out/result.csv");
+    String replaces = overwrite ? put("old") : null;
+    var world = new World(leaderStore, store, folder.resolve("state"));
+    assertThat(world.submit(JOB, World.job(output, overwrite, null, List.of()), replaces))
+        .isEqualTo(Verdict.ACCEPTED);
+    return world;
+  }
+
+  private String put(String content) {
+    return store.put(output.toString(), content.getBytes(UTF_8), Condition.ALWAYS);
+  }
+
+  /** Does the action after 0 moves, then in a new world after 1, and so on to the job's end. */
+  private void atEveryStep(boolean overwrite, Consumer<World> action) {
+    int moves = 0;
+    for (boolean more = true; more; moves++) {
+      World world = start(store, overwrite);
+      world.run(moves);
+      more = !world.isSettled();
+      action.accept(world);
+    }
+    assertThat(moves).isGreaterThan(15);
+  }
+
+  private static void crash(World world, Crash crash, Runnable meanwhile) {
+    List<Errand> left = world.crash(crash == Crash.OLD_DISKS);
+    meanwhile.run();
+    if (crash == Crash.WAKES_AT_ONCE) {
+      left.forEach(world::wake);
+    }
+    world.settle();
+    if (crash == Crash.WAKES_AFTER_THE_END) {
+      left.forEach(world::wake);
+    }
+  }
+
+  private void assertOutcome(World world, JobState state, String content) {
+    assertThat(world.status(JOB).state()).isEqualTo(state);
+    assertThat(world.reported.getOrDefault(JOB, state)).isEqualTo(state);
+    assertThat(store.get(output.toString()).map(object -> new String(object.bytes(), UTF_8)))
+        .isEqualTo(Optional.ofNullable(content));
+    assertThat(store.listUploads(output.toString())).isEmpty();
+    assertThat(world.worker.runsHeld()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theNextLeaderPublishesOnce(Crash crash) {
+    for (boolean overwrite : List.of(false, true)) {
+      atEveryStep(
+          overwrite,
+          world -> {
+            Optional<ObjectInfo> before = store.head(output.toString());
+            crash(world, crash, () -> {});
+            assertOutcome(world, JobState.SUCCEEDED, JOB);
+            if (before.filter(object -> JOB.equals(object.owner())).isPresent()) {
+              assertThat(store.head(output.toString())).isEqualTo(before);
+            }
+          });
+    }
+  }
+
+  @Test
+  void theNextLeaderMakesNoFinishedRunAgain() {
+    atEveryStep(
+        false,
+        world -> {
+          crash(world, Crash.KILLED, () -> {});
+          assertThat(world.worker.scansDone()).isEqualTo(2);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void cancellingAtTheNextLeaderEitherWinsOrLoses(Crash crash) {
+    Set<JobState> seen = new HashSet<>();
+    atEveryStep(
+        false,
+        world -> {
+          crash(world, crash, () -> world.askToCancel(JOB));
+          JobState state = world.status(JOB).state();
+          seen.add(state);
+          assertOutcome(world, state, state == JobState.SUCCEEDED ? JOB : null);
+        });
+    assertThat(seen).containsExactlyInAnyOrder(JobState.CANCELLED, JobState.SUCCEEDED);
+  }
+
+  @Test
+  void anAnsweredCancellationSurvivesOldDisks() {
+    atEveryStep(
+        false,
+        world -> {
+          long request = world.askToCancel(JOB);
+          world.runUntil(() -> world.answers.containsKey(request));
+          boolean cancelled = world.status(JOB).state() == JobState.CANCELLED;
+          crash(world, Crash.OLD_DISKS, () -> {});
+          assertOutcome(
+              world, cancelled ? JobState.CANCELLED : JobState.SUCCEEDED, cancelled ? null : JOB);
+        });
+  }
+
+  @Test
+  void anUploadThatSomeoneAbortsIsMadeAgain() {
+    String[] url = new String[1];
+    atEveryStep(
+        false,
+        world -> {
+          url[0] = output.toString();
+          store.listUploads(url[0]).forEach(id -> store.abortUpload(url[0], id));
+          world.settle();
+          assertOutcome(world, JobState.SUCCEEDED, JOB);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherWritersObjectIsNeverReplaced(boolean overwrite) {
+    atEveryStep(
+        overwrite,
+        world -> {
+          boolean published =
+              store.head(output.toString()).filter(found -> JOB.equals(found.owner())).isPresent();
+          put("another writer's");
+          world.settle();
+          assertOutcome(
+              world, published ? JobState.SUCCEEDED : JobState.FAILED, "another writer's");
+          assertThat(world.status(JOB).errorCode()).isEqualTo(published ? null : "OUTPUT_EXISTS");
+        });
+  }
+
+  @Test
+  void anOverwriteWhoseOldObjectIsDeletedStillSucceeds() {
+    World world = start(store, true);
+    store.delete(output.toString());
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anyRunOfStoreCallsMayFail(boolean takesEffect) {
+    for (int failures = 1; failures <= 3; failures++) {
+      for (int first = 0; first < 4; first++) {
+        var calls = new AtomicInteger(-first);
+        int count = failures;
+        ObjectStore faulty =
+            FaultyStore.of(
+                store,
+                (_, _, real) -> {
+                  int call = calls.getAndIncrement();
+                  if (call < 0 || call >= count) {
+                    return real.get();
+                  }
+                  if (takesEffect) {
+                    var _ = real.get();
+                  }
+                  throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+                });
+        World world = start(faulty, false);
+        world.settle();
+        assertOutcome(world, JobState.SUCCEEDED, JOB);
+      }
+    }
+  }
+
+  @Test
+  void anOutputThatCannotBeWrittenFailsTheJobAtItsStart() {
+    ObjectStore refusing =
+        FaultyStore.of(
+            store,
+            (_, _, _) -> {
+              throw new StoreException(StoreException.Kind.REFUSED, "No such bucket.");
+            });
+    World world = start(refusing, false);
+    world.settle();
+    assertOutcome(world, JobState.FAILED, null);
+    assertThat(world.status(JOB).reason()).contains("No such bucket.");
+  }
+}

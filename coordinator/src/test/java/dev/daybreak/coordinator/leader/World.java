@@ -1,0 +1,199 @@
+package dev.daybreak.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.api.JobDetail;
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.FakePlanning;
+import dev.daybreak.coordinator.FakeWorker;
+import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.scheduler.Event;
+import dev.daybreak.scheduler.Policy;
+import dev.daybreak.storage.store.ObjectStore;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Runs leaders on one thread, one effect at a time, against a real store and a fake worker. */
+final class World {
+  private static final int MAX_MOVES = 200_000;
+  private static final long TICK_MICROS = 50_000;
+  private static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
+
+  final FakeWorker worker;
+  final Map<Long, Verdict> answers = new HashMap<>();
+
+  /** The first end that each job was reported to have. */
+  final Map<String, JobState> reported = new HashMap<>();
+
+  private final Errands errands;
+  private final Deque<Effect> pending = new ArrayDeque<>();
+  private JobLog committed = new JobLog();
+  private Snapshot witnessed = committed.since(0);
+  private LeaderCore leader;
+  private long epoch;
+  private long micros;
+  private long requests;
+  private boolean workerIsUp = true;
+
+  World(ObjectStore leaderStore, ObjectStore workerStore, Path state) {
+    errands = new Errands(leaderStore, state.toString(), new FakePlanning());
+    worker = new FakeWorker(workerStore);
+    elect();
+  }
+
+  static Submission job(Object output) {
+    return job(output, false, null, List.of());
+  }
+
+  static Submission job(Object output, boolean overwrite, Instant deadline, List<String> after) {
+    return new Submission(
+        "SELECT 1",
+        Map.of(),
+        Map.of(),
+        output.toString(),
+        overwrite,
+        "a",
+        null,
+        null,
+        deadline,
+        after);
+  }
+
+  /** Returns once the leader has answered. */
+  Verdict submit(String id, Submission submission, String replaces) {
+    long request = ++requests;
+    var submitted = new Change.Submitted(id, submission, "", replaces, START);
+    tell(new Input.Proposed(request, List.of(submitted)));
+    runUntil(() -> answers.containsKey(request));
+    return answers.get(request);
+  }
+
+  long askToCancel(String id) {
+    tell(new Input.CancelAsked(++requests, id, "Cancelled."));
+    return requests;
+  }
+
+  void workerIsUp(boolean up) {
+    workerIsUp = up;
+    tell(
+        new Input.FromPool(
+            up
+                ? new Event.WorkerConnected(FakeWorker.NAME)
+                : new Event.WorkerDisconnected(FakeWorker.NAME)));
+  }
+
+  /**
+   * Replaces the leader, and returns the errands that the old one had not done yet.
+   *
+   * @param oldDisks whether all that was not witnessed is lost
+   */
+  List<Errand> crash(boolean oldDisks) {
+    List<Errand> left =
+        pending.stream()
+            .filter(Effect.Run.class::isInstance)
+            .map(effect -> ((Effect.Run) effect).errand())
+            .toList();
+    pending.clear();
+    committed = oldDisks ? JobLog.of(witnessed) : committed;
+    elect();
+    return left;
+  }
+
+  /** Does an errand for a leader that has been replaced, as its host would on waking. */
+  void wake(Errand errand) {
+    if (errands.run(errand) instanceof Errand.Opened(String uploadId)) {
+      errands.run(new Errand.Settle(errand.job(), ((Errand.Open) errand).url(), uploadId));
+    }
+  }
+
+  private void elect() {
+    witnessed = committed.since(0);
+    leader = new LeaderCore("leader", ++epoch, JobLog.of(witnessed), Policy.DEFAULT, now());
+    workerIsUp(workerIsUp);
+  }
+
+  void move() {
+    switch (pending.poll()) {
+      case null -> {
+        micros += TICK_MICROS;
+        tell();
+      }
+      case Effect.Send send ->
+          send.messages().stream()
+              .flatMap(message -> worker.answer(message).stream())
+              .forEach(reply -> tell(new Input.FromPool(new Event.Received(send.worker(), reply))));
+      case Effect.Append(Batch batch) -> {
+        committed.apply(Stored.decode(Stored.encode(batch), Batch.class));
+        tell(new Input.Appended());
+      }
+      case Effect.Testify() -> {
+        witnessed = committed.since(0);
+        tell(new Input.Witnessed(witnessed.position().version()));
+      }
+      case Effect.Run(Errand errand) -> tell(new Input.ErrandDone(errand, errands.run(errand)));
+      case Effect.Answer(long request, Verdict verdict) -> answers.put(request, verdict);
+      default -> {}
+    }
+  }
+
+  private void tell(Input... inputs) {
+    for (Effect effect : leader.step(now(), List.of(inputs))) {
+      if (effect instanceof Effect.Finished(String job)) {
+        JobState state = status(job).state();
+        assertThat(reported.computeIfAbsent(job, _ -> state)).isEqualTo(state);
+      } else if (!(effect instanceof Effect.Note)) {
+        pending.add(effect);
+      }
+    }
+  }
+
+  void runUntil(BooleanSupplier done) {
+    for (int moves = 0; !done.getAsBoolean(); moves++) {
+      assertThat(moves).as("moves without reaching the goal").isLessThan(MAX_MOVES);
+      move();
+    }
+  }
+
+  void run(int moves) {
+    IntStream.range(0, moves).forEach(_ -> move());
+  }
+
+  boolean isSettled() {
+    return pending.isEmpty() && committed.jobs().values().stream().allMatch(LoggedJob::cleaned);
+  }
+
+  void settle() {
+    runUntil(this::isSettled);
+  }
+
+  LoggedJob logged(String id) {
+    return committed.get(id);
+  }
+
+  JobStatus status(String id) {
+    return leader.reports().status(leader.reports().log().get(id));
+  }
+
+  JobDetail detail(String id) {
+    return leader.reports().detail(leader.reports().log().get(id));
+  }
+
+  private Moment now() {
+    return new Moment(micros, START.plusMillis(micros / 1000));
+  }
+}
