@@ -131,15 +131,12 @@ final class StringFunctions {
     Text text = row.text(0);
     long offset = Math.clamp(row.number(1), -Integer.MAX_VALUE, Integer.MAX_VALUE);
     long length = Math.clamp(row.size() > 2 ? row.number(2) : 1L << 32, -(1L << 32), 1L << 32);
-    int anchor = offset < 0 ? text.skip(text.end(), offset) : text.start();
-    if (offset == 0) {
-      // Position 0 is just before the string, and uses up one of the length.
-      length = Math.max(length - 1, 0);
-    } else if (offset > 0) {
-      anchor = text.skip(anchor, offset - 1);
-    }
-    int other = length >= text.size() ? text.end() : text.skip(anchor, length);
-    out.setView(Math.min(anchor, other), Math.max(anchor, other));
+    // The ends are found as if the string went on for ever both ways, and only then cut to it.
+    long anchor = offset < 0 ? text.codePoints() + offset : offset - 1;
+    long first = Math.max(Math.min(anchor, anchor + length), 0);
+    long count = Math.max(Math.max(anchor, anchor + length) - first, 0);
+    int from = text.skip(text.start(), first);
+    out.setView(from, count >= text.size() ? text.end() : text.skip(from, count));
   }
 
   private static void left(Row row, Result out) {

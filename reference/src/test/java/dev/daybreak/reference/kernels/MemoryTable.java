@@ -1,95 +1,49 @@
 package dev.daybreak.reference.kernels;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.daybreak.engine.column.Batch;
-import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
-import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.Dictionary;
 import dev.daybreak.engine.column.DictionaryColumn;
-import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.Int128;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.Reals;
-import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.engine.column.StringColumn;
-import dev.daybreak.engine.column.ValueOrder;
 import dev.daybreak.engine.column.WideColumn;
 import dev.daybreak.engine.expr.Constants;
-import dev.daybreak.engine.hash.KeyTable;
-import dev.daybreak.engine.memory.Reservation;
-import dev.daybreak.engine.memory.TaskContext;
-import dev.daybreak.engine.spill.SpillFile;
-import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.Node;
-import dev.daybreak.plan.SortKey;
-import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.Type;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-
-import dev.daybreak.engine.aggregate.Accumulator;
-import dev.daybreak.engine.column.Int128;
-import dev.daybreak.engine.expr.Evaluator;
-import dev.daybreak.engine.expr.Projection;
-import dev.daybreak.engine.expr.Result;
-import dev.daybreak.engine.sort.RowOrder;
-import dev.daybreak.engine.sort.SortedRows;
-import dev.daybreak.engine.sort.Sorter;
-import dev.daybreak.engine.spill.PagedSpill;
-import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
-import dev.daybreak.plan.WindowCall;
-import dev.daybreak.plan.WindowCall.Bound;
-import dev.daybreak.plan.WindowCall.Frame;
-import dev.daybreak.plan.WindowCall.Side;
-import dev.daybreak.plan.WindowFunction;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.BitSet;
-import dev.daybreak.engine.aggregate.Aggregation;
 import dev.daybreak.engine.expr.FilterOperator;
 import dev.daybreak.engine.expr.ProjectOperator;
-import dev.daybreak.engine.expr.Predicate;
-import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.sort.SortOperator;
-import dev.daybreak.engine.sort.RangeFinder;
 import dev.daybreak.engine.sort.TopPerGroupOperator;
 import dev.daybreak.engine.text.TextParser;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.engine.window.WindowOperator;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Select;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.io.InputStream;
-import java.math.BigInteger;
-import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A copy of DuckDB's table {@code t}, and the plans of queries over it run without a planner. */
 record MemoryTable(List<Field> fields, List<List<Literal>> rows, boolean dictionaries) {
@@ -209,7 +163,8 @@ record MemoryTable(List<Field> fields, List<List<Literal>> rows, boolean diction
     Map<Literal, Integer> codes = new LinkedHashMap<>(Map.of(Literal.of("no row's"), 0));
     int[] coded =
         values.stream()
-            .mapToInt(v -> v instanceof Literal.Null ? 0 : codes.computeIfAbsent(v, _ -> codes.size()))
+            .mapToInt(
+                v -> v instanceof Literal.Null ? 0 : codes.computeIfAbsent(v, _ -> codes.size()))
             .toArray();
     Column entries = Constants.column(symbol.type(), List.copyOf(codes.keySet()));
     return new DictionaryColumn(
