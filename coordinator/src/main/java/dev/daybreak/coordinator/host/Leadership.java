@@ -28,6 +28,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,11 +65,12 @@ public final class Leadership {
   /** Holds inputs, and questions to answer after them. */
   private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
 
-  private final CompletableFuture<Void> firstTestimony = new CompletableFuture<>();
+  private final CompletableFuture<Long> firstTestimony = new CompletableFuture<>();
   private final AtomicReference<@Nullable Stop> stop = new AtomicReference<>();
   private final AtomicLong requests = new AtomicLong();
   private final Map<Long, CompletableFuture<Verdict>> answers = new ConcurrentHashMap<>();
-  private final Map<CompletableFuture<?>, Set<String>> waiters = new ConcurrentHashMap<>();
+  private final Set<Runnable> onStop = ConcurrentHashMap.newKeySet();
+  private final Map<CountDownLatch, Set<String>> endWatchers = new ConcurrentHashMap<>();
 
   /** By id, the uploads that were opened in this term and are not in the log yet. */
   private final Map<String, Errand.Open> unlogged = new ConcurrentHashMap<>();
@@ -94,7 +96,7 @@ public final class Leadership {
               @Override
               public void witnessed(long version) {
                 inbox.add(new Input.Witnessed(version));
-                firstTestimony.complete(null);
+                firstTestimony.complete(version);
               }
 
               @Override
@@ -129,7 +131,7 @@ public final class Leadership {
 
   private void loop() throws InterruptedException {
     JobLog log = JobLog.of(raft.state());
-    firstTestimony.join();
+    var _ = firstTestimony.join();
     var core = new LeaderCore(tools.name(), epoch, log, tools.policy(), now());
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     List<Object> taken = new ArrayList<>();
@@ -162,10 +164,10 @@ public final class Leadership {
       case Effect.Answer(long request, Verdict verdict) ->
           Optional.ofNullable(answers.remove(request)).ifPresent(asker -> asker.complete(verdict));
       case Effect.Finished(String job) ->
-          waiters.forEach(
-              (waiter, jobs) -> {
+          endWatchers.forEach(
+              (latch, jobs) -> {
                 if (jobs.contains(job)) {
-                  waiter.complete(null);
+                  latch.countDown();
                 }
               });
       case Effect.HandOver(String reason) -> resign(reason);
@@ -204,7 +206,7 @@ public final class Leadership {
 
   // The next leader may have ended and swept the job already, if this one was paused.
   private void abortUnlogged() {
-    for (String uploadId : unlogged.keySet()) {
+    for (String uploadId : List.copyOf(unlogged.keySet())) {
       Errand.Open open = unlogged.remove(uploadId);
       if (open != null) {
         var _ = tools.errands().run(new Errand.Settle(open.job(), open.url(), uploadId));
@@ -221,7 +223,8 @@ public final class Leadership {
       LOG.info("No longer leading: {}.", why.reason());
       writer.stop();
       firstTestimony.completeExceptionally(new NotLeading());
-      waiters.keySet().forEach(waiter -> waiter.completeExceptionally(new NotLeading()));
+      onStop.forEach(Runnable::run);
+      endWatchers.keySet().forEach(CountDownLatch::countDown);
       Thread.startVirtualThread(this::abortUnlogged);
       tools.onStop().run();
     }
@@ -283,22 +286,22 @@ public final class Leadership {
 
   /** Returns when one of the jobs has ended, or the time is up. */
   public void awaitEnd(Set<String> jobs, Duration limit) {
-    var ended = new CompletableFuture<@Nullable Void>();
-    waiters.put(ended, jobs);
+    var ended = new CountDownLatch(1);
+    endWatchers.put(ended, jobs);
     try {
       if (!ask(reports -> jobs.stream().anyMatch(reports::isOver))) {
-        var _ = ended.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS);
-        ended.join();
+        var _ = ended.await(limit.toMillis(), TimeUnit.MILLISECONDS);
       }
-    } catch (CompletionException e) {
-      throw new NotLeading();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     } finally {
-      waiters.remove(ended);
+      endWatchers.remove(ended);
     }
   }
 
   private <T> T await(CompletableFuture<T> answer) {
-    waiters.put(answer, Set.of());
+    Runnable giveUp = () -> answer.completeExceptionally(new NotLeading());
+    onStop.add(giveUp);
     try {
       if (stop.get() != null) {
         throw new NotLeading();
@@ -307,7 +310,7 @@ public final class Leadership {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new NotLeading();
     } finally {
-      waiters.remove(answer);
+      onStop.remove(giveUp);
     }
   }
 }

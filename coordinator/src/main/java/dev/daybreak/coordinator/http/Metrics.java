@@ -64,7 +64,10 @@ final class Metrics {
     metrics.add(gauge("leader", "1 if this coordinator leads.", health.leading() ? 1 : 0));
     metrics.add(gauge("has_leader", "1 if it knows a leader.", health.leader() == null ? 0 : 1));
     metrics.add(
-        gauge("heap_used_bytes", "Its heap in use.", runtime.totalMemory() - runtime.freeMemory()));
+        gauge(
+            "heap_used_bytes",
+            "Its heap in use.",
+            (double) (runtime.totalMemory() - runtime.freeMemory())));
     try {
       Leadership leader = supervisor.leadership();
       addCluster(metrics, leader.ask(Metrics::read));

@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.victools.jsonschema.generator.CustomDefinition;
 import com.github.victools.jsonschema.generator.Option;
 import com.github.victools.jsonschema.generator.OptionPreset;
@@ -103,7 +105,7 @@ final class OpenApi {
     VARIABLE
         .matcher(route.path())
         .results()
-        .forEach(name -> add(parameters, name.group(1), "path"));
+        .forEach(name -> add(parameters, requireNonNull(name.group(1)), "path"));
     route.query().forEach(name -> add(parameters, name, "query"));
     if (route.request() != Void.class) {
       json(operation.putObject("requestBody").put("required", true), route.request());
