@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class StringLane extends Lane {
   private static final byte[] NO_TEXT = {};
 
+  /** Room for a whole block is made at once, but no more than this for each row. */
+  private static final int TYPICAL_BYTES = 24;
+
   private final StringTable merged = new StringTable();
   private final Gatherer gatherer = new Gatherer();
   private final byte[][] text;
@@ -78,7 +81,7 @@ final class StringLane extends Lane {
       int used = textBytes[bucket];
       byte[] own = text[bucket];
       if (length > own.length - Bytes.COPY_SLACK - used) {
-        own = growText(bucket, (long) used + length);
+        own = growText(bucket, (long) used + length, Math.min(length, TYPICAL_BYTES));
       }
       Bytes.copy(bytes, starts[row], own, used, length);
       textBytes[bucket] = used + length;
@@ -86,8 +89,9 @@ final class StringLane extends Lane {
     }
   }
 
-  private byte[] growText(int bucket, long bytes) {
-    byte[] grown = Bytes.withRoom(text[bucket], bytes);
+  private byte[] growText(int bucket, long bytes, int bytesPerRow) {
+    long wholeBlock = (long) bytesPerRow * (cells.length / text.length);
+    byte[] grown = Bytes.withRoom(text[bucket], Math.max(bytes, wholeBlock));
     retainedTextBytes += grown.length - text[bucket].length;
     text[bucket] = grown;
     return grown;
@@ -119,7 +123,9 @@ final class StringLane extends Lane {
       Arrays.setAll(entryLengths, entry -> entries.lengths()[entry]);
       BlockOutput encoded = new BlockOutput();
       encoded.putIntegers(entryLengths, 0, encodedEntries);
-      encoded.putBytes(entries.bytes(), 0, (int) entries.totalBytes(encodedEntries));
+      for (int entry = 0; entry < encodedEntries; entry++) {
+        encoded.putBytes(entries.bytes(), entries.starts()[entry], entries.lengths()[entry]);
+      }
       encodedDictionary = encoded.toArray();
     }
     out.putUnsigned(encodedEntries, 2);

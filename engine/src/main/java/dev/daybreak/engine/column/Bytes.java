@@ -50,21 +50,6 @@ public final class Bytes {
     }
   }
 
-  public static boolean equal(byte[] a, int aFrom, byte[] b, int bFrom, int length) {
-    if (length < Long.BYTES) {
-      return getShortWord(a, aFrom, length) == getShortWord(b, bFrom, length);
-    }
-    if (length > 3 * Long.BYTES) {
-      return Arrays.equals(a, aFrom, aFrom + length, b, bFrom, bFrom + length);
-    }
-    int last = length - Long.BYTES;
-    int middle = last >>> 1;
-    return ((getLong(a, aFrom) ^ getLong(b, bFrom))
-            | (getLong(a, aFrom + middle) ^ getLong(b, bFrom + middle))
-            | (getLong(a, aFrom + last) ^ getLong(b, bFrom + last)))
-        == 0;
-  }
-
   /** A hash that routes rows, so it must never change. That of the empty string is zero. */
   public static long hash(byte[] bytes, int from, int length) {
     long hash = length * ODD_B;
@@ -72,6 +57,12 @@ public final class Bytes {
       return fold(hash ^ getShortWord(bytes, from, length));
     }
     int last = from + length - Long.BYTES;
+    if (length <= 3 * Long.BYTES) {
+      // Three words that overlap cover the string, and a loop would cost more than they do.
+      hash = fold(hash ^ getLong(bytes, from));
+      hash = fold(hash ^ getLong(bytes, (from + last) >>> 1));
+      return fold(hash ^ getLong(bytes, last));
+    }
     for (int at = from; at < last; at += Long.BYTES) {
       hash = fold(hash ^ getLong(bytes, at));
     }

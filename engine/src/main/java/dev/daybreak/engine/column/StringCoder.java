@@ -13,7 +13,7 @@ public final class StringCoder {
   private final StringTable table;
   private final boolean inserts;
   private final Gatherer gatherer = new Gatherer();
-  private long[] hashes = {};
+  private final StringWords words = new StringWords();
   private int[] newCodes = {};
   private int[] newIds = {};
   private int[] idOfCode = {};
@@ -94,13 +94,11 @@ public final class StringCoder {
   }
 
   private void lookUp(StringColumn column, int count, int[] ids) {
-    if (hashes.length < count) {
-      hashes = new long[Math.max(count, 2 * hashes.length)];
-    }
+
     if (inserts) {
-      table.insert(column, count, hashes, ids);
+      table.insert(column, count, words, ids);
     } else {
-      table.find(column, count, hashes, ids);
+      table.find(column, count, words, ids);
     }
   }
 }

@@ -61,10 +61,6 @@ public final class StringHeap {
     size += count;
   }
 
-  public boolean holds(int position, byte[] other, int from, int length) {
-    return lengths[position] == length && Bytes.equal(bytes, starts[position], other, from, length);
-  }
-
   /** Compares a held string with another, by unsigned bytes. */
   public int compareTo(int position, byte[] other, int from, int length) {
     int start = starts[position];

@@ -1,10 +1,15 @@
 package dev.daybreak.engine.column;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers distinct strings from zero, in order of arrival. Strings go in and are looked up through
  * a {@link StringCoder}; once nothing is added, any number of threads may look them up.
+ *
+ * <p>Each string has an entry: its three {@link StringWords}, its id, and then its text unless the
+ * words hold it all. So a short string is found with two loads from memory and no loop. A batch
+ * makes those loads in passes without branches, so that their cache misses overlap.
  */
 public final class StringTable {
   /** The id of a string that is not in the table. */
@@ -13,129 +18,172 @@ public final class StringTable {
   /** A table this small is worth passing on as a dictionary. */
   public static final int MAX_DICTIONARY_SIZE = 2048;
 
-  private static final int MAX_DICTIONARY_BYTES = 1 << 17;
-  private static final long TAG = 0xFFFFFFFF00000000L;
+  private static final int MAX_DICTIONARY_BYTES = 1 << 18;
+  private static final int ID_AT = 3 * Long.BYTES;
+  private static final int ENTRY_BYTES = ID_AT + Long.BYTES;
 
-  private final StringHeap strings = new StringHeap();
-
-  // A slot is zero, or the top half of a hash above id + 1. At most half are in use.
-  private long[] slots = new long[16];
+  // A slot is the offset of an entry, or zero: there lies an entry that matches no string.
+  private int[] slots = new int[16];
+  private byte[] entries = new byte[2 * ENTRY_BYTES];
+  private int usedBytes = ENTRY_BYTES;
+  private int[] starts = {};
+  private int[] lengths = {};
+  private int size;
   private @Nullable Dictionary dictionary;
 
+  public StringTable() {
+    Bytes.putLong(entries, 2 * Long.BYTES, StringWords.NO_STRING);
+    Bytes.putLong(entries, ID_AT, ABSENT);
+  }
+
   public int size() {
-    return strings.size();
+    return size;
+  }
+
+  /** How many strings fit before the table grows. */
+  public int capacity() {
+    return starts.length;
   }
 
   public long retainedBytes() {
-    return strings.retainedBytes() + 8L * slots.length;
+    return entries.length + 4L * slots.length + 8L * starts.length;
   }
 
-  /** The strings, by id. */
+  /** The strings, by id. Later inserts do not change what it shows. */
   public StringColumn strings() {
-    return strings.view(null);
+    return new StringColumn(entries, starts, lengths, null);
   }
 
   public boolean fitsDictionary() {
-    return size() <= MAX_DICTIONARY_SIZE && strings.usedBytes() <= MAX_DICTIONARY_BYTES;
+    return size <= MAX_DICTIONARY_SIZE && usedBytes <= MAX_DICTIONARY_BYTES;
   }
 
   /** The strings of a table that is not empty: the same object until one is added. */
   public Dictionary dictionary() {
-    if (dictionary == null || dictionary.size() != size()) {
-      dictionary = new Dictionary(strings(), size());
+    if (dictionary == null || dictionary.size() != size) {
+      dictionary = new Dictionary(strings(), size);
     }
     return dictionary;
   }
 
-  /** Makes room for more strings, whose lengths add up to {@code moreBytes}. */
-  public void reserve(int moreStrings, long moreBytes) {
-    strings.reserve(moreStrings, moreBytes);
-    reserveSlots(size() + moreStrings);
-  }
-
-  void insert(StringColumn column, int count, long[] hashes, int[] ids) {
-    byte[] bytes = column.bytes();
-    int[] starts = column.starts();
-    int[] lengths = column.lengths();
-    guess(column, count, hashes, ids);
-    for (int row = 0; row < count; row++) {
-      if (ids[row] < 0 || !strings.holds(ids[row], bytes, starts[row], lengths[row])) {
-        ids[row] = insert(hashes[row], bytes, starts[row], lengths[row]);
+  /** Makes room for this many short strings in all. */
+  public void reserve(int wanted) {
+    if (wanted <= starts.length) {
+      return;
+    }
+    int capacity = Math.max(wanted, starts.length * (starts.length < 1 << 14 ? 4 : 2));
+    starts = Arrays.copyOf(starts, capacity);
+    lengths = Arrays.copyOf(lengths, capacity);
+    entries = Bytes.withRoom(entries, usedBytes + (long) (capacity - size) * ENTRY_BYTES);
+    slots = new int[Integer.highestOneBit(2 * capacity - 1) * (capacity > 1 << 13 ? 2 : 4)];
+    for (int id = 0; id < size; id++) {
+      int entry = lengths[id] > StringWords.MAX_SHORT_BYTES ? starts[id] - ENTRY_BYTES : starts[id];
+      int slot = home(StringWords.hash(word(entry, 0), word(entry, 1), word(entry, 2)));
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slots.length - 1);
       }
+      slots[slot] = entry;
     }
   }
 
-  void find(StringColumn column, int count, long[] hashes, int[] ids) {
-    byte[] bytes = column.bytes();
-    int[] starts = column.starts();
-    int[] lengths = column.lengths();
-    guess(column, count, hashes, ids);
-    for (int row = 0; row < count; row++) {
-      if (ids[row] < 0 || !strings.holds(ids[row], bytes, starts[row], lengths[row])) {
-        ids[row] = (int) slots[slotOf(hashes[row], bytes, starts[row], lengths[row])] - 1;
+  void insert(StringColumn column, int count, StringWords words, int[] ids) {
+    int unsettled = firstProbe(column, count, words, ids, 1);
+    reserve(size + unsettled);
+    for (int i = 0; i < unsettled; i++) {
+      int row = words.rows[i];
+      int slot = slotOf(column, words, row);
+      if (slots[slot] == 0) {
+        slots[slot] = append(column, words, row);
       }
+      ids[row] = idOf(slots[slot]);
     }
   }
 
-  /** Reads each row's first slot in a loop with no branch, so that the cache misses overlap. */
-  private void guess(StringColumn column, int count, long[] hashes, int[] ids) {
-    byte[] bytes = column.bytes();
-    int[] starts = column.starts();
-    int[] lengths = column.lengths();
-    for (int row = 0; row < count; row++) {
-      hashes[row] = Bytes.hash(bytes, starts[row], lengths[row]) & TAG;
-    }
-    long[] table = slots;
-    int mask = table.length - 1;
-    for (int row = 0; row < count; row++) {
-      long slot = table[(int) (hashes[row] >>> 32) & mask];
-      long tagDifference = (slot ^ hashes[row]) >>> 32;
-      ids[row] = ((int) slot - 1) | (int) (-tagDifference >> 63);
+  void find(StringColumn column, int count, StringWords words, int[] ids) {
+    int unsettled = firstProbe(column, count, words, ids, 0);
+    for (int i = 0; i < unsettled; i++) {
+      ids[words.rows[i]] = idOf(slots[slotOf(column, words, words.rows[i])]);
     }
   }
 
-  private int insert(long tag, byte[] bytes, int start, int length) {
-    int at = slotOf(tag, bytes, start, length);
-    if (slots[at] != 0) {
-      return (int) slots[at] - 1;
+  /** Tries each row's first slot, and lists the rows that this does not settle. */
+  private int firstProbe(
+      StringColumn column, int count, StringWords words, int[] ids, int whenEmpty) {
+    words.load(column, count);
+    int[] table = slots;
+    int[] found = words.rows;
+    for (int row = 0; row < count; row++) {
+      found[row] = table[home(words.hashes[row])];
     }
-    int id = strings.add(bytes, start, length);
-    slots[at] = tag | (id + 1);
-    reserveSlots(id + 1);
-    return id;
+    for (int row = 0; row < count; row++) {
+      ids[row] = idOf(found[row]);
+    }
+    int unsettled = 0;
+    for (int row = 0; row < count; row++) {
+      long doubt = difference(found[row], words, row) | (words.third[row] >>> 63);
+      int empty = ids[row] >>> 31;
+      found[unsettled] = row;
+      unsettled += (empty & whenEmpty) | ((int) ((doubt | -doubt) >>> 63) & ~empty);
+    }
+    return unsettled;
   }
 
   /** The slot that holds the string, or else the empty one where it belongs. */
-  private int slotOf(long tag, byte[] bytes, int start, int length) {
-    int mask = slots.length - 1;
-    int at = (int) (tag >>> 32) & mask;
-    for (long slot = slots[at]; slot != 0; slot = slots[at]) {
-      if ((slot & TAG) == tag && strings.holds((int) slot - 1, bytes, start, length)) {
-        break;
-      }
-      at = (at + 1) & mask;
+  private int slotOf(StringColumn column, StringWords words, int row) {
+    int slot = home(words.hashes[row]);
+    while (slots[slot] != 0 && !holds(slots[slot], column, words, row)) {
+      slot = (slot + 1) & (slots.length - 1);
     }
-    return at;
+    return slot;
   }
 
-  private void reserveSlots(int size) {
-    if (2L * size > slots.length) {
-      grow(Integer.highestOneBit(size) * 4);
+  private boolean holds(int entry, StringColumn column, StringWords words, int row) {
+    if (difference(entry, words, row) != 0) {
+      return false;
     }
+    int length = column.lengths()[row];
+    int text = entry + ENTRY_BYTES;
+    int start = column.starts()[row];
+    return length <= StringWords.MAX_SHORT_BYTES
+        || Arrays.equals(entries, text, text + length, column.bytes(), start, start + length);
   }
 
-  private void grow(int capacity) {
-    long[] grown = new long[capacity];
-    int mask = capacity - 1;
-    for (long slot : slots) {
-      if (slot != 0) {
-        int at = (int) (slot >>> 32) & mask;
-        while (grown[at] != 0) {
-          at = (at + 1) & mask;
-        }
-        grown[at] = slot;
-      }
+  private int append(StringColumn column, StringWords words, int row) {
+    int entry = usedBytes;
+    int length = column.lengths()[row];
+    int textBytes = length > StringWords.MAX_SHORT_BYTES ? length : 0;
+    if (entries.length - entry - ENTRY_BYTES < textBytes) {
+      entries = Bytes.withRoom(entries, (long) entry + ENTRY_BYTES + textBytes);
     }
-    slots = grown;
+    Bytes.putLong(entries, entry, words.first[row]);
+    Bytes.putLong(entries, entry + 8, words.second[row]);
+    Bytes.putLong(entries, entry + 16, words.third[row]);
+    Bytes.putLong(entries, entry + ID_AT, size);
+    starts[size] = entry;
+    if (textBytes > 0) {
+      starts[size] += ENTRY_BYTES;
+      System.arraycopy(column.bytes(), column.starts()[row], entries, starts[size], length);
+    }
+    lengths[size++] = length;
+    usedBytes += ENTRY_BYTES + textBytes;
+    return entry;
+  }
+
+  private long difference(int entry, StringWords words, int row) {
+    return (word(entry, 0) ^ words.first[row])
+        | (word(entry, 1) ^ words.second[row])
+        | (word(entry, 2) ^ words.third[row]);
+  }
+
+  private int home(int hash) {
+    return hash & (slots.length - 1);
+  }
+
+  private long word(int entry, int index) {
+    return Bytes.getLong(entries, entry + index * Long.BYTES);
+  }
+
+  private int idOf(int entry) {
+    return (int) Bytes.getLong(entries, entry + ID_AT);
   }
 }

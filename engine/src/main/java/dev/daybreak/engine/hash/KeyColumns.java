@@ -31,8 +31,7 @@ final class KeyColumns {
   Column[] read(KeyLayout layout, long[] packed, int from, int count) {
     Column[] columns = new Column[strings.length];
     for (int column = 0; column < columns.length; column++) {
-      Scratch own = Objects.requireNonNullElseGet(scratch[column], Scratch::new);
-      scratch[column] = own;
+      Scratch own = scratchOf(column);
       int first = column * KeyFields.PER_COLUMN;
       boolean[] nulls = null;
       if (!layout.alwaysZero(first + KeyFields.IS_NULL)) {
@@ -55,6 +54,21 @@ final class KeyColumns {
       }
     }
     return columns;
+  }
+
+  /** The first column's strings with consecutive ids. */
+  Column range(int from, int count) {
+    Scratch own = scratchOf(0);
+    for (int row = 0; row < count; row++) {
+      own.values[row] = from + (long) row;
+    }
+    return strings(Objects.requireNonNull(strings[0]), own, count, null);
+  }
+
+  private Scratch scratchOf(int column) {
+    Scratch own = Objects.requireNonNullElseGet(scratch[column], Scratch::new);
+    scratch[column] = own;
+    return own;
   }
 
   private static boolean[] flags(Scratch own, int count) {

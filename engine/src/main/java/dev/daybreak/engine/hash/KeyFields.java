@@ -61,6 +61,11 @@ final class KeyFields {
     return fields[index];
   }
 
+  /** The ids of one column of strings. */
+  void code(int column, Column strings, int count, int[] ids) {
+    Objects.requireNonNull(coders[column]).code(strings, count, ids);
+  }
+
   private void loadWide(int first, WideColumn wide, int count) {
     long[] low = wide.low();
     long[] high = wide.high();
@@ -74,7 +79,7 @@ final class KeyFields {
   private void loadStrings(int column, Column strings, int count) {
     stringIds = stringIds.length < count ? new int[Batch.MAX_ROWS] : stringIds;
     int[] ids = stringIds;
-    Objects.requireNonNull(coders[column]).code(strings, count, ids);
+    code(column, strings, count, ids);
     long[] values = own(column * PER_COLUMN + VALUE, count);
     for (int row = 0; row < count; row++) {
       values[row] = ids[row];

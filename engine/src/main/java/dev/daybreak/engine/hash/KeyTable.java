@@ -26,6 +26,9 @@ public final class KeyTable {
   private final @Nullable StringTable[] strings;
   private final KeyFields fields;
   private final KeyColumns reader;
+
+  // While the key is one string, and none has been null, its id in this table is the key's id.
+  private @Nullable StringTable soleStrings;
   private KeyLayout layout;
   private PackedKeyIndex index;
   private long[] packed = {};
@@ -43,18 +46,19 @@ public final class KeyTable {
     }
     fields = new KeyFields(coders);
     reader = new KeyColumns(strings);
+    soleStrings = strings.length == 1 ? strings[0] : null;
     layout = KeyLayout.exact(noRanges());
     index = new PackedKeyIndex(layout);
     index.reserve(1);
   }
 
   public int size() {
-    return index.size();
+    return soleStrings != null ? soleStrings.size() : index.size();
   }
 
   /** How many keys fit before the table grows. An insert makes room for all its rows. */
   public int capacity() {
-    return index.capacity();
+    return soleStrings != null ? soleStrings.capacity() : index.capacity();
   }
 
   public long retainedBytes() {
@@ -74,9 +78,9 @@ public final class KeyTable {
         case LongColumn numbers -> ranges.include(value, numbers.values(), rows);
         case WideColumn wide -> ranges.include(value, wide.low(), rows);
         case DictionaryColumn coded -> ranges.include(value, 0, coded.dictionary().size() - 1L);
-        case StringColumn flat -> {
+        case StringColumn _ -> {
           ranges.include(value, 0, rows - 1L);
-          Objects.requireNonNull(strings[column]).reserve(rows, flat.totalBytes(rows));
+          Objects.requireNonNull(strings[column]).reserve(rows);
         }
       }
       ranges.include(
@@ -84,6 +88,10 @@ public final class KeyTable {
           0,
           keys[column].nulls() == null ? 0 : 1);
     }
+    if (soleStrings != null && keys[0].nulls() == null) {
+      return;
+    }
+    soleStrings = null;
     layout = KeyLayout.exact(ranges);
     index = new PackedKeyIndex(layout);
     long possible = layout.bits() < Integer.SIZE ? (1L << layout.bits()) + Batch.MAX_ROWS : rows;
@@ -92,7 +100,32 @@ public final class KeyTable {
 
   /** Gives each row's id, adding the keys that are new. */
   public void insert(Column[] keys, int count, int[] ids) {
+    if (soleStrings != null && keys[0].nulls() == null) {
+      fields.code(0, keys[0], count, ids);
+      return;
+    }
+    if (soleStrings != null) {
+      indexStrings(soleStrings.size());
+    }
     fields.load(keys, count);
+    insertLoaded(count, ids);
+  }
+
+  /** Gives the strings so far their places in the index, to which a null is about to be added. */
+  private void indexStrings(int size) {
+    soleStrings = null;
+    long[] stringIds = new long[Batch.MAX_ROWS];
+    int[] ids = new int[Batch.MAX_ROWS];
+    for (int from = 0; from < size; from += Batch.MAX_ROWS) {
+      long first = from;
+      int count = Math.min(Batch.MAX_ROWS, size - from);
+      Arrays.setAll(stringIds, row -> first + row);
+      fields.load(new Column[] {new LongColumn(stringIds, null)}, count);
+      insertLoaded(count, ids);
+    }
+  }
+
+  private void insertLoaded(int count, int[] ids) {
     if (!pack(count)) {
       widen(count);
       if (!pack(count)) {
@@ -104,6 +137,9 @@ public final class KeyTable {
 
   /** The keys with ids {@code from} to {@code from + count}. They last until the next call. */
   public Column[] keys(int from, int count) {
+    if (soleStrings != null) {
+      return new Column[] {reader.range(from, count)};
+    }
     return reader.read(layout, index.keys(), from + 1, count);
   }
 
@@ -129,6 +165,14 @@ public final class KeyTable {
 
     /** Gives each row's id, or -1 if its key is not in the table. */
     public void find(Column[] keys, int count, int[] ids) {
+      if (soleStrings != null) {
+        probe.code(0, keys[0], count, ids);
+        boolean[] nulls = keys[0].nulls();
+        for (int row = 0; nulls != null && row < count; row++) {
+          ids[row] = nulls[row] ? -1 : ids[row];
+        }
+        return;
+      }
       probe.load(keys, count);
       boolean allInside = layout.pack(probe, count, probePacked);
       index.find(probePacked, count, ids, probeScratch);

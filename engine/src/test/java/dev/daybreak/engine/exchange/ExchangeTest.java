@@ -176,7 +176,7 @@ class ExchangeTest {
                     + "000000000000000000000000");
     saved.append(0, 2, block, 0, block.length);
     assertArrayEquals(
-        new long[] {-6756523102288687548L, -459563899022173677L}, Arrays.copyOf(hashes, 2));
+        new long[] {-2202762119113933146L, -459563899022173677L}, Arrays.copyOf(hashes, 2));
     assertEquals(rows, saved.read(0, types, new MemoryPool(1 << 20, 1).openTask(folder)));
   }
 
