@@ -119,9 +119,9 @@ public final class Reference {
   }
 
   /** The query's optimised plan. */
-  public static String explain(String sql, Map<String, TableSpec> tables, ObjectStore store) {
-    return Explain.of(
-        plan(sql, tables, OutputFormat.PARQUET, store, Environment.at(Instant.now())));
+  public static String explain(
+      String sql, Map<String, TableSpec> tables, ObjectStore store, Environment environment) {
+    return Explain.of(plan(sql, tables, OutputFormat.PARQUET, store, environment));
   }
 
   private static Query plan(

@@ -1,18 +1,41 @@
 package dev.daybreak.cli.command;
 
 import dev.daybreak.api.Explanation;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.reference.Reference;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.storage.store.ObjectStores;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** Planning and running with no cluster. */
 final class InProcess {
   private InProcess() {}
 
   static Explanation explain(Explanation.Request request) {
-    throw new JobException(ErrorCode.NOT_SUPPORTED, "The reference run is not built yet.");
+    try (ObjectStores stores = ObjectStores.fromEnvironment()) {
+      return new Explanation(
+          Reference.explain(request.sql(), tables(request), stores, environment(request)));
+    }
   }
 
   static void run(Explanation.Request request, String output) {
-    throw new JobException(ErrorCode.NOT_SUPPORTED, "The reference run is not built yet.");
+    var options = Reference.Options.defaults().withEnvironment(environment(request));
+    try (ObjectStores stores = ObjectStores.fromEnvironment()) {
+      Reference.run(request.sql(), tables(request), output, stores, options);
+    }
+  }
+
+  private static Environment environment(Explanation.Request request) {
+    return new Environment(Instant.now(), ZoneOffset.UTC, request.parameters());
+  }
+
+  private static Map<String, TableSpec> tables(Explanation.Request request) {
+    Map<String, TableSpec> specs = new LinkedHashMap<>();
+    request.tables().forEach((name, table) -> specs.put(name, table.toSpec(SqlCompiler::type)));
+    return specs;
   }
 }

@@ -1,10 +1,13 @@
 package dev.daybreak.cli.node;
 
+import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.cli.Exit;
 import dev.daybreak.cli.io.Terminal;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
+import dev.daybreak.coordinator.Coordinator;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.worker.Worker;
 import dev.daybreak.worker.WorkerConfig;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,18 +21,34 @@ public final class NodeMain {
     return "Started as process " + pid + ".";
   }
 
-  public static void main(String[] args) throws InterruptedException {
+  public static void main(String[] args) {
     try {
-      PoolConfig pool = PoolConfig.read(Path.of(args[1]));
-      String name = args[2];
-      Path dir = Files.createDirectories(Path.of(args[3]));
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED, worker(pool, name, dir, args[4]).name() + " is not built yet.");
+      run(args);
     } catch (Exception e) {
       System.exit(Exit.report(e));
     }
-    Terminal.note(startedLine(ProcessHandle.current().pid()));
-    Thread.currentThread().join();
+  }
+
+  // There is no orderly shutdown: a node must survive being killed, so that is how it stops.
+  private static void run(String[] args) throws IOException, InterruptedException {
+    PoolConfig pool = PoolConfig.read(Path.of(args[1]));
+    String name = args[2];
+    Path dir = Files.createDirectories(Path.of(args[3]));
+    String started = startedLine(ProcessHandle.current().pid());
+    switch (Role.valueOf(args[0])) {
+      case COORDINATOR -> {
+        Coordinator.start(pool.coordinator(name, dir));
+        Terminal.note(started);
+        Thread.currentThread().join();
+      }
+      case WORKER -> {
+        var settings = pool.workers().with(Integer.valueOf(args[5]), Size.parse(args[6]));
+        WorkerConfig config = worker(pool.with(settings), name, dir, args[4]);
+        Worker worker = Worker.start(config, ObjectStores.fromEnvironment());
+        Terminal.note(started);
+        worker.awaitClosed();
+      }
+    }
   }
 
   private static WorkerConfig worker(PoolConfig pool, String name, Path dir, String host) {
