@@ -38,7 +38,13 @@ final class HotGroups {
       return null;
     }
     Node inPlace = Nodes.withInput(node, input.node());
-    double targetRows = SplitLayout.targetRows(cutter, inPlace, cutter.costs().micros(inPlace));
+    double micros = cutter.costs().micros(inPlace);
+    // The union is spread by nothing, which may cost the next operator a move. So a bucket must
+    // take
+    // longer than the whole pool would need for all of them, and long enough to notice.
+    double worthMicros =
+        Math.max(micros / cutter.pool().slots(), cutter.sizing().minRangeMicros() / 2);
+    double targetRows = cutter.estimator().rows(read) * worthMicros / micros;
     List<Node.Read.Buckets> hot = new Lanes(cutter, read, false, targetRows).hotBuckets();
     if (hot.isEmpty() || hot.size() > MAX_HOT) {
       return null;
