@@ -39,6 +39,7 @@ public final class Coordinator implements AutoCloseable {
 
   /** Returns once the coordinator listens. It may have no leader yet. */
   public static Coordinator start(CoordinatorConfig config, ObjectStore store) {
+    WarmUp.inBackground(config.dir().resolve("warm-up"));
     return start(config, store, new SqlPlanning(store, config.guard()));
   }
 

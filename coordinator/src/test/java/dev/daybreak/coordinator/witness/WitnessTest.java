@@ -1,0 +1,130 @@
+package dev.daybreak.coordinator.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.coordinator.FaultyStore;
+import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WitnessTest {
+  private static final List<Member> MEMBERS = List.of(new Member("a", "127.0.0.1", 1, 2, 3));
+
+  private final ObjectStore store = ObjectStores.fromEnvironment();
+  @TempDir private Path state;
+  private Witness witness;
+  private Generation generation;
+
+  /** A leader with its own copy of the log. */
+  private final class Leader {
+    final JobLog log;
+    final long epoch;
+    final Testifier testifier;
+
+    Leader(Witness through, long term, JobLog from) {
+      log = JobLog.of(from.since(0));
+      epoch = generation.epoch(term);
+      testifier =
+          new Testifier(
+              through, epoch, version -> new Testifier.Evidence(log.since(version), Map.of()));
+    }
+
+    Testifier.Standing weigh(String team) {
+      log.apply(new Batch(epoch, List.of(new Change.WeightSet(team, 2))));
+      return testifier.testify();
+    }
+  }
+
+  @BeforeEach
+  void found() {
+    witness = new Witness(store, state.toString());
+    generation = witness.join(MEMBERS, _ -> true);
+  }
+
+  private Leader elect(long term, JobLog from) {
+    var leader = new Leader(witness, term, from);
+    assertThat(leader.testifier.testify()).isEqualTo(Testifier.Standing.LEADING);
+    return leader;
+  }
+
+  private Set<String> teamsInANewGeneration() {
+    Generation next = witness.join(MEMBERS, _ -> false);
+    return JobLog.of(witness.base(next)).settings().weights().keySet();
+  }
+
+  @Test
+  void aLaterLeaderShutsOutAnEarlierOne() {
+    Leader first = elect(1, new JobLog());
+    first.weigh("kept");
+    elect(2, first.log);
+    assertThat(first.weigh("late")).isEqualTo(Testifier.Standing.DEPOSED);
+    assertThat(teamsInANewGeneration()).containsExactly("kept");
+  }
+
+  @Test
+  void aNewGenerationShutsOutEveryLeaderOfTheOld() {
+    Leader old = elect(900, new JobLog());
+    assertThat(teamsInANewGeneration()).isEmpty();
+    assertThat(witness.isSuperseded(generation)).isTrue();
+    assertThat(old.weigh("late")).isEqualTo(Testifier.Standing.DEPOSED);
+  }
+
+  @Test
+  void aLeaderThatLacksAWitnessedChangeDoesNotStart() {
+    elect(1, new JobLog()).weigh("kept");
+    var forgetful = new Leader(witness, 2, new JobLog());
+    assertThat(forgetful.testifier.testify()).isEqualTo(Testifier.Standing.UNSOUND);
+    assertThat(teamsInANewGeneration()).containsExactly("kept");
+  }
+
+  @Test
+  void aSecondLeaderOfOneTermDoesNotStart() {
+    var twin = new Leader(witness, 1, elect(1, new JobLog()).log);
+    assertThat(twin.testifier.testify()).isEqualTo(Testifier.Standing.UNSOUND);
+  }
+
+  @Test
+  void aLeaderThatSleptThroughPruningIsStillShutOut() {
+    Leader sleeper = elect(1, new JobLog());
+    Leader next = elect(2, sleeper.log);
+    IntStream.range(0, 510).forEach(i -> next.weigh("team" + i));
+    witness.prune(next.testifier.last());
+    assertThat(store.list(state.toString(), 1000)).hasSizeLessThan(20);
+    assertThat(sleeper.weigh("late")).isEqualTo(Testifier.Standing.DEPOSED);
+    assertThat(teamsInANewGeneration()).hasSize(510).doesNotContain("late");
+  }
+
+  @Test
+  void aWriteWhoseReplyIsLostCanBeRepeated() {
+    var loseReply = new AtomicBoolean();
+    ObjectStore faulty =
+        FaultyStore.of(
+            store,
+            (method, _, real) -> {
+              Object result = real.get();
+              if (method.equals("put") && loseReply.getAndSet(false)) {
+                throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+              }
+              return result;
+            });
+    var leader = new Leader(new Witness(faulty, state.toString()), 1, new JobLog());
+    leader.testifier.testify();
+    loseReply.set(true);
+    assertThatThrownBy(() -> leader.weigh("a")).isInstanceOf(StoreException.class);
+    assertThat(leader.weigh("b")).isEqualTo(Testifier.Standing.LEADING);
+    assertThat(teamsInANewGeneration()).containsExactly("a", "b");
+  }
+}
