@@ -1,0 +1,188 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.planner.Explain;
+import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The stager's choices, each with its answer checked against DuckDB's. */
+class StagingTest {
+  private static final Sizing SMALL = new Sizing(256);
+  private static final int FACTS = 120_000;
+
+  @TempDir static Path dir;
+  private static DuckDb duck;
+  private static final Map<String, TableSpec> TABLES = new HashMap<>();
+  private static int outputs;
+
+  /** Half of the facts have the key 7, and a fifth have none. */
+  @BeforeAll
+  static void makeTables() {
+    duck = DuckDb.open();
+    table(
+        "facts",
+        """
+        SELECT i AS id, CASE WHEN hash(i) %% 10 < 5 THEN 7 WHEN hash(i) %% 10 < 7 THEN NULL ELSE (hash(i, 1) %% 50000)::BIGINT END AS k,
+               (hash(i, 2) %% 30000)::BIGINT AS v, (hash(i, 3) %% 20)::INTEGER AS tag
+        FROM range(%d) t(i)"""
+            .formatted(FACTS));
+    table(
+        "owners",
+        "SELECT i AS k, 'owner ' || i AS name, (i % 100)::INTEGER AS region FROM range(40000) t(i)");
+    table("tags", "SELECT i::INTEGER AS tag, 'tag ' || i AS label FROM range(20) t(i)");
+  }
+
+  @AfterAll
+  static void close() {
+    duck.close();
+  }
+
+  @Test
+  void aSmallQueryIsOneSplit() {
+    assertThat(run("SELECT label, count(*) AS n FROM tags GROUP BY label"))
+        .singleElement()
+        .satisfies(stage -> assertThat(stage.splits()).hasSize(1));
+  }
+
+  @Test
+  void aSmallSideIsCopiedAndTheLargeOneStaysWhereItIs() {
+    List<Stage> stages =
+        run("SELECT label, max(v) AS v FROM tags JOIN facts USING (tag) GROUP BY label");
+    Node root = scanning(stages, "facts").program().root();
+    assertThat(Nodes.find(root, Node.Join.class)).hasSize(1);
+    assertThat(Nodes.find(root, Node.Read.class)).singleElement().matches(Node.Read::whole);
+  }
+
+  @Test
+  void rowsThatAreSpreadByTheKeyAreNotMovedAgain() {
+    List<Stage> stages =
+        run(
+            "SELECT max(n) AS n, min(name) AS name FROM (SELECT k, count(*) AS n FROM facts GROUP BY k) JOIN owners USING (k)");
+    assertThat(stages).filteredOn(stage -> stage.program().sink() instanceof Sink.Hash).hasSize(2);
+  }
+
+  @Test
+  void aSelectiveSideFiltersTheScanUnderAnAggregate() {
+    List<Stage> stages =
+        run(
+            "SELECT name, n FROM (SELECT k, count(*) AS n FROM facts GROUP BY k) JOIN owners USING (k) WHERE region = 7");
+    assertThat(Nodes.find(scanning(stages, "facts").program().root(), Node.KeyFilter.class))
+        .hasSize(1);
+  }
+
+  @Test
+  void tablesInAnUnluckyOrderMakeNoCrossJoin() {
+    List<Stage> stages =
+        run(
+            "SELECT count(*) AS n FROM tags, owners, facts WHERE facts.tag = tags.tag AND facts.k = owners.k");
+    assertThat(
+            stages.stream()
+                .flatMap(stage -> Nodes.find(stage.program().root(), Node.Join.class).stream()))
+        .hasSize(2)
+        .noneMatch(join -> join.keys().isEmpty());
+  }
+
+  @Test
+  void aSubqueryThatIsUsedTwiceIsScannedOnce() {
+    List<Stage> stages =
+        run(
+            "WITH t AS (SELECT v, count(*) AS n FROM facts GROUP BY v) SELECT count(*) AS n FROM t a JOIN t b ON a.v = b.v + 1 WHERE a.n > b.n");
+    assertThat(
+            stages.stream()
+                .flatMap(stage -> Nodes.find(stage.program().root(), Node.Scan.class).stream()))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, max(v) AS v FROM facts GROUP BY k",
+        "SELECT k, count(DISTINCT v) AS n, min(id) AS id FROM facts GROUP BY k",
+        "SELECT region, count(*) AS n, max(v) AS v, min(name) AS name FROM facts JOIN owners USING (k) GROUP BY region",
+        "SELECT k, count(*) AS n, max(id + region) AS v, min(name) AS name FROM facts JOIN owners USING (k) GROUP BY k",
+        "SELECT region, count(*) AS n, max(v) AS v, min(name) AS name FROM facts LEFT JOIN owners USING (k) GROUP BY region",
+        "SELECT region, count(*) AS n, max(v) AS v, min(name) AS name FROM owners LEFT JOIN facts USING (k) GROUP BY region",
+        "SELECT region, count(*) AS n, max(v) AS v, min(name) AS name FROM owners FULL JOIN facts USING (k) GROUP BY region",
+        "SELECT tag, max(v) AS v FROM facts WHERE NOT EXISTS (SELECT 1 FROM owners WHERE owners.k = facts.k) GROUP BY tag",
+        "SELECT region, max(name) AS name FROM owners WHERE k IN (SELECT k FROM facts) GROUP BY region",
+        "SELECT k, id FROM facts QUALIFY row_number() OVER (PARTITION BY k ORDER BY v DESC, id) <= 2"
+      })
+  void noSplitCarriesAHotKeyAlone(String sql) {
+    for (Stage stage : run(sql)) {
+      long total = stage.splits().stream().mapToLong(Split::costMicros).sum();
+      long longest = stage.splits().stream().mapToLong(Split::costMicros).max().orElseThrow();
+      // The output's stages go by order, not by key, and a short stage has too few splits to judge.
+      Sink sink = stage.program().sink();
+      if (total > 500 && (sink instanceof Sink.Hash || sink instanceof Sink.Single)) {
+        assertThat(longest).as(Explain.of(stage)).isLessThan(total / 4);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "csv"})
+  void anOutputWrittenByManySplitsHasTheBytesOfOneWrittenByOne(String format) throws IOException {
+    String sql =
+        "SELECT md5(id::VARCHAR || label) AS code, k, label, id FROM facts, tags WHERE tags.tag < 3 ORDER BY label DESC, k";
+    List<Stage> many = new ArrayList<>();
+    List<Stage> one = new ArrayList<>();
+    Path spread = write(sql, format, SMALL, many);
+    Path serial = write(sql, format, new Sizing(1 << 24), one);
+    assertThat(many.getLast().splits()).hasSizeGreaterThan(1);
+    assertThat(one).hasSize(1);
+    assertThat(Files.mismatch(spread, serial)).isEqualTo(-1);
+  }
+
+  private static void table(String name, String query) {
+    Path file = dir.resolve(name + ".parquet");
+    duck.execute("CREATE TABLE " + name + " AS " + query);
+    duck.execute("COPY " + name + " TO " + DuckDb.quote(file) + " (ROW_GROUP_SIZE 2048)");
+    TABLES.put(name, TableSpec.of(file.toString()));
+  }
+
+  private static List<Stage> run(String sql) {
+    List<Stage> stages = new ArrayList<>();
+    Path output = write(sql, "parquet", SMALL, stages);
+    assertThat(duck.difference(sql, "FROM " + DuckDb.quote(output))).isEmpty();
+    return stages;
+  }
+
+  private static Path write(String sql, String format, Sizing sizing, List<Stage> stages) {
+    Path output = dir.resolve("output" + outputs++ + "." + format);
+    Reference.Options options =
+        Reference.Options.defaults()
+            .withPool(8, 2, 256 << 20)
+            .withSizing(sizing)
+            .withOnStage(stages::add);
+    Reference.run(sql, TABLES, output.toString(), ObjectStores.fromEnvironment(), options);
+    return output;
+  }
+
+  private static Stage scanning(List<Stage> stages, String table) {
+    return stages.stream()
+        .filter(stage -> stage.program().tables().containsKey(table))
+        .findFirst()
+        .orElseThrow();
+  }
+}
