@@ -33,9 +33,6 @@ public sealed interface ToLeader {
   /** The answer to a ping. */
   record Heartbeat(long ping, Disk disk) implements ToLeader {}
 
-  /** The worker has been asked to stop. It says so again after each {@link Register}. */
-  record Draining() implements ToLeader {}
-
   /** The task has its inputs and has taken a slot. */
   record TaskStarted(long task) implements ToLeader {}
 

@@ -89,9 +89,6 @@ public sealed interface ToWorker {
   record PullEarly(StageId stage, int fromBucket, int toBucket, List<Peer> holders)
       implements ToWorker {}
 
-  /** The answer to {@link ToLeader.Draining}: it has no task and no needed run, and may exit. */
-  record Drained() implements ToWorker {}
-
   /** Delete these runs. Has no answer. */
   record DropRuns(List<RunId> runs) implements ToWorker {}
 

@@ -59,7 +59,7 @@ final class Bench {
         .forEach(this::release);
     if (state.pool.usable.isEmpty()) {
       benched.stream()
-          .filter(member -> member.live() != null && !member.draining())
+          .filter(member -> member.live() != null && !member.draining)
           .min(Comparator.comparingLong(member -> member.benchedUntil))
           .ifPresent(this::release);
     }

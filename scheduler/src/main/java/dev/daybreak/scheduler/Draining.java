@@ -1,6 +1,5 @@
 package dev.daybreak.scheduler;
 
-import dev.daybreak.protocol.ToWorker;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,19 +17,10 @@ final class Draining {
     this.copies = copies;
   }
 
-  void order(Member member, boolean draining) {
-    member.drainOrdered = draining;
-    changed(member);
-  }
-
-  void setStopping(Member member, boolean stopping) {
-    member.stopping = stopping;
-    changed(member);
-  }
-
-  private void changed(Member member) {
+  void set(Member member, boolean draining) {
+    member.draining = draining;
     member.drained = false;
-    if (member.draining()) {
+    if (draining) {
       members.add(member);
     } else {
       members.remove(member);
@@ -52,9 +42,6 @@ final class Draining {
       stranded.forEach(copies::enqueue);
       boolean drained = stranded.isEmpty() && worker.attempts.isEmpty();
       if (drained && !member.drained) {
-        if (member.stopping) {
-          state.outbox.send(worker, new ToWorker.Drained());
-        }
         state.outbox.add(
             new Command.Notice(
                 Command.Notice.Kind.DRAINED, member.name, "can be stopped", List.of()));
@@ -64,6 +51,6 @@ final class Draining {
   }
 
   private static boolean stranded(Run run) {
-    return run.needed() && run.holders.stream().allMatch(holder -> holder.member.draining());
+    return run.needed() && run.holders.stream().allMatch(holder -> holder.member.draining);
   }
 }

@@ -44,7 +44,7 @@ final class Liveness {
 
   /** A drained worker is expected to leave. */
   void left(Worker worker) {
-    if (worker.member.draining()) {
+    if (worker.member.draining) {
       largestPool--;
     }
   }

@@ -8,13 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class Member {
   final String name;
   boolean connected;
-
-  /** Whether an operator has asked for it to be drained. */
-  boolean drainOrdered;
-
-  /** Whether its own process has, which holds for one session. */
-  boolean stopping;
-
+  boolean draining;
   boolean drained;
 
   /** Its current session, or the last one if that has ended. */
@@ -29,10 +23,6 @@ final class Member {
 
   Member(String name) {
     this.name = name;
-  }
-
-  boolean draining() {
-    return drainOrdered || stopping;
   }
 
   @Nullable Worker live() {

@@ -127,7 +127,7 @@ public final class Scheduler {
       case Event.WorkerConnected(String name) ->
           sessions.invite(state.pool.member(name), "connected anew");
       case Event.WorkerDisconnected(String name) -> disconnected(state.pool.member(name));
-      case Event.Drain(String name, boolean on) -> draining.order(state.pool.member(name), on);
+      case Event.Drain(String name, boolean on) -> draining.set(state.pool.member(name), on);
     }
   }
 
@@ -185,7 +185,6 @@ public final class Scheduler {
       if (member.session != null && member.session.incarnation != register.incarnation()) {
         bench.pardon(member);
       }
-      draining.setStopping(member, false);
       adoption.adopt(sessions.begin(member, register), register);
       ranking.invalidate();
     }
@@ -212,7 +211,6 @@ public final class Scheduler {
         worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
         worker.disk = disk;
       }
-      case ToLeader.Draining() -> draining.setStopping(worker.member, true);
       case ToLeader.RunsLost report -> runsLost(report);
       case ToLeader.Summarized answer -> summaries.answered(answer);
       case ToLeader.RunsCopied answer -> copies.copied(worker, answer);

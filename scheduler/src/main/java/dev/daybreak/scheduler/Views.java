@@ -125,7 +125,7 @@ final class Views {
     if (member.live() == null) {
       return member.connected ? PoolView.State.SUSPECT : PoolView.State.DOWN;
     }
-    if (member.draining()) {
+    if (member.draining) {
       return member.drained ? PoolView.State.DRAINED : PoolView.State.DRAINING;
     }
     return member.benched ? PoolView.State.SUSPECT : PoolView.State.UP;

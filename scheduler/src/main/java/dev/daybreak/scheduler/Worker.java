@@ -62,7 +62,7 @@ final class Worker {
 
   /** Whether it may be given tasks. Its runs count as long as it is live. */
   boolean usable() {
-    return live && !member.draining() && !member.benched;
+    return live && !member.draining && !member.benched;
   }
 
   int idleSlots() {

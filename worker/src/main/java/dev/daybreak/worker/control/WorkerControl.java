@@ -35,7 +35,6 @@ public final class WorkerControl {
   private final Copies copies;
   private final Summaries summaries;
   private int poolSize;
-  private boolean drained;
 
   public WorkerControl(Identity self) {
     this.self = self;
@@ -92,11 +91,6 @@ public final class WorkerControl {
     return blob == null ? OptionalLong.empty() : OptionalLong.of(blob.file);
   }
 
-  /** Whether the leader has said that it can stop without costing any work. */
-  public boolean isDrained() {
-    return drained;
-  }
-
   public boolean hasLeader() {
     return out.hasLeader();
   }
@@ -131,7 +125,6 @@ public final class WorkerControl {
         needs.pullEarly(stage, pull.fromBucket(), pull.toBucket());
         gathering.addHolders(stage, pull.holders());
       }
-      case ToWorker.Drained() -> drained = true;
       case ToWorker.DropRuns(List<RunId> runs) -> runs.forEach(holdings::drop);
       case ToWorker.DropJob(String name) -> {
         if (holdings.job(name) instanceof JobState job) {
