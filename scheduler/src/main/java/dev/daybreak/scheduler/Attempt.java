@@ -1,5 +1,8 @@
 package dev.daybreak.scheduler;
 
+import java.util.Set;
+import java.util.HashSet;
+
 import dev.daybreak.protocol.Range;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +24,9 @@ final class Attempt {
 
   /** It waits for lost inputs. */
   boolean blocked;
+
+  /** The inputs of which it has complained, and had no answer yet. */
+  final Set<StageState> lacking = new HashSet<>();
 
   /** It has been asked back, which it ignores if it has started by then. */
   boolean recalled;

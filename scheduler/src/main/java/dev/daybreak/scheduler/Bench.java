@@ -35,7 +35,7 @@ final class Bench {
     long micros = FIRST_MICROS << member.benchings;
     member.benched = true;
     member.benchedUntil = state.now + micros;
-    member.accusers.clear();
+    member.accusations = 0;
     benched.add(member);
     worker.failuresInRow = 0;
     state.pool.statusChanged(worker);
@@ -49,7 +49,7 @@ final class Bench {
   void pardon(Member member) {
     release(member);
     member.benchedUntil = Long.MIN_VALUE / 2;
-    member.accusers.clear();
+    member.accusations = 0;
   }
 
   void releaseDue() {

@@ -18,8 +18,8 @@ final class Member {
   long benchedUntil = Long.MIN_VALUE / 2;
   int benchings;
 
-  /** The live workers that could not fetch from it since it was last benched. */
-  final Set<String> accusers = new LinkedHashSet<>();
+  /** How often a consumer has stood aside for it since it was last benched. */
+ int accusations;
 
   Member(String name) {
     this.name = name;

@@ -46,7 +46,8 @@ final class MissingInputs {
     stage.complaints.removeIf(old -> old.attempt == attempt);
     stage.complaints.add(
         new Complaint(attempt, report.ranges(), report.unreachable(), stage.version, state.ping));
-    attempts.setBlocked(attempt, true);
+    attempt.lacking.add(stage);
+ attempts.setBlocked(attempt, true);
     state.jobs.touch(stage.job);
   }
 
@@ -102,20 +103,20 @@ final class MissingInputs {
       }
     }
     attempt.askedAgainAt.put(stage, stage.version);
-    attempts.setBlocked(attempt, false);
+    attempt.lacking.remove(stage);
+ attempts.setBlocked(attempt, !attempt.lacking.isEmpty());
     toAskAgain.computeIfAbsent(attempt.worker, _ -> new LinkedHashSet<>()).addAll(holders);
     return true;
   }
 
   /**
    * Two live workers cannot reach each other, so one of them must stand aside. Moving the consumer
-   * costs no finished work, and comes first unless others have failed to reach the holder too.
+   * costs no finished work, and comes first unless the holder has been out of reach before.
    */
   private void partWorkers(Attempt attempt, Worker holder, List<Run> lacked) {
     Worker consumer = attempt.worker;
     if (consumer.usable()) {
-      holder.member.accusers.add(consumer.name());
-      if (holder.member.accusers.size() > 1) {
+      if (++holder.member.accusations > 1) {
         bench.bench(holder, "other workers cannot fetch from it");
       }
       if (!holder.usable() || holder == consumer) {

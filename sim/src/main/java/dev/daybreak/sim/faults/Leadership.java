@@ -68,7 +68,7 @@ final class Leadership {
     testify(
         () -> {
           JobLog log = JobLog.of(replica.since(0));
-          world.promises.tookOver(log);
+          world.promises.tookOver(epoch, log);
           core = new LeaderCore(host.name, epoch, log, world.policy, moment());
           host.connectedWorkers().forEach(worker -> hear(new Event.WorkerConnected(worker)));
           tick();

@@ -109,7 +109,8 @@ final class Promises {
     return List.copyOf(acknowledged.values());
   }
 
-  void tookOver(JobLog log) {
+  /** A leader that slept through its whole term may lack jobs, but never answers a client. */
+ void tookOver(long epoch, JobLog log) { if (epoch != world.consensus.group().epoch()) { return; }
     acknowledged.values().forEach(job -> require(log.find(job) != null, "%s was lost", job));
   }
 
