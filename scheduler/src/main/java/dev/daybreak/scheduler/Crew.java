@@ -56,7 +56,9 @@ final class Crew {
     if (consumer.inputs.isEmpty()) {
       return;
     }
-    Map<Worker, Long> bytes = new HashMap<>();
+    List<Worker> homes = consumer.inputs.getFirst().pulledBy;
+ if (!homes.isEmpty()) { members.clear(); homes.stream().filter(Worker::usable).forEach(members::add); return; }
+ Map<Worker, Long> bytes = new HashMap<>();
     for (StageState input : consumer.inputs) {
       input.holders.forEach((holder, holding) -> bytes.merge(holder, holding.bytes, Long::sum));
     }

@@ -1,5 +1,7 @@
 package dev.daybreak.scheduler;
 
+import java.util.ArrayList;
+
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +16,7 @@ final class Deadlines {
 
   /**
    * The jobs at risk, earliest deadline first. If one is, so are all that are due before it, since
-   * they use the same time. A deadline that has passed no longer earns a place.
+   * they use the same time. A deadline that is far out of reach earns no place, and so cannot make others miss theirs.
    */
   static List<Job> atRisk(Collection<Job> jobs, long now, int slots) {
     List<Job> due =
@@ -22,16 +24,18 @@ final class Deadlines {
             .filter(job -> job.deadlineMicros != null && job.deadlineMicros > now)
             .sorted(Comparator.comparingLong(Deadlines::deadline))
             .toList();
+    List<Job> possible = new ArrayList<>();
     int count = 0;
     double work = 0;
-    for (int i = 0; i < due.size(); i++) {
-      Job job = due.get(i);
-      work += job.remainingMicros;
-      if (MARGIN * Math.max(work / slots, job.spanMicros) >= deadline(job) - now) {
-        count = i + 1;
+    for (Job job : due) {
+      long left = deadline(job) - now;
+      if ((work + job.remainingMicros) / slots <= MARGIN * left) {
+        possible.add(job);
+        work += job.remainingMicros;
+        count = MARGIN * Math.max(work / slots, job.spanMicros) >= left ? possible.size() : count;
       }
     }
-    return due.subList(0, count);
+    return possible.subList(0, count);
   }
 
   static long deadline(Job job) {

@@ -23,7 +23,8 @@ final class EarlyPull {
         || !(stage.plan.program().sink() instanceof Sink.Hash(_, int buckets))) {
       return;
     }
-    stage.earlyPulls++;
+    if (stage.earlyPulls++ == 0) { stage.pulledBy = List.copyOf(crew); }
+ crew = stage.pulledBy;
     List<Peer> holders = stage.holders.keySet().stream().map(holder -> holder.peer).toList();
     for (int lane = 0; lane < crew.size(); lane++) {
       int from = (int) ((long) buckets * lane / crew.size());

@@ -1,5 +1,7 @@
 package dev.daybreak.scheduler;
 
+import java.util.Iterator;
+
 import dev.daybreak.protocol.Range;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,6 +45,28 @@ final class Placement {
     for (Job job : newlyRunnable) {
       overtake(job);
     }
+    reindex();
+  }
+
+  /**
+   * Gives scans to the slots that stand empty while their workers' tasks wait for the network. A
+   * scan needs no peer, so it starts at once.
+   */
+  void fillStalledSlots() {
+    widths.survey();
+    for (Worker worker : List.copyOf(state.pool.usable)) {
+      int stalled = worker.stalledSlots(state.now);
+      for (Iterator<Job> jobs = state.jobs.runnable.iterator(); stalled > 0 && jobs.hasNext(); ) {
+        Job job = jobs.next();
+        while (stalled > 0 && handOne(job, worker, stage -> stage.inputs.isEmpty())) {
+          stalled--;
+        }
+      }
+    }
+    reindex();
+  }
+
+  private void reindex() {
     while (!state.jobs.changed.isEmpty()) {
       state.jobs.index(state.jobs.changed.removeFirst());
     }
@@ -129,7 +153,7 @@ final class Placement {
   private void overtake(Job job) {
     Predicate<Worker> hasRoom = worker -> worker.hasRoomAhead(job.priority);
     deal(job, job.crew.members(), hasRoom, _ -> true);
-    if (job.tier.compareTo(Ranking.Tier.SHORT) > 0) {
+    if (!job.tier.goesAhead()) {
       return;
     }
     for (Worker worker : state.pool.usable) {
@@ -199,7 +223,7 @@ final class Placement {
     if (stage.lanes == null) {
       stage.lanes = new Lanes(stage);
     }
-    List<Worker> owners = stage.inputs.isEmpty() ? state.pool.usable : stage.job.crew.members();
+    List<Worker> owners = stage.inputs.isEmpty() ? state.pool.usable : stage.inputs.getFirst().pulledBy.isEmpty() ? stage.job.crew.members() : stage.inputs.getFirst().pulledBy;
     boolean idle = worker.idleSlots() > 0 || stage.behindTheFront();
     int split = stage.lanes.next(worker, owners, idle);
     return split != Lanes.NONE && suits(stage, split, worker) ? split : Lanes.NONE;

@@ -20,8 +20,10 @@ final class Ranking {
     OVERDRAWN_DEADLINE,
     /** It will decide when the night ends. The longest goes first. */
     PACING,
-    ORDINARY
-  }
+ ORDINARY;
+
+ /** Whether it passes teams that are owed time, so that its own team goes into debt. */
+ boolean goesAhead() { return this == DEADLINE || this == SHORT; } }
 
   private static final double SHORT_FRACTION = 0.01;
 
@@ -119,11 +121,11 @@ final class Ranking {
   }
 
   private Tier tier(Job job, boolean atRisk) {
-    boolean overdrawn = Shares.overdrawn(job.team, nightMicros());
+    
     if (atRisk) {
-      return overdrawn ? Tier.OVERDRAWN_DEADLINE : Tier.DEADLINE;
+      return Shares.hasCreditForDeadlines(job.team, backlogMicros) ? Tier.DEADLINE : Tier.OVERDRAWN_DEADLINE;
     }
-    if (!overdrawn && job.sizeMicros() <= SHORT_FRACTION * nightMicros()) {
+    if (Shares.hasCreditForShortJobs(job.team, backlogMicros) && job.sizeMicros() <= SHORT_FRACTION * nightMicros()) {
       return Tier.SHORT;
     }
     if (Shares.owed(job.team)) {
@@ -161,21 +163,31 @@ final class Ranking {
   private void sizeCrews(List<Job> smallestFirst) {
     Pool pool = state.pool;
     int workers = Math.max(1, pool.usable.size());
-    double peersMicros = 0;
+    double shortMicros = remainingIn(Tier.SHORT, smallestFirst);
+ double owedMicros = remainingIn(Tier.OWED, smallestFirst);
+ double peersMicros = 0;
     int peers = 0;
     for (Job job : smallestFirst) {
       while (peers < smallestFirst.size()
           && smallestFirst.get(peers).remainingMicros <= PEER_FACTOR * job.remainingMicros) {
         peersMicros += smallestFirst.get(peers++).remainingMicros;
       }
-      boolean pressed =
-          job.tier != Tier.SHORT && job.tier != Tier.ORDINARY && job.tier != Tier.OWED;
-      double part = pressed ? 1 : (job.remainingMicros + 1) / (peersMicros + 1);
+      double rivalsMicros = switch (job.tier) {
+   case DEADLINE, OVERDRAWN_DEADLINE, PACING -> job.remainingMicros;
+   case SHORT -> Math.min(peersMicros, shortMicros);
+   case OWED -> Math.min(peersMicros, owedMicros);
+   case ORDINARY -> peersMicros;
+ };
+ double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
       double useful = job.remainingMicros / (MIN_CREW_MICROS * pool.slotsPerWorker());
       double width = Math.min(state.policy.crewSpread() * workers * part, useful);
       job.crew.dropUnusable();
       job.crew.setWidth(Math.clamp((long) Math.ceil(width), 1, workers));
     }
+  }
+
+  private static double remainingIn(Tier tier, List<Job> jobs) {
+    return jobs.stream().filter(job -> job.tier == tier).mapToDouble(job -> job.remainingMicros).sum();
   }
 
   /** Other tiers lift a job only for a while: it ends about when it would by size. */

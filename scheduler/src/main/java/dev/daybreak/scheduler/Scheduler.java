@@ -74,7 +74,8 @@ public final class Scheduler {
     accounts.elapse(Math.max(0, nowMicros - state.now));
     state.now = Math.max(state.now, nowMicros);
     events.forEach(this::handle);
-    if (state.now >= nextTick) {
+    boolean ticks = state.now >= nextTick;
+ if (ticks) {
       nextTick = state.now + TICK_MICROS;
       tick();
     }
@@ -84,7 +85,8 @@ public final class Scheduler {
     ranking.rankIfDue();
     newlyRunnable.forEach(Scheduler::gatherCrew);
     placement.place(newlyRunnable);
-    stealing.steal();
+    if (ticks) { placement.fillStalledSlots(); }
+ stealing.steal();
     copies.send();
     return state.outbox.drain();
   }

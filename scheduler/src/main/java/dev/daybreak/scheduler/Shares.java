@@ -10,8 +10,8 @@ final class Shares {
   /** A team's work starts to go first when it is owed this part of what it has left. */
   private static final double OWED_FRACTION = 0.5;
 
-  /** The part of the night's slot time by which a team may run ahead of its share. */
-  private static final double CREDIT_FRACTION = 0.02;
+  /** The part of the other teams' work by which a team's short jobs may exceed its share. */
+  private static final double SHORT_CREDIT_FRACTION = 0.05;
 
   private final Jobs jobs;
   private double usedMicros;
@@ -31,7 +31,8 @@ final class Shares {
     for (Team team : jobs.teams()) {
       double share = competing(team) ? used * team.weight / weights : 0;
       team.lagMicros = jobs.all().isEmpty() ? 0 : team.lagMicros + share - team.unbilledMicros;
-      team.unbilledMicros = 0;
+      team.debtMicros = jobs.all().isEmpty() ? 0 : Math.max(0, team.debtMicros + team.unbilledAheadMicros - share);
+ team.unbilledMicros = 0; team.unbilledAheadMicros = 0;
       if (team.jobs == 0) {
         // Share cannot be saved up for later, but a debt stands.
         team.lagMicros = Math.min(0, team.lagMicros);
@@ -53,7 +54,12 @@ final class Shares {
     return team.lagMicros > OWED_FRACTION * team.remainingMicros;
   }
 
-  static boolean overdrawn(Team team, double nightMicros) {
-    return -team.lagMicros > CREDIT_FRACTION * nightMicros;
+  static boolean hasCreditForShortJobs(Team team, double backlogMicros) {
+    return team.debtMicros <= SHORT_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
+  }
+
+  /** A deadline may borrow for as long as the others' work that is left can repay them. */
+  static boolean hasCreditForDeadlines(Team team, double backlogMicros) {
+    return team.debtMicros <= OWED_FRACTION * (backlogMicros - team.remainingMicros) + 1;
   }
 }

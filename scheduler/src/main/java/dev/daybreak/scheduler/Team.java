@@ -11,6 +11,12 @@ final class Team {
   /** Used since the shares were last brought up to date. */
   long unbilledMicros;
 
+  /** The part of that which went before other jobs for being short, or for a deadline. */
+  long unbilledAheadMicros;
+
+  /** How far the time that it took ahead of others is beyond its share. */
+  double debtMicros;
+
   /** Its fair share of the night so far, less what it has used. */
   double lagMicros;
 

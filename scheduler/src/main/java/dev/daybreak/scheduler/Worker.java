@@ -16,7 +16,9 @@ final class Worker {
   /** Tasks this short would end before the leader could send the next, so more are queued. */
   private static final long ROUND_TRIP_MICROS = 5 * Micros.MILLI;
 
-  final Member member;
+  private static final long STALL_MICROS = 50 * Micros.MILLI;
+
+ final Member member;
   final Peer peer;
   final long incarnation;
   final int slots;
@@ -89,6 +91,19 @@ final class Worker {
       }
     }
     return running + before < slots + ahead();
+  }
+
+  /** The slots that are empty though every task that it has was sent long enough ago to start. */
+  int stalledSlots(long now) {
+    if (running >= slots || active < slots || alone > 0) {
+      return 0;
+    }
+    for (Attempt attempt : attempts) {
+      if (attempt.queued() && (attempt.stage.inputs.isEmpty() || now - attempt.sinceMicros < STALL_MICROS)) {
+        return 0;
+      }
+    }
+    return slots - running;
   }
 
   /** Its tasks that have no slot and have not been asked back, oldest first. */

@@ -1,5 +1,7 @@
 package dev.daybreak.sim.faults;
 
+import java.util.Set;
+
 import static dev.daybreak.sim.Timeline.MILLI;
 import static java.util.Objects.requireNonNull;
 
@@ -212,8 +214,12 @@ final class Leadership {
     life.after(
         2 * world.latency(),
         () -> {
-          Errand.Result result = errands.run(errand);
+          Set<String> before = Set.copyOf(world.store.uploads.keySet());
+ Errand.Result result = errands.run(errand);
           world.promises.rethrow();
+ if (errand instanceof Errand.Open && epoch != world.consensus.group().epoch()) {
+   world.store.uploads.keySet().stream().filter(id -> !before.contains(id)).forEach(world.store.openedByDeposed::add);
+ }
           after(world.latency(), () -> take(new Input.ErrandDone(errand, result)));
         });
   }

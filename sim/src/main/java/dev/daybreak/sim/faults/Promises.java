@@ -1,5 +1,7 @@
 package dev.daybreak.sim.faults;
 
+import dev.daybreak.coordinator.log.Stored;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.JobState;

@@ -17,7 +17,8 @@ public final class Seeds {
     LongAdder events = new LongAdder();
     LongAdder faults = new LongAdder();
     LongAdder outputs = new LongAdder();
-    LongAdder failed = new LongAdder();
+    LongAdder leaks = new LongAdder();
+ LongAdder failed = new LongAdder();
     LongStream.range(first, first + count)
         .parallel()
         .forEach(
@@ -26,7 +27,7 @@ public final class Seeds {
                 Simulation.Outcome outcome = Simulation.run(seed, null);
                 events.add(outcome.events());
                 faults.add(outcome.faults());
-                outputs.add(outcome.jobsSucceeded());
+                outputs.add(outcome.jobsSucceeded()); leaks.add(outcome.emptyUploadsLeft());
               } catch (RuntimeException | AssertionError e) {
                 failed.increment();
                 System.out.println("seed " + seed + ": " + e);
@@ -35,6 +36,7 @@ public final class Seeds {
     System.out.printf(
         "%d of %d seeds failed. The rest had %d events, %d faults and %d right outputs.%n",
         failed.sum(), count, events.sum(), faults.sum(), outputs.sum());
-    System.exit(failed.sum() == 0 ? 0 : 1);
+    System.out.println("Empty uploads left by deposed leaders: " + leaks.sum());
+ System.exit(failed.sum() == 0 ? 0 : 1);
   }
 }

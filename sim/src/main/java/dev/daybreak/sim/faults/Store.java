@@ -1,5 +1,8 @@
 package dev.daybreak.sim.faults;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -25,6 +28,9 @@ final class Store {
 
   final NavigableMap<String, Stored> objects = new TreeMap<>();
   final Map<String, OpenUpload> uploads = new TreeMap<>();
+
+  /** Uploads that a leader opened after it was deposed, which may be after its job was cleaned. */
+  final Set<String> openedByDeposed = new HashSet<>();
 
   /** The chance that a call fails, before or after it has taken effect. */
   double flakiness;
