@@ -26,7 +26,7 @@ class ArchitectureTest {
           entry("plan", List.of()),
           entry("engine", List.of("plan")),
           entry("storage", List.of("engine")),
-          entry("planner", List.of("engine")),
+          entry("planner", List.of("storage")),
           entry("sql", List.of("engine")),
           entry("task", List.of("storage")),
           entry("reference", List.of("sql", "planner", "task")),
