@@ -2,6 +2,7 @@ package dev.daybreak.bench;
 
 import dev.daybreak.bench.oracle.Checker;
 import dev.daybreak.bench.oracle.Oracle;
+import dev.daybreak.bench.scale.LeaderLoad;
 import dev.daybreak.bench.workload.Night;
 import dev.daybreak.bench.workload.Tpch;
 import dev.daybreak.bench.workload.Workload;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "bench",
     description = "Prepare a benchmark's data and answers, and check outputs.",
-    subcommands = SlowStore.class)
+    subcommands = {SlowStore.class, LeaderLoad.class})
 final class BenchCommands {
   private static final int DUCKDB_JOBS_AT_ONCE = 4;
 

@@ -1,0 +1,31 @@
+package dev.daybreak.bench.scale;
+
+import java.util.Arrays;
+
+/**
+ * A job of empty work: a scan, some redistributions, and a one-part output.
+ *
+ * @param splits of the scan
+ * @param reducers the splits of each redistribution
+ * @param maxRange the most splits in one task
+ * @param splitMicros what the leader is told that a split costs
+ */
+record JobShape(int splits, int redistributions, int reducers, int maxRange, int splitMicros) {
+  /** Reads the text that is submitted in place of SQL. */
+  static JobShape parse(String text) {
+    int[] numbers = Arrays.stream(text.split(" ", -1)).mapToInt(Integer::parseInt).toArray();
+    return new JobShape(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4]);
+  }
+
+  String text() {
+    return "%d %d %d %d %d".formatted(splits, redistributions, reducers, maxRange, splitMicros);
+  }
+
+  int splitsOf(int stage) {
+    return stage == 0 ? splits : reducers;
+  }
+
+  int bucketsOf(int stage) {
+    return stage < redistributions ? reducers : 1;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.daybreak.bench.scale;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.stage.Program;
+import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.stage.Stager;
+import dev.daybreak.plan.stage.Step;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.PinnedFile;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Plans a {@link JobShape} in place of SQL. It is all that differs from a real coordinator. */
+final class ShapePlanning implements Planning, Stager {
+  private static final Node NOTHING = new Node.Values(List.of(), List.of());
+  private static final long FILE_BYTES = 128 << 20;
+
+  @Override
+  public Query compile(Submission submission, Instant now) {
+    Select select = new Select(NOTHING, List.of(), List.of(submission.sql()), List.of(), 0);
+    return new Query(select, Map.of(), OutputFormat.CSV);
+  }
+
+  @Override
+  public Stager stager() {
+    return this;
+  }
+
+  @Override
+  public String explain(Query query) {
+    return shapeOf(query).toString();
+  }
+
+  @Override
+  public String explain(Stage stage) {
+    return stage.label();
+  }
+
+  @Override
+  public Remainder start(Query query) {
+    return new Remainder(NOTHING, List.of(), 0, 0, 0);
+  }
+
+  @Override
+  public Step advance(
+      Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool) {
+    JobShape shape = shapeOf(query);
+    int id = remainder.nextStage();
+    if (id > 0) {
+      StageSummary input = complete.get(id - 1);
+      if (input == null) {
+        return new Step(List.of(), remainder);
+      }
+      // Light workers report one row for each split, so this checks the leader's lineage.
+      if (input.rows() != shape.splitsOf(id - 1)) {
+        throw new IllegalStateException(
+            "Stage %d counts %d splits".formatted(id - 1, input.rows()));
+      }
+    }
+    if (id > shape.redistributions()) {
+      Sink.Layout layout = new Sink.Layout(OutputFormat.CSV, List.of(), List.of());
+      return new Step(List.of(stage(shape, id, 1, new Sink.Upload(layout, false, null))), null);
+    }
+    Sink sink = new Sink.Hash(List.of(), shape.bucketsOf(id));
+    int splits = shape.splitsOf(id);
+    var input =
+        new Remainder.Input(
+            id, List.of(), sink, splits, shape.maxRange(), splits, List.of(), false);
+    long laterMicros =
+        (long) (shape.redistributions() - id) * shape.reducers() * shape.splitMicros();
+    return new Step(
+        List.of(stage(shape, id, splits, sink)),
+        new Remainder(NOTHING, List.of(input), laterMicros, id + 1, 0));
+  }
+
+  private static Stage stage(JobShape shape, int id, int count, Sink sink) {
+    List<Split> splits = IntStream.range(0, count).mapToObj(i -> split(shape, id, i)).toList();
+    Program program = new Program(NOTHING, sink, Map.of());
+    return new Stage(id, "empty work", program, splits, shape.maxRange(), count);
+  }
+
+  private static Split split(JobShape shape, int stage, int number) {
+    if (stage == 0) {
+      var part = new Split.TablePart(0, List.of(piece(number)));
+      return new Split(List.of(part), List.of(), 1, shape.splitMicros(), null);
+    }
+    Slice slice =
+        new Slice(0, stage - 1, number, number + 1, 0, shape.splitsOf(stage - 1), false, 1);
+    return new Split(List.of(), List.of(slice), 1, shape.splitMicros(), null);
+  }
+
+  /** Nothing reads it, but it makes plans and messages as large as real ones. */
+  private static FilePiece piece(int number) {
+    String url = "s3://warehouse/events/day=%d/part-%08d.parquet".formatted(number / 1000, number);
+    return new FilePiece(
+        new PinnedFile(url, FILE_BYTES, "%032x".formatted(number * 0x9e3779b97f4a7c15L)),
+        0,
+        FILE_BYTES);
+  }
+
+  private static JobShape shapeOf(Query query) {
+    return JobShape.parse(query.select().names().getFirst());
+  }
+}
