@@ -23,6 +23,8 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,7 @@ public final class Transport implements AutoCloseable {
   private final NodeCredentials credentials;
   private final String name;
   private final EventLoopGroup threads;
+  private final ExecutorService connectors = Executors.newVirtualThreadPerTaskExecutor();
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
 
@@ -144,6 +147,7 @@ public final class Transport implements AutoCloseable {
 
   @Override
   public void close() {
+    connectors.close();
     threads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
@@ -155,11 +159,11 @@ public final class Transport implements AutoCloseable {
           // The spread keeps a whole pool from returning at one instant.
           int delay = ThreadLocalRandom.current().nextInt(limit / 2, limit);
           Runnable again = () -> reconnect(address, whenTrusted, failuresInARow[0] % 1_000_000);
-          if (!threads.isShuttingDown()) {
+          if (!connectors.isShutdown()) {
             // Looking the name up may block, which a network thread must not.
             var _ =
                 threads.schedule(
-                    () -> Thread.startVirtualThread(again), delay, TimeUnit.MILLISECONDS);
+                    () -> connectors.execute(again), delay, TimeUnit.MILLISECONDS);
           }
         };
     try {
