@@ -161,9 +161,7 @@ public final class Transport implements AutoCloseable {
           Runnable again = () -> reconnect(address, whenTrusted, failuresInARow[0] % 1_000_000);
           if (!connectors.isShutdown()) {
             // Looking the name up may block, which a network thread must not.
-            var _ =
-                threads.schedule(
-                    () -> connectors.execute(again), delay, TimeUnit.MILLISECONDS);
+            var _ = threads.schedule(() -> connectors.execute(again), delay, TimeUnit.MILLISECONDS);
           }
         };
     try {

@@ -13,12 +13,14 @@ import java.util.Arrays;
 record JobShape(int splits, int redistributions, int reducers, int maxRange, int splitMicros) {
   /** Reads the text that is submitted, which has only to look like SQL. */
   static JobShape parse(String text) {
-    int[] numbers = Arrays.stream(text.split("\\D+", -1)).skip(1).mapToInt(Integer::parseInt).toArray();
+    int[] numbers =
+        Arrays.stream(text.split("\\D+", -1)).skip(1).mapToInt(Integer::parseInt).toArray();
     return new JobShape(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4]);
   }
 
   String text() {
-    return "SELECT %d, %d, %d, %d, %d".formatted(splits, redistributions, reducers, maxRange, splitMicros);
+    return "SELECT %d, %d, %d, %d, %d"
+        .formatted(splits, redistributions, reducers, maxRange, splitMicros);
   }
 
   int splitsOf(int stage) {

@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
     description = "Load three real coordinators with light workers and jobs of empty splits.")
 public final class LeaderLoad implements Callable<Integer> {
   private static final int POLL_MILLIS = 20;
+  private static final int HEAP_SAMPLE_MILLIS = 100;
 
   @Parameters(paramLabel = "FOLDER", description = "A new folder for the coordinators' state.")
   Path folder = Path.of("");
@@ -82,6 +83,7 @@ public final class LeaderLoad implements Callable<Integer> {
     ShapeCoordinator leader = pool.leader();
     ShapeCoordinator.Usage before = leader.usage(sizes);
     long total = (long) jobs * splits;
+    long planned = total + jobs * (redistributions * (long) reducers + 1);
     long began = System.nanoTime();
     List<String> ids = IntStream.range(0, jobs).parallel().mapToObj(i -> submit(pool, i)).toList();
 
@@ -94,15 +96,17 @@ public final class LeaderLoad implements Callable<Integer> {
       await(() -> pool.totals.termOfLastOrder > term);
       report.put("work_flows_again_s", secondsSince(killed));
       middle.putRatesSince(early, report);
+    } else if (sizes) {
+      long mostBytes = 0;
+      while (pool.totals.splits.sum() < planned) {
+        mostBytes = Math.max(mostBytes, leader.usage(true).heapBytes());
+        Thread.sleep(HEAP_SAMPLE_MILLIS);
+      }
+      report.put("live_heap_growth_mb", (mostBytes - before.heapBytes()) >> 20);
     } else {
       progressAt(pool, leader, total * 9 / 10).putRatesSince(early, report);
-      if (sizes) {
-        report.put(
-            "live_heap_growth_mb", (leader.usage(true).heapBytes() - before.heapBytes()) >> 20);
-      }
     }
     awaitSuccess(pool.client(), ids);
-    long planned = total + (long) jobs * (redistributions * (long) reducers + 1);
     report.put("whole_run_s", secondsSince(began));
     report.put("whole_run_splits_per_s", Math.round(planned / secondsSince(began)));
     report.put("splits_run_twice", pool.totals.splits.sum() - planned);
