@@ -23,6 +23,9 @@ final class JoinStaging {
   /** Building a row into a worker's copy costs about as much as moving this many rows. */
   private static final double MOVES_PER_COPIED_ROW = 2;
 
+  /** Probing a table that outgrows the cache costs about what moving the row would. */
+  private static final double MOVES_PER_UNCACHED_ROW = 32;
+
   /** A worker joins a crew for about this many lanes of rows. */
   private static final int LANES_PER_WORKER = 64;
 
@@ -129,10 +132,13 @@ final class JoinStaging {
             probing / (double) cutter.sizing().laneRows() / LANES_PER_WORKER,
             1,
             Math.max(1, cutter.pool().workers()));
+    Sizing sizing = cutter.sizing();
+    boolean outOfCache =
+        copied > (double) sizing.cachedCopyRows() && probing < (double) sizing.cheapMoveRows();
+    double movesPerRow = outOfCache ? MOVES_PER_UNCACHED_ROW : MOVES_PER_COPIED_ROW;
     return estimator.bytes(right.node())
             <= COPY_MEMORY_SHARE * (double) cutter.pool().slotMemoryBytes()
-        && (copied <= (double) cutter.sizing().alwaysCopiedRows()
-            || copied * crew * MOVES_PER_COPIED_ROW <= probing);
+        && (copied <= (double) sizing.alwaysCopiedRows() || copied * crew * movesPerRow <= probing);
   }
 
   private Flow byCopy(Node.Join join, Flow large) {

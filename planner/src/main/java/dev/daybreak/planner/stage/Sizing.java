@@ -41,6 +41,16 @@ public record Sizing(long laneRows) {
     return laneRows * 192;
   }
 
+  /** A join table of more rows than this is probed at the speed of memory, not of a cache. */
+  long cachedCopyRows() {
+    return laneRows * 4;
+  }
+
+  /** Moving more rows than this costs real disk writes, which slow probes do not outweigh. */
+  long cheapMoveRows() {
+    return laneRows * 4096;
+  }
+
   /** A join's side of at most this many rows is copied, whatever the other's size. */
   long alwaysCopiedRows() {
     return laneRows / 2;
