@@ -9,7 +9,6 @@ import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
 import java.time.LocalDateTime;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
@@ -28,13 +27,9 @@ public final class SqlCompiler {
     return TableNames.usedBy(Parser.parse(text, environment.parameters()), knownTables, text);
   }
 
-  /** The type that a declared column has, by the names that a cast takes. */
+  /** The type that a name such as {@code DECIMAL(12,2)} means in a cast. */
   public static Type type(String name) {
-    String bare = name.strip().toUpperCase(Locale.ROOT).replaceAll("\\s*([(),])\\s*", "$1");
-    return Coercion.named(
-        bare.replaceFirst("^(?:DECIMAL|NUMERIC)\\((\\d+)\\)$", "DECIMAL($1,0)")
-            .replaceFirst("^(?:DECIMAL|NUMERIC)\\((\\d{1,9}),(\\d{1,9})\\)$", "DECIMAL($1, $2)")
-            .replaceFirst("^VARCHAR\\(\\d+\\)$", "VARCHAR"));
+    return Coercion.named(name);
   }
 
   /** Checks a query against its tables, and builds its operator tree. */

@@ -9,6 +9,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -23,16 +24,19 @@ public final class Coercion {
   /** Stands for DuckDB's 128-bit integer, the type of a sum of integers. */
   public static final Type HUGEINT = Type.decimal(Type.MAX_PRECISION, 0);
 
-  private static final Pattern DECIMAL_NAME = Pattern.compile("DECIMAL\\(([0-9]+), ([0-9]+)\\)");
+  private static final Pattern TYPE_NAME =
+      Pattern.compile(
+          "([A-Z0-9]+)(?: PRECISION)? *(?:\\( *([0-9]{1,9}) *(?:, *([0-9]{1,9}) *)?\\))?");
 
   private Coercion() {}
 
   /** The type that a name in a cast means. */
-  public static Type named(String name) {
-    Matcher decimal = DECIMAL_NAME.matcher(name);
-    if (decimal.matches()) {
-      int precision = Integer.parseInt(Objects.requireNonNull(decimal.group(1)));
-      int scale = Integer.parseInt(Objects.requireNonNull(decimal.group(2)));
+  public static Type named(String written) {
+    Matcher parts = TYPE_NAME.matcher(written.strip().toUpperCase(Locale.ROOT));
+    String name = parts.matches() ? Objects.requireNonNull(parts.group(1)) : "";
+    if ((name.equals("DECIMAL") || name.equals("NUMERIC")) && parts.group(2) != null) {
+      int precision = Integer.parseInt(Objects.requireNonNull(parts.group(2)));
+      int scale = Integer.parseInt(Objects.requireNonNullElse(parts.group(3), "0"));
       if (precision < 1 || precision > Type.MAX_PRECISION || scale > precision) {
         throw new JobException(
             ErrorCode.INVALID_ARGUMENT,
@@ -57,7 +61,7 @@ public final class Coercion {
       case "INTERVAL" -> Type.INTERVAL;
       default ->
           throw new JobException(
-              ErrorCode.NOT_SUPPORTED, "The type %s is not supported.".formatted(name));
+              ErrorCode.NOT_SUPPORTED, "The type %s is not supported.".formatted(written));
     };
   }
 
