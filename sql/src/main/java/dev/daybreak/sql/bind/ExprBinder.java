@@ -11,6 +11,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Accumulator;
 import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
@@ -18,6 +19,7 @@ import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.TimeFunctions;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
@@ -313,8 +315,23 @@ final class ExprBinder {
 
   private Expr aggregate(Invocation call) {
     aggregateDepth++;
-    List<Expr> args =
-        call.args().stream().map(arg -> bindPerRow(arg, "another aggregate")).toList();
+    List<Expr> args = new ArrayList<>();
+    List<Ordering> order = new ArrayList<>();
+    for (SqlNode arg : call.args()) {
+      if (arg instanceof SqlNodeList keys) {
+        Invocation.items(keys).stream()
+            .map(OrderItem::of)
+            .forEach(
+                key ->
+                    order.add(
+                        new Ordering(
+                            bindPerRow(key.value(), "another aggregate"),
+                            key.descending(),
+                            key.nullsFirst())));
+      } else {
+        args.add(bindPerRow(arg, "another aggregate"));
+      }
+    }
     Expr filter =
         call.filter() == null ? null : Coercion.condition(bindPerRow(call.filter(), "FILTER"));
     aggregateDepth--;
@@ -328,7 +345,10 @@ final class ExprBinder {
           ErrorCode.NOT_SUPPORTED,
           "An aggregate of an outer query's columns alone is not supported. Compute it in that query.");
     }
-    return Aggregates.call(call.name(), args, filter, aggregation.accumulator(call.distinct()));
+    Accumulator group = aggregation.accumulator(call.distinct());
+    return order.isEmpty()
+        ? Aggregates.call(call.name(), args, filter, group)
+        : Aggregates.joinInOrder(args, order, filter, group);
   }
 
   /** The standard's way to write a quantile. */
@@ -336,11 +356,20 @@ final class ExprBinder {
     Invocation inner = Invocation.of(call.<SqlCall>operand(0));
     List<SqlNode> order = Invocation.items(call.operand(1));
     OrderItem item = OrderItem.of(order.getFirst());
+    if (inner.name().equals("listagg") || inner.name().equals("string_agg")) {
+      return aggregate(
+          new Invocation(
+              inner.name(),
+              Nodes.concat(inner.args(), List.<SqlNode>of(call.operand(1))),
+              inner.distinct(),
+              false,
+              null,
+              null));
+    }
     if (!Set.of("percentile_cont", "percentile_disc").contains(inner.name())
         || order.size() > 1
         || item.descending()) {
-      throw text.unsupported(
-          call, "WITHIN GROUP, but for an ascending percentile_cont or percentile_disc,");
+      throw text.unsupported(call, "WITHIN GROUP, but for listagg and ascending percentiles,");
     }
     List<SqlNode> args = Nodes.concat(List.of(item.value()), inner.args());
     return aggregate(

@@ -6,16 +6,20 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.Names;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,18 +54,51 @@ public final class Aggregates {
         "arg_min,argmin,min_by",
         2,
         2,
-        (args, group) -> pickBy(args.get(0), args.get(1), false, group));
+        (args, group) -> group.aggregate(AggregateFunction.ARG_MIN, args.all()));
     define(
         "arg_max,argmax,max_by",
         2,
         2,
-        (args, group) -> pickBy(args.get(0), args.get(1), true, group));
+        (args, group) -> group.aggregate(AggregateFunction.ARG_MAX, args.all()));
     define(
         "mode",
         1,
         1,
         (args, group) ->
-            pickBy(args.get(0), group.countAmong(args.all(), args.get(0)), true, group));
+            group.aggregate(
+                AggregateFunction.ARG_MAX,
+                List.of(args.get(0), group.countAmong(args.all(), args.get(0)))));
+    for (AggregateFunction bits :
+        EnumSet.range(AggregateFunction.BIT_AND, AggregateFunction.BIT_XOR)) {
+      define(
+          Names.fold(bits.name()),
+          1,
+          1,
+          (args, group) -> group.aggregate(bits, List.of(args.integer(0))));
+    }
+    define("var_samp,variance", 1, 1, statistic(AggregateFunction.VAR_SAMP));
+    define("var_pop", 1, 1, statistic(AggregateFunction.VAR_POP));
+    define(
+        "stddev_samp,stddev",
+        1,
+        1,
+        (args, group) ->
+            Functions.call("sqrt", statistic(AggregateFunction.VAR_SAMP).apply(args, group)));
+    define(
+        "stddev_pop",
+        1,
+        1,
+        (args, group) ->
+            Functions.call("sqrt", statistic(AggregateFunction.VAR_POP).apply(args, group)));
+    define("covar_samp", 2, 2, statistic(AggregateFunction.COVAR_SAMP));
+    define("covar_pop", 2, 2, statistic(AggregateFunction.COVAR_POP));
+    define("corr", 2, 2, statistic(AggregateFunction.CORR));
+    define(
+        "string_agg,group_concat,listagg",
+        1,
+        2,
+        (args, group) ->
+            join(args.get(0), args.size() == 1 ? Literal.of(",") : args.get(1), null, group));
     define(
         "median",
         1,
@@ -142,16 +179,49 @@ public final class Aggregates {
     return Arithmetic.divide(sum(value, group), count(value, group));
   }
 
-  /** The value of the row with the least or greatest key, and the least value among ties. */
-  private static Expr pickBy(Expr value, Expr key, boolean greatest, Accumulator group) {
-    Expr usableKey = Build.onlyIf(Build.isNotNull(value), key);
-    Expr rank =
-        group.rank(
-            List.of(new Ordering(usableKey, greatest, false), new Ordering(value, false, false)));
-    return min(
-        Build.onlyIf(
-            Build.and(Comparisons.equal(rank, Build.bigint(1)), Build.isNotNull(key)), value),
-        group);
+  private static Definition statistic(AggregateFunction kernel) {
+    return (args, group) ->
+        group.aggregate(kernel, IntStream.range(0, args.size()).mapToObj(args::real).toList());
+  }
+
+  /**
+   * STRING_AGG with an ORDER BY. Any order but one key with nulls last is first turned into a rank.
+   */
+  public static Expr joinInOrder(
+      List<Expr> args, List<Ordering> order, @Nullable Expr filter, Accumulator group) {
+    new Arguments("string_agg", args).expect(1, 2);
+    Ordering key = order.getFirst();
+    boolean byValue =
+        order.size() == 1
+            && key.value().equals(args.getFirst())
+            && key.value().type().equals(Type.VARCHAR);
+    Expr value = filter == null ? args.getFirst() : Build.onlyIf(filter, args.getFirst());
+    if (byValue) {
+      key = new Ordering(value, key.descending(), false);
+    } else if (order.size() > 1 || key.nullsFirst()) {
+      key =
+          new Ordering(
+              group.rank(Nodes.concat(order, List.of(new Ordering(value, false, false)))),
+              false,
+              false);
+    }
+    return join(value, args.size() == 1 ? Literal.of(",") : args.get(1), key, group);
+  }
+
+  private static Expr join(Expr value, Expr separator, @Nullable Ordering key, Accumulator group) {
+    List<Expr> args =
+        new ArrayList<>(
+            List.of(
+                Coercion.to(Type.VARCHAR, value),
+                Literal.of(Literals.text(separator, "The separator"))));
+    if (key != null && !key.value().equals(args.getFirst())) {
+      args.add(key.value());
+    }
+    return group.aggregate(
+        key != null && key.descending()
+            ? AggregateFunction.STRING_AGG_DESC
+            : AggregateFunction.STRING_AGG,
+        args);
   }
 
   private static BigDecimal fraction(Arguments args) {

@@ -20,6 +20,12 @@ public final class Dialect implements SqlBabelParserImplConstants {
   /** {@code a // b} is parsed as {@code a % marker % b}, which has the same precedence. */
   static final String INTEGER_DIVISION = "$divide";
 
+  /**
+   * {@code a || b} is parsed as {@code a + marker + b}, because Calcite binds it as tightly as a
+   * product.
+   */
+  static final String CONCATENATION = "$concat";
+
   /** {@code INTERVAL amount [unit]} is parsed as a call of this function. */
   public static final String INTERVAL_FUNCTION = "$interval";
 
@@ -105,8 +111,20 @@ public final class Dialect implements SqlBabelParserImplConstants {
   /** Keywords only before a parenthesis. */
   private static final Set<Integer> CALL_KEYWORDS =
       Set.of(
-          CAST, TRY_CAST, EXTRACT, SUBSTRING, POSITION, FILTER, ROLLUP, CUBE, DECIMAL, NUMERIC,
-          VARCHAR, CHAR);
+          CAST,
+          TRY_CAST,
+          EXTRACT,
+          SUBSTRING,
+          POSITION,
+          FILTER,
+          ROLLUP,
+          CUBE,
+          STRING_AGG,
+          GROUP_CONCAT,
+          DECIMAL,
+          NUMERIC,
+          VARCHAR,
+          CHAR);
 
   private static final Pattern INTERVAL_UNIT =
       Pattern.compile(
@@ -160,6 +178,11 @@ public final class Dialect implements SqlBabelParserImplConstants {
       case COMMA -> keepUnless(following == FROM, token);
       case PRECISION -> keepUnless(kind(-2) == DOUBLE, token);
       case NOT -> keepUnless(kind(-2) == AS && isWord(0, "materialized"), token);
+      case CONCAT -> {
+        emit(token, PLUS, "+");
+        emit(token, IDENTIFIER, CONCATENATION);
+        emit(token, PLUS, "+");
+      }
       case SLASH -> {
         if (following == PERCENT_REMAINDER) {
           emit(token, PERCENT_REMAINDER, "%");

@@ -5,6 +5,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
@@ -56,8 +58,27 @@ public record Invocation(
             };
         yield plain(name, args.subList(1, args.size()).reversed());
       }
+      case PLUS, MINUS -> concatenation(call).orElse(general(call, args));
       default -> general(call, args);
     };
+  }
+
+  /** The two sides of the last concatenation in a chain of sums, if it has one. */
+  private static Optional<Invocation> concatenation(SqlCall last) {
+    Deque<SqlCall> after = new ArrayDeque<>();
+    for (SqlNode node = last;
+        node instanceof SqlCall sum && sum.isA(Set.of(SqlKind.PLUS, SqlKind.MINUS));
+        node = sum.operand(0)) {
+      if (Dialect.isMarker(sum.operand(1), Dialect.CONCATENATION)) {
+        SqlNode right = after.pop().operand(1);
+        for (SqlCall next : after) {
+          right = next.getOperator().createCall(right.getParserPosition(), right, next.operand(1));
+        }
+        return Optional.of(plain("||", List.of(sum.operand(0), right)));
+      }
+      after.push(sum);
+    }
+    return Optional.empty();
   }
 
   private static Invocation general(SqlCall call, List<SqlNode> args) {
