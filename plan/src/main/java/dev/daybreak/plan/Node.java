@@ -107,6 +107,26 @@ public sealed interface Node {
     }
   }
 
+  /** The input of a window whose hot partitions are cut: each row with its piece, and context. */
+  record CutWindow(Node input, WindowPieces pieces, List<WindowPieces.Hot> hot) implements Unary {
+    @Override
+    public List<Symbol> outputs() {
+      return pieces.tagged();
+    }
+  }
+
+  /**
+   * A window over what a {@link CutWindow} made for one piece, or for all of them.
+   *
+   * @param hotPieces how many pieces there are besides piece 0
+   */
+  record WindowPiece(Node input, WindowPieces pieces, int hotPieces) implements Unary {
+    @Override
+    public List<Symbol> outputs() {
+      return pieces.window().outputs();
+    }
+  }
+
   /**
    * The first rows of each group, in no order.
    *

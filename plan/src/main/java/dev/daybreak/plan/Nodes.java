@@ -29,6 +29,8 @@ public final class Nodes {
       case Node.Project n -> new Node.Project(in.getFirst(), n.outputs(), n.exprs());
       case Node.Expand n -> new Node.Expand(in.getFirst(), n.outputs(), n.projections());
       case Node.Aggregate n -> new Node.Aggregate(in.getFirst(), n.keys(), n.calls(), n.partial());
+      case Node.CutWindow n -> new Node.CutWindow(in.getFirst(), n.pieces(), n.hot());
+      case Node.WindowPiece n -> new Node.WindowPiece(in.getFirst(), n.pieces(), n.hotPieces());
       case Node.Window n -> new Node.Window(in.getFirst(), n.partition(), n.order(), n.calls());
       case Node.TopPerGroup n ->
           new Node.TopPerGroup(in.getFirst(), n.partition(), n.order(), n.limit(), n.partial());

@@ -14,6 +14,7 @@ import dev.daybreak.planner.rewrite.Pruning;
 import dev.daybreak.planner.rewrite.Pushdown;
 import dev.daybreak.planner.rewrite.RankFilters;
 import dev.daybreak.planner.rewrite.SharedQueries;
+import dev.daybreak.planner.rewrite.WindowMerging;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ public final class Optimizer {
     Node node = SharedQueries.hoist(select.root());
     node = Pushdown.apply(node);
     node = Nodes.rewrite(node, RankFilters::rewrite);
+    node = Nodes.rewrite(node, WindowMerging::rewrite);
     node = Pruning.apply(node, needed);
     node = Nodes.rewrite(node, each -> DistinctAggregates.rewrite(each, ids));
     node = new JoinOrder(new Estimator(tables, node), ids).apply(node);

@@ -81,7 +81,7 @@ final class Accounts {
     job.slotTime = job.slotTime.plus(time);
     job.team.usedMicros += time.total();
     job.team.unbilledMicros += time.total();
- job.team.unbilledAheadMicros += job.tier.goesAhead() ? time.total() : 0;
+    job.team.unbilledAheadMicros += job.tier.goesAhead() ? time.total() : 0;
     slotTime = slotTime.plus(time);
   }
 

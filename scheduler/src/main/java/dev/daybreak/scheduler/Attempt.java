@@ -1,11 +1,10 @@
 package dev.daybreak.scheduler;
 
-import java.util.Set;
-import java.util.HashSet;
-
 import dev.daybreak.protocol.Range;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** A task on a worker, from when it is handed out until its last message. */
 final class Attempt {

@@ -57,8 +57,12 @@ final class Crew {
       return;
     }
     List<Worker> homes = consumer.inputs.getFirst().pulledBy;
- if (!homes.isEmpty()) { members.clear(); homes.stream().filter(Worker::usable).forEach(members::add); return; }
- Map<Worker, Long> bytes = new HashMap<>();
+    if (!homes.isEmpty()) {
+      members.clear();
+      homes.stream().filter(Worker::usable).forEach(members::add);
+      return;
+    }
+    Map<Worker, Long> bytes = new HashMap<>();
     for (StageState input : consumer.inputs) {
       input.holders.forEach((holder, holding) -> bytes.merge(holder, holding.bytes, Long::sum));
     }

@@ -1,7 +1,6 @@
 package dev.daybreak.scheduler;
 
 import java.util.ArrayList;
-
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +15,8 @@ final class Deadlines {
 
   /**
    * The jobs at risk, earliest deadline first. If one is, so are all that are due before it, since
-   * they use the same time. A deadline that is far out of reach earns no place, and so cannot make others miss theirs.
+   * they use the same time. A deadline that is far out of reach earns no place, and so cannot make
+   * others miss theirs.
    */
   static List<Job> atRisk(Collection<Job> jobs, long now, int slots) {
     List<Job> due =

@@ -20,11 +20,13 @@ final class EarlyPull {
         || stage.earlyPulls == ROUNDS.length
         || stage.splits.coveredCount() < ROUNDS[stage.earlyPulls] * stage.splits.count()
         || crew.size() < 2
-        || !(stage.plan.program().sink() instanceof Sink.Hash(_, int buckets))) {
+        || !(stage.plan.program().sink() instanceof Sink.Hash(_, int buckets, _, _))) {
       return;
     }
-    if (stage.earlyPulls++ == 0) { stage.pulledBy = List.copyOf(crew); }
- crew = stage.pulledBy;
+    if (stage.earlyPulls++ == 0) {
+      stage.pulledBy = List.copyOf(crew);
+    }
+    crew = stage.pulledBy;
     List<Peer> holders = stage.holders.keySet().stream().map(holder -> holder.peer).toList();
     for (int lane = 0; lane < crew.size(); lane++) {
       int from = (int) ((long) buckets * lane / crew.size());

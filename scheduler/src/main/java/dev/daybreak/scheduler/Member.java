@@ -1,7 +1,5 @@
 package dev.daybreak.scheduler;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What is remembered of a worker's name from one session to the next. */
@@ -19,7 +17,7 @@ final class Member {
   int benchings;
 
   /** How often a consumer has stood aside for it since it was last benched. */
- int accusations;
+  int accusations;
 
   Member(String name) {
     this.name = name;

@@ -47,7 +47,7 @@ final class MissingInputs {
     stage.complaints.add(
         new Complaint(attempt, report.ranges(), report.unreachable(), stage.version, state.ping));
     attempt.lacking.add(stage);
- attempts.setBlocked(attempt, true);
+    attempts.setBlocked(attempt, true);
     state.jobs.touch(stage.job);
   }
 
@@ -104,7 +104,7 @@ final class MissingInputs {
     }
     attempt.askedAgainAt.put(stage, stage.version);
     attempt.lacking.remove(stage);
- attempts.setBlocked(attempt, !attempt.lacking.isEmpty());
+    attempts.setBlocked(attempt, !attempt.lacking.isEmpty());
     toAskAgain.computeIfAbsent(attempt.worker, _ -> new LinkedHashSet<>()).addAll(holders);
     return true;
   }

@@ -1,10 +1,9 @@
 package dev.daybreak.scheduler;
 
-import java.util.Iterator;
-
 import dev.daybreak.protocol.Range;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -223,7 +222,12 @@ final class Placement {
     if (stage.lanes == null) {
       stage.lanes = new Lanes(stage);
     }
-    List<Worker> owners = stage.inputs.isEmpty() ? state.pool.usable : stage.inputs.getFirst().pulledBy.isEmpty() ? stage.job.crew.members() : stage.inputs.getFirst().pulledBy;
+    List<Worker> owners =
+        stage.inputs.isEmpty()
+            ? state.pool.usable
+            : stage.inputs.getFirst().pulledBy.isEmpty()
+                ? stage.job.crew.members()
+                : stage.inputs.getFirst().pulledBy;
     boolean idle = worker.idleSlots() > 0 || stage.behindTheFront();
     int split = stage.lanes.next(worker, owners, idle);
     return split != Lanes.NONE && suits(stage, split, worker) ? split : Lanes.NONE;

@@ -20,10 +20,13 @@ final class Ranking {
     OVERDRAWN_DEADLINE,
     /** It will decide when the night ends. The longest goes first. */
     PACING,
- ORDINARY;
+    ORDINARY;
 
- /** Whether it passes teams that are owed time, so that its own team goes into debt. */
- boolean goesAhead() { return this == DEADLINE || this == SHORT; } }
+    /** Whether it passes teams that are owed time, so that its own team goes into debt. */
+    boolean goesAhead() {
+      return this == DEADLINE || this == SHORT;
+    }
+  }
 
   private static final double SHORT_FRACTION = 0.01;
 
@@ -121,11 +124,14 @@ final class Ranking {
   }
 
   private Tier tier(Job job, boolean atRisk) {
-    
+
     if (atRisk) {
-      return Shares.hasCreditForDeadlines(job.team, backlogMicros) ? Tier.DEADLINE : Tier.OVERDRAWN_DEADLINE;
+      return Shares.hasCreditForDeadlines(job.team, backlogMicros)
+          ? Tier.DEADLINE
+          : Tier.OVERDRAWN_DEADLINE;
     }
-    if (Shares.hasCreditForShortJobs(job.team, backlogMicros) && job.sizeMicros() <= SHORT_FRACTION * nightMicros()) {
+    if (Shares.hasCreditForShortJobs(job.team, backlogMicros)
+        && job.sizeMicros() <= SHORT_FRACTION * nightMicros()) {
       return Tier.SHORT;
     }
     if (Shares.owed(job.team)) {
@@ -164,21 +170,22 @@ final class Ranking {
     Pool pool = state.pool;
     int workers = Math.max(1, pool.usable.size());
     double shortMicros = remainingIn(Tier.SHORT, smallestFirst);
- double owedMicros = remainingIn(Tier.OWED, smallestFirst);
- double peersMicros = 0;
+    double owedMicros = remainingIn(Tier.OWED, smallestFirst);
+    double peersMicros = 0;
     int peers = 0;
     for (Job job : smallestFirst) {
       while (peers < smallestFirst.size()
           && smallestFirst.get(peers).remainingMicros <= PEER_FACTOR * job.remainingMicros) {
         peersMicros += smallestFirst.get(peers++).remainingMicros;
       }
-      double rivalsMicros = switch (job.tier) {
-   case DEADLINE, OVERDRAWN_DEADLINE, PACING -> job.remainingMicros;
-   case SHORT -> Math.min(peersMicros, shortMicros);
-   case OWED -> Math.min(peersMicros, owedMicros);
-   case ORDINARY -> peersMicros;
- };
- double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
+      double rivalsMicros =
+          switch (job.tier) {
+            case DEADLINE, OVERDRAWN_DEADLINE, PACING -> job.remainingMicros;
+            case SHORT -> Math.min(peersMicros, shortMicros);
+            case OWED -> Math.min(peersMicros, owedMicros);
+            case ORDINARY -> peersMicros;
+          };
+      double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
       double useful = job.remainingMicros / (MIN_CREW_MICROS * pool.slotsPerWorker());
       double width = Math.min(state.policy.crewSpread() * workers * part, useful);
       job.crew.dropUnusable();
@@ -187,7 +194,10 @@ final class Ranking {
   }
 
   private static double remainingIn(Tier tier, List<Job> jobs) {
-    return jobs.stream().filter(job -> job.tier == tier).mapToDouble(job -> job.remainingMicros).sum();
+    return jobs.stream()
+        .filter(job -> job.tier == tier)
+        .mapToDouble(job -> job.remainingMicros)
+        .sum();
   }
 
   /** Other tiers lift a job only for a while: it ends about when it would by size. */

@@ -75,7 +75,7 @@ public final class Scheduler {
     state.now = Math.max(state.now, nowMicros);
     events.forEach(this::handle);
     boolean ticks = state.now >= nextTick;
- if (ticks) {
+    if (ticks) {
       nextTick = state.now + TICK_MICROS;
       tick();
     }
@@ -85,8 +85,10 @@ public final class Scheduler {
     ranking.rankIfDue();
     newlyRunnable.forEach(Scheduler::gatherCrew);
     placement.place(newlyRunnable);
-    if (ticks) { placement.fillStalledSlots(); }
- stealing.steal();
+    if (ticks) {
+      placement.fillStalledSlots();
+    }
+    stealing.steal();
     copies.send();
     return state.outbox.drain();
   }

@@ -31,8 +31,12 @@ final class Shares {
     for (Team team : jobs.teams()) {
       double share = competing(team) ? used * team.weight / weights : 0;
       team.lagMicros = jobs.all().isEmpty() ? 0 : team.lagMicros + share - team.unbilledMicros;
-      team.debtMicros = jobs.all().isEmpty() ? 0 : Math.max(0, team.debtMicros + team.unbilledAheadMicros - share);
- team.unbilledMicros = 0; team.unbilledAheadMicros = 0;
+      team.debtMicros =
+          jobs.all().isEmpty()
+              ? 0
+              : Math.max(0, team.debtMicros + team.unbilledAheadMicros - share);
+      team.unbilledMicros = 0;
+      team.unbilledAheadMicros = 0;
       if (team.jobs == 0) {
         // Share cannot be saved up for later, but a debt stands.
         team.lagMicros = Math.min(0, team.lagMicros);

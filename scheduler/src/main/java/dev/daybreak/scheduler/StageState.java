@@ -72,7 +72,7 @@ final class StageState {
   @Nullable Lanes lanes;
   long lastHandedMicros;
   int earlyPulls;
- List<Worker> pulledBy = List.of();
+  List<Worker> pulledBy = List.of();
 
   StageState(Job job, Stage plan, String digest) {
     this.job = job;

@@ -18,7 +18,7 @@ final class Worker {
 
   private static final long STALL_MICROS = 50 * Micros.MILLI;
 
- final Member member;
+  final Member member;
   final Peer peer;
   final long incarnation;
   final int slots;
@@ -99,7 +99,8 @@ final class Worker {
       return 0;
     }
     for (Attempt attempt : attempts) {
-      if (attempt.queued() && (attempt.stage.inputs.isEmpty() || now - attempt.sinceMicros < STALL_MICROS)) {
+      if (attempt.queued()
+          && (attempt.stage.inputs.isEmpty() || now - attempt.sinceMicros < STALL_MICROS)) {
         return 0;
       }
     }

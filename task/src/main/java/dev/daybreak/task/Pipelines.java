@@ -15,6 +15,7 @@ import dev.daybreak.engine.join.KeyFilter;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.sort.SortOperator;
 import dev.daybreak.engine.sort.TopPerGroupOperator;
+import dev.daybreak.engine.window.CutWindowOperator;
 import dev.daybreak.engine.window.WindowOperator;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -101,6 +102,8 @@ final class Pipelines {
       case Node.Project n -> new ProjectOperator(n, input);
       case Node.Expand n -> new ExpandOperator(n, input);
       case Node.Aggregate n -> Aggregation.open(n, input, context);
+      case Node.CutWindow n -> new CutWindowOperator(n, input, context);
+      case Node.WindowPiece n -> WindowOperator.ofPiece(n, input, context);
       case Node.Window n -> new WindowOperator(n, input, context);
       case Node.TopPerGroup n -> new TopPerGroupOperator(n, input, context);
       case Node.Sort n -> new SortOperator(n, input, context);

@@ -39,9 +39,11 @@ public final class ExchangeWriter {
         };
     HotKeys hotKeys = new HotKeys(sink instanceof Sink.Hash hash ? hash.keys() : List.of(), layout);
     RowSampler sampler =
-        sink instanceof Sink.Single single
-            ? new RowSampler(single.sampled(), single.samples(), layout)
-            : new RowSampler(List.of(), 0, layout);
+        switch (sink) {
+          case Sink.Single single -> new RowSampler(single.sampled(), single.samples(), layout);
+          case Sink.Hash hash -> new RowSampler(hash.sampled(), hash.samples(), layout);
+          default -> new RowSampler(List.of(), 0, layout);
+        };
     Router router = router(sink, layout, hotKeys, sampler);
     int[] buckets = new int[Batch.MAX_ROWS];
     try (var writer = new BlockWriter(Columns.types(layout), sink.buckets(), counted, task)) {
@@ -66,11 +68,12 @@ public final class ExchangeWriter {
   private static Router router(
       Sink sink, List<Symbol> layout, HotKeys hotKeys, RowSampler sampler) {
     return switch (sink) {
-      case Sink.Hash(var keys, int count) -> {
+      case Sink.Hash(var keys, int count, _, _) -> {
         KeyHash hash = KeyHash.routing(Columns.positions(keys, layout));
         yield (batch, buckets) -> {
           long[] hashes = hash.hash(batch);
           hotKeys.observe(batch, hashes);
+          sampler.observe(batch);
           KeyHash.toBuckets(hashes, batch.rows(), count, buckets);
         };
       }

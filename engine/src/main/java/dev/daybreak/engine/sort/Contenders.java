@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * lowers the bars. With a limit of one every row lowers its bar as it comes, so cutting needs no
  * sort unless many rows tie.
  */
-final class Contenders {
+public final class Contenders {
   private static final int MIN_ROWS_BEFORE_CUT = Batch.MAX_ROWS;
   private static final int NO_ROW = -1;
 
@@ -47,7 +47,7 @@ final class Contenders {
   private int groupCount;
   private long rowsAfterCut;
 
-  Contenders(List<Type> types, RowOrder order, int limit) {
+  public Contenders(List<Type> types, RowOrder order, int limit) {
     this.width = types.size();
     this.limit = limit;
     this.order = order;
@@ -58,7 +58,7 @@ final class Contenders {
   }
 
   /** Includes what a cut needs for a moment. */
-  long retainedBytes() {
+  public long retainedBytes() {
     return 2 * held.retainedBytes()
         + (long) RowSorter.BYTES_PER_ROW * held.rowCount()
         + (long) Long.BYTES * bars.length
@@ -66,7 +66,7 @@ final class Contenders {
   }
 
   /** Offers the listed rows of a batch. {@code groups} is indexed by row. */
-  void offer(Batch batch, int[] rows, int count, int[] groups, int groupsSoFar) {
+  public void offer(Batch batch, int[] rows, int count, int[] groups, int groupsSoFar) {
     groupCount = groupsSoFar;
     if (bars.length < groupCount) {
       int before = bars.length;
@@ -100,7 +100,7 @@ final class Contenders {
   }
 
   /** Drops the rows that have been beaten since they came. */
-  void cut() {
+  private void cut() {
     int[] rows = limit == 1 ? rowsAtBars() : null;
     if (rows == null || rows.length > groupCount + groupCount / 2) {
       rows = firstOfEachGroup();
@@ -117,7 +117,7 @@ final class Contenders {
   }
 
   /** Exactly the first rows of each group. Nothing may be offered afterwards. */
-  BatchStream finish() {
+  public BatchStream finish() {
     int[] rows = limit == 1 ? bestOfEachGroup(rowsAtBars()) : firstOfEachGroup();
     return new SortedRows.InMemory(
             Columns.pick(held.columns(), IntStream.range(0, width).toArray()), rows)

@@ -67,6 +67,15 @@ public final class RowOrder {
     return keys;
   }
 
+  /** The opposite order. */
+  public RowOrder reversed() {
+    return new RowOrder(
+        Arrays.stream(keys)
+            .map(k -> new Key(k.position, !k.descending, !k.nullsFirst, k.real))
+            .toArray(Key[]::new),
+        stated);
+  }
+
   public int compare(Column[] left, int leftRow, Column[] right, int rightRow) {
     return compareFrom(0, left, leftRow, right, rightRow);
   }

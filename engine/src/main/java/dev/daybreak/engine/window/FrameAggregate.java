@@ -2,11 +2,14 @@ package dev.daybreak.engine.window;
 
 import dev.daybreak.engine.aggregate.Accumulator;
 import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.WindowCall;
 import dev.daybreak.plan.WindowCall.Side;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,13 @@ final class FrameAggregate implements WindowKernel {
   private final Accumulator states;
   private final Gatherer gatherer = new Gatherer();
 
-  // The accumulator has a group for each frame, then one for each frame's tail, then the pages.
+  // In a piece of a partition, the carry stands for all rows outside these positions.
+  private final boolean carries;
+  private final long lowest;
+  private final long highest;
+
+  // The accumulator's groups are the frames, the frames' tails, the carry and the pages.
+  private final int carry;
   private final int firstTail;
   private final int firstPage;
   private final BitSet pagesKnown = new BitSet();
@@ -58,14 +67,37 @@ final class FrameAggregate implements WindowKernel {
     frames = outline.frames(call.frame());
     fixedStart = call.frame().start().side() == Side.UNBOUNDED_PRECEDING;
     args = outline.rows().reader(call.args());
-    states =
-        Accumulator.of(
-            Objects.requireNonNull(call.aggregate()),
-            call.args().stream().map(Expr::type).toList());
+    states = accumulator(call);
     firstTail = (int) Math.min(Batch.MAX_ROWS, outline.rows().count());
-    firstPage = fixedStart ? firstTail : 2 * firstTail;
+    carry = fixedStart ? firstTail : 2 * firstTail;
+    firstPage = carry + 1;
     capacity = firstPage;
     states.ensureCapacity(capacity);
+    Surroundings around = outline.surroundings();
+    boolean fixedEnd = call.frame().end().side() == Side.UNBOUNDED_FOLLOWING;
+    lowest = fixedStart ? around.before().neighbours() : 0;
+    highest = outline.rows().count() - (fixedEnd ? around.after().neighbours() : 0);
+    int stateColumn = 1 + around.carried().indexOf(call);
+    carries = stateColumn > 0;
+    if (carries && fixedStart) {
+      addToCarry(around.before().states(), stateColumn);
+    }
+    if (carries && fixedEnd) {
+      addToCarry(around.after().states(), stateColumn);
+    }
+  }
+
+  static Accumulator accumulator(WindowCall call) {
+    return Accumulator.of(
+        Objects.requireNonNull(call.aggregate()), call.args().stream().map(Expr::type).toList());
+  }
+
+  private void addToCarry(RowBuffer carried, int column) {
+    Arrays.fill(groups, carry);
+    BatchStream stream = carried.stream();
+    for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
+      states.addStates(groups, batch.column(column), batch.rows());
+    }
   }
 
   @Override
@@ -80,6 +112,9 @@ final class FrameAggregate implements WindowKernel {
     } else {
       states.clear(firstTail, firstTail + frameCount);
       growAroundPivots();
+    }
+    for (int frame = 0; carries && frame < frameCount; frame++) {
+      merge(frame, carry);
     }
     flushMerges();
     Column results = states.results(0, frameCount);
@@ -109,11 +144,11 @@ final class FrameAggregate implements WindowKernel {
   }
 
   private long start(int frame) {
-    return frames.starts[firstRowOfFrame[frame]];
+    return Math.min(Math.max(frames.starts[firstRowOfFrame[frame]], lowest), highest);
   }
 
   private long end(int frame) {
-    return frames.ends[firstRowOfFrame[frame]];
+    return Math.min(Math.max(frames.ends[firstRowOfFrame[frame]], lowest), highest);
   }
 
   /** Frames that share a start need tails only. */

@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class Outline {
   private final Node.Window node;
   private final OrderedRows rows;
+  private final Surroundings surroundings;
   private final Runs partitions;
   private final Map<Frame, Frames> frames = new LinkedHashMap<>();
   private @Nullable Runs peers;
 
-  Outline(Node.Window node, OrderedRows rows) {
+  Outline(Node.Window node, OrderedRows rows, Surroundings surroundings) {
+    this.surroundings = surroundings;
     this.node = node;
     this.rows = rows;
     partitions = new Runs(rows, node.partition());
@@ -28,6 +30,10 @@ final class Outline {
 
   OrderedRows rows() {
     return rows;
+  }
+
+  Surroundings surroundings() {
+    return surroundings;
   }
 
   List<SortKey> order() {

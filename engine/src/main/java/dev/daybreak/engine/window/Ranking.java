@@ -14,11 +14,18 @@ final class Ranking implements WindowKernel {
   private final Runs peers;
   private final long tiles;
   private final long[] values = new long[Batch.MAX_ROWS];
+
+  /** Of a piece: how many of its partition's rows are not at hand, before it and in all. */
+  private final long absentBefore;
+
+  private final long absent;
   private long denseRank;
 
   Ranking(WindowCall call, Outline outline) {
     function = call.function();
     partitions = outline.partitions();
+    absentBefore = outline.surroundings().before().absent();
+    absent = absentBefore + outline.surroundings().after().absent();
     boolean tiled = function == WindowFunction.NTILE;
     peers = tiled || function == WindowFunction.ROW_NUMBER ? partitions : outline.peers();
     tiles = tiled ? Counts.atLeast(1, call.args().getFirst(), "NTILE's argument") : 1;
@@ -30,17 +37,18 @@ final class Ranking implements WindowKernel {
     switch (function) {
       case ROW_NUMBER -> {
         for (int row = 0; row < count; row++) {
-          values[row] = first + row - starts[row] + 1;
+          values[row] = first + row - starts[row] + 1 + absentBefore;
         }
       }
       case RANK -> {
         for (int row = 0; row < count; row++) {
-          values[row] = peers.starts[row] - starts[row] + 1;
+          values[row] = peers.starts[row] - starts[row] + 1 + absentBefore;
         }
       }
       default -> {
         for (int row = 0; row < count; row++) {
-          values[row] = valueOf(row, first + row, starts[row], partitions.ends[row] - starts[row]);
+          long size = partitions.ends[row] - starts[row] + absent;
+          values[row] = valueOf(row, first + row, starts[row] - absentBefore, size);
         }
       }
     }

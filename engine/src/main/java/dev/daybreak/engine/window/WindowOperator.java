@@ -1,6 +1,7 @@
 package dev.daybreak.engine.window;
 
 import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
@@ -13,8 +14,6 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.WindowCall;
-import dev.daybreak.plan.WindowCall.Frame;
-import dev.daybreak.plan.WindowCall.Side;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,7 @@ public final class WindowOperator implements BatchStream {
   private final TaskContext task;
   private final Sorter sorter;
   private final Reservation memory;
+  private final BatchGatherer slicer;
   private @Nullable Prepared prepared;
   private long emitted;
 
@@ -42,31 +42,45 @@ public final class WindowOperator implements BatchStream {
             : RowOrder.of(keys, layout);
     sorter = new Sorter(Columns.types(layout), order, node.partition().size(), task);
     memory = task.newReservation();
+    slicer = new BatchGatherer(layout.size() + node.calls().size());
+  }
+
+  /** The window over one piece of its input. */
+  public static WindowOperator ofPiece(Node.WindowPiece node, BatchStream input, TaskContext task) {
+    return new WindowOperator(node.pieces().window(), new PieceInput(node, input), task);
   }
 
   /** Whether a call's values can depend on the order among peers. */
   private static boolean seesTies(WindowCall call) {
-    Frame frame = call.frame();
+
     return switch (call.function()) {
       case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
-      case AGGREGATE ->
-          frame.rows()
-              && (frame.start().side() != Side.UNBOUNDED_PRECEDING
-                  || frame.end().side() != Side.UNBOUNDED_FOLLOWING);
+      case AGGREGATE -> call.frame().rows() && !call.seesWholePartition();
       default -> true;
     };
   }
 
   @Override
   public @Nullable Batch next() {
-    task.checkCancelled();
     if (prepared == null) {
       prepared = prepare();
     }
-    int count = (int) Math.min(Batch.MAX_ROWS, prepared.outline.rows().count() - emitted);
-    if (count == 0) {
-      return null;
+    // Neighbours are computed like any rows, and then left out.
+    Surroundings around = prepared.outline.surroundings();
+    long end = prepared.outline.rows().count() - around.after().neighbours();
+    while (emitted < end) {
+      int skipped = Math.clamp(around.before().neighbours() - emitted, 0, Batch.MAX_ROWS);
+      Batch batch = compute(prepared, (int) Math.min(Batch.MAX_ROWS, end - emitted));
+      if (skipped < batch.rows()) {
+        return slicer.slice(batch.columns(), skipped, batch.rows() - skipped);
+      }
     }
+    return null;
+  }
+
+  private Batch compute(Prepared prepared, int count) {
+    task.checkCancelled();
+
     prepared.outline.advance(emitted, count);
     Column[] computed = new Column[prepared.kernels.size()];
     long retained = 0;
@@ -97,7 +111,11 @@ public final class WindowOperator implements BatchStream {
     if (sorted instanceof SortedRows.Merged) {
       sorter.close();
     }
-    Outline outline = new Outline(node, rows);
+    Outline outline =
+        new Outline(
+            node,
+            rows,
+            input instanceof PieceInput piece ? piece.surroundings() : Surroundings.none());
     List<WindowKernel> kernels =
         node.calls().stream().map(call -> WindowKernel.of(call, outline)).toList();
     return new Prepared(outline, rows.reader(layout), kernels);

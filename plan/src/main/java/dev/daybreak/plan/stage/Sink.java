@@ -19,8 +19,13 @@ public sealed interface Sink {
    * stage.
    *
    * @param buckets a power of two
+   * @param samples about how many values of the sampled columns each task reports
    */
-  record Hash(List<Symbol> keys, int buckets) implements Sink {}
+  record Hash(List<Symbol> keys, int buckets, List<Symbol> sampled, int samples) implements Sink {
+    public Hash(List<Symbol> keys, int buckets) {
+      this(keys, buckets, List.of(), 0);
+    }
+  }
 
   /**
    * By order: a row's bucket is the number of bounds that are not after it.

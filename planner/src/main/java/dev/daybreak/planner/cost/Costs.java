@@ -43,6 +43,8 @@ public final class Costs {
       case Node.TopPerGroup n -> estimator.rows(n.input()) * HASH_NANOS_PER_ROW;
       case Node.Sort n ->
           estimator.rows(n.input()) * HASH_NANOS_PER_ROW + estimator.rows(n) * SORT_NANOS_PER_ROW;
+      case Node.WindowPiece n -> estimator.rows(n) * SORT_NANOS_PER_ROW;
+      case Node.CutWindow n -> estimator.rows(n) * HASH_NANOS_PER_ROW;
       case Node.Window n -> estimator.rows(n) * SORT_NANOS_PER_ROW;
       case Node.Join n when n.keys().isEmpty() ->
           estimator.rows(n.left()) * estimator.rows(n.right()) * PAIR_NANOS;

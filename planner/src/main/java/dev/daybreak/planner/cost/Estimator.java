@@ -137,6 +137,8 @@ public final class Estimator {
       case Node.KeyFilter n -> of(n.input());
       case Node.BuildKeyFilter _ -> new Estimate(1, Map.of());
       case Node.Window n -> of(n.input());
+      case Node.CutWindow n -> of(n.input());
+      case Node.WindowPiece n -> of(n.input());
       case Node.Shared n -> project(of(n.input()), n.outputs(), n.input().outputs());
     };
   }
@@ -144,7 +146,7 @@ public final class Estimator {
   private Estimate read(Node.Read read) {
     Estimate all = Objects.requireNonNull(stages.get(read.stage()));
     Node.Read.Buckets only = read.only();
-    if (only == null) {
+    if (only == null || !summaries.containsKey(read.stage())) {
       return all;
     }
     long[] rows = Objects.requireNonNull(summaries.get(read.stage())).bucketRows();

@@ -94,7 +94,12 @@ public final class Pruning {
       }
       case Node.KeyFilter n ->
           new Node.KeyFilter(prune(n.input(), with(kept, n.keys())), n.keys(), n.filter());
-      case Node.Read _, Node.Shared _, Node.BuildKeyFilter _ -> node;
+      case Node.Read _,
+          Node.CutWindow _,
+          Node.WindowPiece _,
+          Node.Shared _,
+          Node.BuildKeyFilter _ ->
+          node;
     };
   }
 

@@ -135,6 +135,13 @@ public final class Cutter {
     return new Sink.Hash(keys, Integer.highestOneBit(2 * wanted - 1));
   }
 
+  /** The fewest tasks that the flow would take as a stage. */
+  int tasks(Flow flow, Sink sink) {
+    double micros = costs.micros(flow.node(), sink);
+    int splits = new SplitLayout(this, flow.node(), micros).splits(flow.isSingle()).size();
+    return Math.ceilDiv(splits, maxRange(splits, micros));
+  }
+
   /** Makes the flow a stage, and returns the read that takes its place. */
   Node.Read cut(Flow flow, Sink sink) {
     return cut(flow, sink, false);

@@ -39,12 +39,7 @@ public final class Distributor {
       case Node.Project n -> project(n, wanted);
       case Node.Aggregate n when !n.partial() -> aggregate(n, wanted);
       case Node.TopPerGroup n when !n.partial() -> top(n);
-      case Node.Window n ->
-          grouped(
-              n,
-              visit(n.input(), n.partition()),
-              n.partition(),
-              input -> exchange(n, input, n.partition()));
+      case Node.Window n -> window(n);
       case Node.Sort n -> limit(n);
       case Node.Join n -> new JoinStaging(cutter, this).visit(n);
       case Node.Union n -> union(n);
@@ -139,6 +134,15 @@ public final class Distributor {
     List<Symbol> common = node.keys().stream().filter(wanted::contains).toList();
     double values = cutter.estimator().of(node).groups(common);
     return values >= (double) MIN_KEYS_PER_SLOT * cutter.pool().slots() ? common : node.keys();
+  }
+
+  private Flow window(Node.Window node) {
+    Flow input = visit(node.input(), node.partition());
+    HotWindows hot = new HotWindows(cutter, node);
+    Node cooled = hot.apart(input);
+    return cooled == null
+        ? grouped(node, input, node.partition(), hot::exchange)
+        : Flow.waiting(cooled);
   }
 
   private Flow top(Node.TopPerGroup node) {

@@ -32,7 +32,8 @@ final class Labels {
       case Node.Aggregate aggregate -> aggregate.partial() ? "combine" : "aggregate";
       case Node.TopPerGroup top -> top.partial() ? "combine" : "top per group";
       case Node.Join _ -> "join";
-      case Node.Window _ -> "window";
+      case Node.Window _, Node.WindowPiece _ -> "window";
+      case Node.CutWindow _ -> "cut hot window";
       case Node.Sort _ -> "sort";
       case Node.BuildKeyFilter _ -> "key filter";
       default -> "";

@@ -61,7 +61,7 @@ final class Lanes {
     return switch (node) {
       case Node.Aggregate aggregate -> aggregate.partial();
       case Node.TopPerGroup top -> top.partial();
-      case Node.Window _ -> false;
+      case Node.Window _, Node.WindowPiece _ -> false;
       default -> true; // A sort in a spread stage only thins rows for a later one.
     };
   }

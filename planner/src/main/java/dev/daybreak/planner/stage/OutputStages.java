@@ -1,6 +1,5 @@
 package dev.daybreak.planner.stage;
 
-import dev.daybreak.engine.sort.RangeFinder;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Query;
@@ -15,7 +14,6 @@ import dev.daybreak.planner.cost.Costs;
 import dev.daybreak.storage.output.OutputEncoder;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,27 +100,13 @@ public final class OutputStages {
 
   private Node spreadByOrder(Node.Read read) {
     StageSummary summary = cutter.summary(read);
-    Comparator<List<Literal>> comparator = RangeFinder.comparator(order);
-    List<StageSummary.Sample> samples =
-        summary.samples().stream()
-            .sorted(Comparator.comparing(StageSummary.Sample::values, comparator))
-            .toList();
+    List<StageSummary.Sample> samples = summary.samples();
     int ranges =
         Math.clamp(
             summary.rows() / rangeRows(),
             1,
             Math.clamp(samples.size() / SAMPLES_PER_RANGE, 1, MAX_RANGES));
-    double rangeWeight = samples.stream().mapToDouble(StageSummary.Sample::weight).sum() / ranges;
-    List<List<Literal>> bounds = new ArrayList<>();
-    double passed = 0;
-    for (StageSummary.Sample sample : samples) {
-      if (passed >= rangeWeight
-          && (bounds.isEmpty() || comparator.compare(bounds.getLast(), sample.values()) < 0)) {
-        bounds.add(sample.values());
-        passed = 0;
-      }
-      passed += sample.weight();
-    }
+    List<List<Literal>> bounds = RangeBounds.choose(samples, order, ranges);
     return cutter.cut(Flow.spread(read), new Sink.Range(order, bounds));
   }
 

@@ -1,0 +1,175 @@
+package dev.daybreak.planner.stage;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.hash.KeyHash;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.WindowPieces;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.StageSummary.Sample;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a hot partition from pinning a window. The window's exchange samples its rows. A bucket in
+ * which that shows a hot partition is moved once more, in pieces that are cut by the order.
+ */
+final class HotWindows {
+  /** A partition of fewer lanes than this is done sooner than another stage would be. */
+  private static final int MIN_HOT_LANES = 8;
+
+  private static final int SAMPLES_PER_SLOT = 128;
+  private static final int MAX_SAMPLES = 1 << 14;
+  private static final int SAMPLES_PER_PIECE = 4;
+  private static final int MAX_PIECES = 1024;
+
+  /** A piece has at least this many rows of its own for each neighbour. */
+  private static final int ROWS_PER_NEIGHBOUR = 4;
+
+  private final Cutter cutter;
+  private final Node.Window window;
+  private final List<SortKey> cutKeys;
+  private final List<Symbol> sampled;
+
+  HotWindows(Cutter cutter, Node.Window window) {
+    this.cutter = cutter;
+    this.window = window;
+    cutKeys =
+        WindowPieces.cutKeys(
+            window.order(), window.calls(), window.input().outputs(), window.partition());
+    sampled = Nodes.concat(window.partition(), cutKeys.stream().map(SortKey::symbol).toList());
+  }
+
+  /** The window over its input, moved by partition and, if it is large, sampled. */
+  Node exchange(Flow input) {
+    double rows = cutter.estimator().rows(input.node());
+    Sink sink = cutter.sinkBy(window.partition(), rows);
+    if (rows >= minHotRows() && WindowPieces.canCut(window)) {
+      int wanted = Math.min(SAMPLES_PER_SLOT * cutter.pool().slots(), MAX_SAMPLES);
+      int perTask = Math.clamp(wanted / cutter.tasks(input, sink), 8, 1024);
+      sink =
+          sink instanceof Sink.Hash hash
+              ? new Sink.Hash(hash.keys(), hash.buckets(), sampled, perTask)
+              : new Sink.Single(sampled, perTask);
+    }
+    return Nodes.withInput(window, cutter.cut(input, sink));
+  }
+
+  /** The window as a union over cold buckets and pieces, or null if no partition is hot. */
+  @Nullable Node apart(Flow input) {
+    if (input.isWaiting() || !(input.node() instanceof Node.Read read) || input.isPart()) {
+      return null;
+    }
+    Sink sink = cutter.input(read).sink();
+    boolean ours =
+        switch (sink) {
+          case Sink.Hash hash ->
+              hash.keys().equals(window.partition()) && hash.sampled().equals(sampled);
+          case Sink.Single single ->
+              window.partition().isEmpty() && single.sampled().equals(sampled);
+          default -> false;
+        };
+    if (!ours || !WindowPieces.canCut(window)) {
+      return null;
+    }
+    SortedMap<Integer, List<WindowPieces.Hot>> hot = hotByBucket(read, sink.buckets());
+    if (hot.isEmpty()) {
+      return null;
+    }
+    List<Node> branches = new ArrayList<>();
+    int next = 0;
+    for (var entry : hot.entrySet()) {
+      addCold(branches, read, next, entry.getKey());
+      next = entry.getKey() + 1;
+      branches.add(inPieces(only(read, entry.getKey(), next), entry.getValue()));
+    }
+    addCold(branches, read, next, sink.buckets());
+    return new Node.Union(branches, window.outputs());
+  }
+
+  private double minHotRows() {
+    return (double) MIN_HOT_LANES * (double) cutter.sizing().laneRows();
+  }
+
+  private SortedMap<Integer, List<WindowPieces.Hot>> hotByBucket(Node.Read read, int buckets) {
+    int width = window.partition().size();
+    Map<List<Literal>, List<Sample>> byKey = new LinkedHashMap<>();
+    for (Sample sample : cutter.summary(read).samples()) {
+      List<Literal> values = sample.values();
+      byKey
+          .computeIfAbsent(values.subList(0, width), _ -> new ArrayList<>())
+          .add(new Sample(values.subList(width, values.size()), sample.weight()));
+    }
+    // A partition within one slot's share of the rows does not hold up its stage.
+    double share = (double) cutter.summary(read).rows() / Math.max(2, cutter.pool().slots());
+    int senders = Math.ceilDiv(cutter.input(read).splits(), cutter.input(read).maxRange());
+    // Each sender gives a piece up to four times the reach in neighbours.
+    long neighbours = 4L * WindowPieces.reach(window.calls()) * senders;
+    long pieceRows = Math.max(cutter.sizing().laneRows(), ROWS_PER_NEIGHBOUR * neighbours);
+    SortedMap<Integer, List<WindowPieces.Hot>> hot = new TreeMap<>();
+    byKey.forEach(
+        (key, samples) -> {
+          double rows = samples.stream().mapToDouble(Sample::weight).sum();
+          if (rows < Math.max(minHotRows(), share)) {
+            return;
+          }
+          int most = Math.clamp(samples.size() / SAMPLES_PER_PIECE, 1, MAX_PIECES);
+          int pieces = Math.clamp((long) rows / pieceRows, 1, most);
+          List<List<Literal>> bounds = RangeBounds.choose(samples, cutKeys, pieces);
+          if (!bounds.isEmpty()) {
+            hot.computeIfAbsent(bucket(key, buckets), _ -> new ArrayList<>())
+                .add(new WindowPieces.Hot(List.copyOf(key), bounds));
+          }
+        });
+    return hot;
+  }
+
+  private static int bucket(List<Literal> key, int buckets) {
+    int[] bucket = new int[1];
+    if (buckets > 1) {
+      Column[] columns =
+          key.stream().map(v -> Constants.column(v.type(), List.of(v))).toArray(Column[]::new);
+      KeyHash hash = KeyHash.routing(IntStream.range(0, columns.length).toArray());
+      KeyHash.toBuckets(hash.hash(new Batch(1, columns)), 1, buckets, bucket);
+    }
+    return bucket[0];
+  }
+
+  private Node inPieces(Node.Read bucket, List<WindowPieces.Hot> hot) {
+    WindowPieces pieces = WindowPieces.of(window, cutter.ids());
+    int hotPieces = hot.stream().mapToInt(WindowPieces.Hot::pieces).sum();
+    List<List<Literal>> numbers =
+        IntStream.rangeClosed(1, hotPieces)
+            .mapToObj(piece -> List.of(Literal.of(Type.INTEGER, piece)))
+            .toList();
+    Node.Read moved =
+        cutter.cut(
+            Flow.spread(new Node.CutWindow(bucket, pieces, hot)),
+            new Sink.Range(List.of(SortKey.ascending(pieces.piece())), numbers));
+    // Naming the buckets makes each a lane of its own.
+    return new Node.WindowPiece(only(moved, 0, hotPieces + 1), pieces, hotPieces);
+  }
+
+  private void addCold(List<Node> branches, Node.Read read, int from, int to) {
+    if (from < to) {
+      branches.add(Nodes.withInput(window, only(read, from, to)));
+    }
+  }
+
+  private Node.Read only(Node.Read read, int from, int to) {
+    return new Node.Read(
+        cutter.ids().fresh(), read.stage(), false, read.outputs(), new Node.Read.Buckets(from, to));
+  }
+}
