@@ -13,9 +13,9 @@ import dev.daybreak.storage.parquet.Footers;
 import dev.daybreak.storage.parquet.ParquetSource;
 import dev.daybreak.storage.parquet.ReadAhead;
 import dev.daybreak.storage.source.FileKind;
-import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.text.TextSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,14 @@ public final class Scanner {
     ScanRequest request = requestOf(scan, schema);
     ReadAhead readAhead = readAhead(job, request, pieces);
     return new ScanStream(
-        scan, request, pieces, task, format -> sourceOf(format, request, readAhead, task));
+        scan,
+        request,
+        pieces,
+        task,
+        format ->
+            format == TableFormat.PARQUET
+                ? new ParquetSource(request, readAhead, task)
+                : new TextSource(store, request, piecesIn(format, schema, pieces), task));
   }
 
   /** Starts to fetch the beginning of a scan that is about to be opened, and returns at once. */
@@ -60,18 +67,15 @@ public final class Scanner {
     shelves.values().removeIf(shelf -> shelf.leave(job));
   }
 
-  private RowSource sourceOf(
-      TableFormat format, ScanRequest request, ReadAhead readAhead, TaskContext task) {
-    return new ParquetSource(request, readAhead, task);
+  private static List<FilePiece> piecesIn(
+      TableFormat format, TableSchema schema, List<FilePiece> pieces) {
+    return pieces.stream()
+        .filter(piece -> FileKind.of(piece.file().url(), schema.format()).format() == format)
+        .toList();
   }
 
   private ReadAhead readAhead(String job, ScanRequest request, List<FilePiece> pieces) {
-    TableFormat declared = request.schema().format();
-    List<FilePiece> parquet =
-        pieces.stream()
-            .filter(
-                piece -> FileKind.of(piece.file().url(), declared).format() == TableFormat.PARQUET)
-            .toList();
+    List<FilePiece> parquet = piecesIn(TableFormat.PARQUET, request.schema(), pieces);
     ChunkShelf shelf = shelfOf(job, request.schema());
     return new ReadAhead(footers, shelf, request, parquet, pool.slotGuaranteeBytes());
   }

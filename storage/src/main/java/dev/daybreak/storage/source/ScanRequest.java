@@ -16,6 +16,8 @@ import java.util.Locale;
  */
 public record ScanRequest(
     TableSchema schema, List<Symbol> columns, List<Expr> filters, List<Symbol> outputs) {
+  public static final int MAX_COLUMNS = 10_000;
+
   /** The form in which column names are matched: without regard to case. */
   public static String keyOf(String name) {
     return name.toLowerCase(Locale.ROOT);

@@ -31,7 +31,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Pins tables. Thread-safe.
@@ -40,19 +39,20 @@ import java.util.stream.IntStream;
  * was pinned. Only what was read from a file is remembered, under its ETag.
  */
 public final class Tables {
-  public static final int MAX_COLUMNS = 10_000;
-
   /** Of a larger table, this many files are examined, evenly spaced from its first to its last. */
-  private static final int MAX_FOOTERS = 2_048;
+  private static final int MAX_EXAMINED = 2_048;
 
-  private static final int MAX_TEXT_SAMPLES = 256;
+  /** The text that types are inferred from is shared among the examined files. */
+  private static final int SAMPLED_TEXT_BYTES = 16 << 20;
+
+  private static final int MAX_SAMPLE_BYTES = 4 << 20;
 
   /** One pin keeps only so many reads going, so that a huge table does not hold up the rest. */
   private static final int READS_IN_FLIGHT = 48;
 
   private static final long CACHE_BYTES = 64 << 20;
 
-  private record SampleKey(PinnedFile file, FileKind kind) {}
+  private record SampleKey(PinnedFile file, FileKind kind, int bytes) {}
 
   private final ObjectStore store;
   private final Footers footers;
@@ -111,36 +111,29 @@ public final class Tables {
         files.stream().map(file -> FileKind.of(file.url(), spec.format())).toList();
     Survey survey = new Survey(files);
     ArrayDeque<CompletableFuture<Consumer<Survey>>> reading = new ArrayDeque<>();
-    IntStream chosen =
-        IntStream.concat(choose(kinds, true, MAX_FOOTERS), choose(kinds, false, MAX_TEXT_SAMPLES));
-    for (int position : chosen.sorted().toArray()) {
+    int count = Math.min(files.size(), MAX_EXAMINED);
+    int sampleBytes = Math.min(MAX_SAMPLE_BYTES, SAMPLED_TEXT_BYTES / Math.max(1, count));
+    for (int i = 0; i < count; i++) {
+      int position = (int) ((long) i * (files.size() - 1) / Math.max(1, count - 1));
       if (reading.size() == READS_IN_FLIGHT) {
         BackgroundReads.await(reading.removeFirst(), () -> {}).accept(survey);
       }
-      reading.addLast(examine(position, files.get(position), kinds.get(position)));
+      reading.addLast(examine(position, files.get(position), kinds.get(position), sampleBytes));
     }
     reading.forEach(read -> BackgroundReads.await(read, () -> {}).accept(survey));
     return survey;
   }
 
   private CompletableFuture<Consumer<Survey>> examine(
-      int position, PinnedFile file, FileKind kind) {
+      int position, PinnedFile file, FileKind kind, int sampleBytes) {
     if (kind.format() == TableFormat.PARQUET) {
       return footers.of(file).thenApply(footer -> survey -> survey.add(position, footer));
     }
     return samples
-        .get(new SampleKey(file, kind), () -> TextSample.take(store, file, kind))
+        .get(
+            new SampleKey(file, kind, sampleBytes),
+            () -> TextSample.take(store, file, kind, sampleBytes))
         .thenApply(sample -> survey -> survey.add(position, sample));
-  }
-
-  private static IntStream choose(List<FileKind> kinds, boolean parquet, int most) {
-    int[] all =
-        IntStream.range(0, kinds.size())
-            .filter(i -> (kinds.get(i).format() == TableFormat.PARQUET) == parquet)
-            .toArray();
-    return all.length <= most
-        ? IntStream.of(all)
-        : IntStream.range(0, most).map(i -> all[(int) ((long) i * (all.length - 1) / (most - 1))]);
   }
 
   private static List<Field> partitionColumns(Listing listing, TableSpec spec) {
@@ -196,11 +189,11 @@ public final class Tables {
       throw new JobException(
           ErrorCode.BAD_DATA, "The files at %s name no columns. Declare them.".formatted(url));
     }
-    if (columns.size() > MAX_COLUMNS) {
+    if (columns.size() > ScanRequest.MAX_COLUMNS) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
           "The table at %s has %,d columns, and the limit is %,d. Declare those that you need."
-              .formatted(url, columns.size(), MAX_COLUMNS));
+              .formatted(url, columns.size(), ScanRequest.MAX_COLUMNS));
     }
     Set<String> names = new HashSet<>();
     for (Field column : columns) {

@@ -31,7 +31,10 @@ public record TypeGuess(int candidates, int digits, int scale) {
   /** No value has been seen. */
   public static final TypeGuess NOTHING = new TypeGuess(ANY, 0, 0);
 
-  static final TypeGuess TEXT = new TypeGuess(0, 0, 0);
+  private static final TypeGuess TEXT = new TypeGuess(0, 0, 0);
+
+  /** For a JSON string, which may hold a date or a time, but never a number. */
+  static final TypeGuess QUOTED = new TypeGuess(DATE | TIMESTAMP | TIME, 0, 0);
 
   /** A double keeps every decimal number of this many digits. */
   static final int DOUBLE_DIGITS = 15;
@@ -73,15 +76,16 @@ public record TypeGuess(int candidates, int digits, int scale) {
     int scale = parts.end(2) - parts.start(2);
     boolean whole = plain && scale == 0;
     int candidates = plain ? DECIMAL : 0;
-    candidates |= whole && holds(Type.BIGINT, text) ? BIGINT : 0;
-    candidates |= fitsDouble(text, whole ? digits : 0) ? DOUBLE : 0;
+    boolean small = plain && digits + scale <= DOUBLE_DIGITS;
+    candidates |= whole && (small || holds(Type.BIGINT, text)) ? BIGINT : 0;
+    candidates |= small || fitsDouble(text, whole) ? DOUBLE : 0;
     return new TypeGuess(candidates, digits, scale);
   }
 
   /** Whether the nearest double, printed to as many digits as the text has, gives the text. */
-  private static boolean fitsDouble(String text, int wholeDigits) {
+  private static boolean fitsDouble(String text, boolean whole) {
     double nearest = Double.parseDouble(text);
-    if (Double.isInfinite(nearest) || (wholeDigits > 0 && Math.abs(nearest) >= 1L << 53)) {
+    if (Double.isInfinite(nearest) || (whole && Math.abs(nearest) >= 1L << 53)) {
       return false;
     }
     BigDecimal written = new BigDecimal(text).stripTrailingZeros();
@@ -101,6 +105,11 @@ public record TypeGuess(int candidates, int digits, int scale) {
         candidates & other.candidates,
         Math.max(digits, other.digits),
         Math.max(scale, other.scale));
+  }
+
+  /** Whether no further value can change the guess. */
+  boolean settled() {
+    return candidates == 0;
   }
 
   public boolean sawValue() {

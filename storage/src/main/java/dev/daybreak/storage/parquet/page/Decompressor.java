@@ -24,6 +24,8 @@ final class Decompressor {
     if (codec == CompressionCodec.UNCOMPRESSED || input.length() == 0) {
       return input;
     }
+    // A few bytes must not be able to ask for a large array.
+    MalformedException.require(size <= input.length() * greatestRatio(codec), DAMAGED);
     byte[] out = buffer.ensure(size);
     long made;
     try {
@@ -47,6 +49,16 @@ final class Decompressor {
     }
     MalformedException.require(made == size, DAMAGED);
     return new Bytes(out, 0, size);
+  }
+
+  /** What each format's longest match, in its shortest form, can expand to. */
+  private static long greatestRatio(CompressionCodec codec) {
+    return switch (codec) {
+      case SNAPPY -> 32;
+      case LZ4, LZ4_RAW -> 256;
+      case GZIP -> 1100;
+      case ZSTD, UNCOMPRESSED, BROTLI, LZO -> 1 << 16;
+    };
   }
 
   private static int snappy(Bytes input, byte[] out, int size) throws IOException {

@@ -1,0 +1,34 @@
+package dev.daybreak.storage.text;
+
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.TableFormat;
+
+/** The records that begin in one piece of a text file. */
+sealed interface Records permits CsvRecords, JsonRecords {
+  /** Says where each field of a file goes. */
+  interface Columns {
+    /** The column of the cells for this name, or -1 if it is not wanted. */
+    int columnOf(String name);
+
+    /** Hears that a JSON value is a string, and so no number or boolean, however it reads. */
+    default void sawString(int column) {}
+  }
+
+  /** Starts to fetch a piece, so that {@link #open} later finds its first bytes at hand. */
+  static TextWindow prefetch(TextFile file, FilePiece piece, int blockBytes) {
+    // The byte before a piece shows whether a record starts with the piece.
+    return file.open(Math.max(0, piece.offset() - 1), piece.offset() + piece.length(), blockBytes);
+  }
+
+  /** Takes over the window that {@link #prefetch} gave. */
+  static Records open(TextFile file, FilePiece piece, TextWindow window, Columns columns) {
+    long end = piece.offset() + piece.length();
+    long last = end >= file.file().size() ? Long.MAX_VALUE : end;
+    return file.kind().format() == TableFormat.CSV
+        ? new CsvRecords(file, piece.offset(), last, window, columns)
+        : new JsonRecords(file, piece.offset(), last, window, columns);
+  }
+
+  /** Reads the next records, and returns how many: 0 at the end of the piece. */
+  int read(Cells cells);
+}

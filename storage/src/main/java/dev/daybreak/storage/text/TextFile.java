@@ -1,0 +1,49 @@
+package dev.daybreak.storage.text;
+
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.storage.source.FileKind;
+import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.concurrent.Executor;
+
+/** A text file and the means to read it. Offsets in a gzipped file count unzipped bytes. */
+record TextFile(
+    ObjectStore store, PinnedFile file, FileKind kind, Executor reads, Runnable checkCancelled) {
+  static final int USUAL_BLOCK_BYTES = 1 << 20;
+
+  /** Counting lines reads the file again, which is worth it only so far in. */
+  private static final long MAX_COUNTED_BYTES = 1L << 30;
+
+  /** A window on the text from {@code start}, which for a gzipped file must be 0. */
+  TextWindow open(long start, long expectedEnd, int blockBytes) {
+    return new TextWindow(
+        new BlockStream(this, start, expectedEnd, blockBytes), kind.gzipped(), start);
+  }
+
+  /** The error for a problem in the record at this offset; {@code detail} may name a column. */
+  JobException located(MalformedException problem, long offset, String detail) {
+    String where = offset > MAX_COUNTED_BYTES ? "byte " + offset : "line " + lineAt(offset);
+    return problem.at(file.url() + ", " + where + detail);
+  }
+
+  private long lineAt(long offset) {
+    TextWindow text = open(0, offset, USUAL_BLOCK_BYTES);
+    long line = 1;
+    byte previous = 0;
+    try {
+      while (text.offset() < offset && text.fill(USUAL_BLOCK_BYTES)) {
+        int end = (int) Math.min(text.limit(), text.position() + offset - text.offset());
+        for (int at = text.position(); at < end; at++) {
+          byte next = text.bytes()[at];
+          line += next == '\r' || (next == '\n' && previous != '\r') ? 1 : 0;
+          previous = next;
+        }
+        text.moveTo(end);
+      }
+    } catch (MalformedException damagedGzip) {
+      return line;
+    }
+    return line;
+  }
+}

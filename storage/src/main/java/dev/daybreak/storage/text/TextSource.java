@@ -1,0 +1,118 @@
+package dev.daybreak.storage.text;
+
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.storage.source.BackgroundReads;
+import dev.daybreak.storage.source.FileKind;
+import dev.daybreak.storage.source.RowSource;
+import dev.daybreak.storage.source.ScanRequest;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of CSV and JSON Lines pieces, which must be opened in the order given here. */
+public final class TextSource implements RowSource {
+  private static final int MAX_PIECES_AHEAD = 32;
+  private static final int MIN_BLOCK_BYTES = 256 << 10;
+  private static final int MAX_BLOCK_BYTES = 4 << 20;
+
+  /** The blocks of the current piece, as many again for the next ones, and the window. */
+  private static final int BLOCKS_HELD = 3 * BlockStream.BLOCKS_AHEAD;
+
+  private record Started(TextFile file, TextWindow window, long heldBytes) {}
+
+  private final ObjectStore store;
+  private final ScanRequest request;
+  private final Iterator<FilePiece> unstarted;
+  private final TaskContext task;
+  private final Reservation memory;
+  private final int blockBytes;
+  private final Cells cells;
+  private final List<TextColumn> columns = new ArrayList<>();
+  private final Map<String, Integer> columnByKey = new HashMap<>();
+  private final ArrayDeque<Started> ahead = new ArrayDeque<>();
+  private long bytesAhead;
+  private @Nullable TextFile file;
+  private @Nullable Records records;
+
+  public TextSource(
+      ObjectStore store, ScanRequest request, List<FilePiece> pieces, TaskContext task) {
+    this.store = store;
+    this.request = request;
+    this.unstarted = pieces.iterator();
+    this.task = task;
+    blockBytes =
+        Math.clamp(
+            task.pool().slotGuaranteeBytes() / BLOCKS_HELD, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+    memory = task.newReservation();
+    memory.resize((long) BLOCKS_HELD * blockBytes);
+    cells = new Cells(request.columns().size(), request.columns().size());
+    boolean inferred = request.schema().origin() != TableSchema.Origin.DECLARED;
+    for (Symbol column : request.columns()) {
+      columnByKey.put(ScanRequest.keyOf(column.name()), columns.size());
+      columns.add(new TextColumn(column, inferred, cells.capacity));
+    }
+  }
+
+  @Override
+  public void open(FilePiece piece) {
+    startAhead();
+    Started next = ahead.removeFirst();
+    bytesAhead -= next.heldBytes;
+    startAhead();
+    cells.clear();
+    file = next.file;
+    records =
+        Records.open(
+            next.file,
+            piece,
+            next.window,
+            name -> {
+              request.checkKnown(name, piece.file().url());
+              return columnByKey.getOrDefault(ScanRequest.keyOf(name), -1);
+            });
+  }
+
+  private void startAhead() {
+    long budget = (long) BlockStream.BLOCKS_AHEAD * blockBytes;
+    while (unstarted.hasNext() && ahead.size() < MAX_PIECES_AHEAD && bytesAhead < budget) {
+      FilePiece piece = unstarted.next();
+      FileKind kind = FileKind.of(piece.file().url(), request.schema().format());
+      TextFile text =
+          new TextFile(store, piece.file(), kind, BackgroundReads.EXECUTOR, task::checkCancelled);
+      long held = Math.min(piece.length(), budget);
+      ahead.addLast(new Started(text, Records.prefetch(text, piece, blockBytes), held));
+      bytesAhead += held;
+    }
+  }
+
+  @Override
+  public int advance() {
+    return Objects.requireNonNull(records).read(cells);
+  }
+
+  @Override
+  public boolean allPass() {
+    return false;
+  }
+
+  @Override
+  public Column read(int column, int @Nullable [] rows, int count) {
+    return columns.get(column).read(Objects.requireNonNull(file), cells, column, rows, count);
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+}

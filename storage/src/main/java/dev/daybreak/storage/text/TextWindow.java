@@ -1,0 +1,127 @@
+package dev.daybreak.storage.text;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.storage.source.MalformedException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a text that is in memory: from a position, which only moves on, to a limit. */
+final class TextWindow {
+  private static final int FIRST_BYTES = 16 << 10;
+  private static final int USUAL_BYTES = 256 << 10;
+
+  private final BlockStream stored;
+  private @Nullable InputStream text;
+  private byte[] bytes = {};
+  private long firstOffset;
+  private int position;
+  private int limit;
+  private boolean ended;
+
+  TextWindow(BlockStream stored, boolean gzipped, long offset) {
+    this.stored = stored;
+    this.text = gzipped ? null : stored;
+    this.firstOffset = offset;
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  int position() {
+    return position;
+  }
+
+  int limit() {
+    return limit;
+  }
+
+  /** Whether the text ends at the limit. */
+  boolean ended() {
+    return ended;
+  }
+
+  boolean exhausted() {
+    return ended && position == limit;
+  }
+
+  /** The position as an offset in the text. */
+  long offset() {
+    return firstOffset + position;
+  }
+
+  /** How many bytes of text a stored byte has given so far. */
+  double expansion() {
+    return (double) Math.max(1, firstOffset + limit) / Math.max(1, stored.delivered());
+  }
+
+  void moveTo(int newPosition) {
+    position = newPosition;
+  }
+
+  /**
+   * Reads on, and returns false if nothing is left after the position. Bytes before the position
+   * are dropped, and the rest may move.
+   *
+   * @param maxRecordBytes fails if more than this is already waiting after the position
+   */
+  boolean fill(int maxRecordBytes) {
+    int kept = limit - position;
+    requireWithin(kept - 1, maxRecordBytes);
+    byte[] target = bytes;
+    if (bytes.length < USUAL_BYTES || kept > bytes.length / 2) {
+      target = new byte[Math.max(FIRST_BYTES, bytes.length * (bytes.length < USUAL_BYTES ? 4 : 2))];
+    }
+    System.arraycopy(bytes, position, target, 0, kept);
+    bytes = target;
+    firstOffset += position;
+    position = 0;
+    limit = kept;
+    try {
+      if (text == null) {
+        text = new GZIPInputStream(stored, FIRST_BYTES);
+      }
+      limit += text.readNBytes(bytes, kept, bytes.length - kept);
+    } catch (IOException e) {
+      throw new MalformedException("it is not a whole gzip file (%s)".formatted(e.getMessage()));
+    }
+    ended = limit < bytes.length;
+    return limit > 0;
+  }
+
+  static void requireWithin(int recordBytes, int maxRecordBytes) {
+    if (recordBytes > maxRecordBytes) {
+      throw new MalformedException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a record is longer than the limit of %d MiB. Look for a quote that is never closed"
+              .formatted(maxRecordBytes >> 20));
+    }
+  }
+
+  /** Fills the window at the start of a file, and steps over a byte-order mark. */
+  void begin() {
+    fill(0);
+    if (startsWith(0xEF, 0xBB, 0xBF)) {
+      position = 3;
+    } else if (startsWith(0xFF, 0xFE) || startsWith(0xFE, 0xFF) || holdsZeroAtStart()) {
+      throw new MalformedException("it is UTF-16, or not text at all. Save it as UTF-8");
+    } else if (startsWith(0x1F, 0x8B)) {
+      throw new MalformedException("it is gzipped, so its name must end in .gz");
+    }
+  }
+
+  private boolean holdsZeroAtStart() {
+    return limit >= 2 && (bytes[0] == 0 || bytes[1] == 0);
+  }
+
+  private boolean startsWith(int... prefix) {
+    for (int i = 0; i < prefix.length; i++) {
+      if (i >= limit || bytes[i] != (byte) prefix[i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.daybreak.storage.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.storage.Reading;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Wherever a text file is cut, each record is read once. */
+class SplitEdgeTest {
+  private static final List<String> PARTS = List.of("a", ",", "\"", "\n", "\r\n", "\",\"", "é");
+  private static final List<String> LINE_ENDS = List.of("\n", "\r\n", "\r");
+
+  @TempDir Path folder;
+
+  private static List<FilePiece> cutEvery(Reading reading, long step) {
+    PinnedFile file = reading.table().files().getFirst();
+    List<FilePiece> pieces = new ArrayList<>();
+    for (long offset = 0; offset < file.size(); offset += step) {
+      pieces.add(new FilePiece(file, offset, Math.min(step, file.size() - offset)));
+    }
+    return pieces;
+  }
+
+  private static String field(Random random) {
+    StringBuilder value = new StringBuilder();
+    for (int parts = random.nextInt(5); parts > 0; parts--) {
+      value.append(PARTS.get(random.nextInt(PARTS.size())));
+    }
+    String text = value.toString();
+    return text.matches("[aé]+") || (text.isEmpty() && random.nextBoolean())
+        ? text
+        : '"' + text.replace("\"", "\"\"") + '"';
+  }
+
+  @Test
+  void csvThatLooksLikeCsvInsideItsQuotes() throws IOException {
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      Field[] columns =
+          IntStream.range(0, 1 + seed % 3)
+              .mapToObj(i -> new Field("c" + i, Type.VARCHAR))
+              .toArray(Field[]::new);
+      List<String> lines = new ArrayList<>();
+      lines.add(String.join(",", List.of(columns).stream().map(Field::name).toList()));
+      for (int row = 0; row < 12; row++) {
+        lines.add(String.join(",", List.of(columns).stream().map(_ -> field(random)).toList()));
+      }
+      String lineEnd = LINE_ENDS.get(seed / 3 % 3);
+      Path file = Files.writeString(folder.resolve("t.csv"), String.join(lineEnd, lines) + lineEnd);
+      Reading reading = Reading.of(file, columns);
+      for (int step : new int[] {1, 7, 40, 10_000}) {
+        assertThat(reading.csv(cutEvery(reading, step)))
+            .as("seed %d, step %d", seed, step)
+            .isEqualTo(String.join("\n", lines) + "\n");
+      }
+    }
+  }
+
+  @Test
+  void aLargeFileWithLongStretchesInsideAndOutsideQuotes() throws IOException {
+    String plain = "1,plain text\n".repeat(250_000);
+    String quoted = "2,\"" + "3,looks like a record\n".repeat(80_000) + "\"\n";
+    String text = "id,note\n" + plain + quoted + plain + quoted;
+    Reading reading = Reading.of(Files.writeString(folder.resolve("t.csv"), text));
+    assertThat(reading.csv(cutEvery(reading, 700_001)).equals(text)).isTrue();
+  }
+
+  @Test
+  void aBadRecordFailsTheScanWhereverTheCutsFall() throws IOException {
+    // Seen from just before the short record, the only valid reading is to be inside quotes.
+    String head = "a,b\n" + "x,y\n".repeat(1 << 21);
+    String text = head + "p,q\nshort\nr,s\"\nt,u\n";
+    Reading reading = Reading.of(Files.writeString(folder.resolve("t.csv"), text));
+    for (int shift = -1; shift < 12; shift += 2) {
+      List<FilePiece> pieces = cutEvery(reading, head.length() + shift);
+      assertThatThrownBy(() -> reading.forEach(pieces, _ -> {}))
+          .isInstanceOf(JobException.class)
+          .hasMessageContainingAll("line " + ((1 << 21) + 3), "1 fields");
+    }
+  }
+
+  @Test
+  void jsonLines() throws IOException {
+    for (String lineEnd : LINE_ENDS) {
+      String text =
+          "\uFEFF{\"a\":\"x\\ny\"}\n\n {\"a\":\"é\"} \n{}\n{\"a\":\"z\"}".replace("\n", lineEnd);
+      Reading reading = Reading.of(Files.writeString(folder.resolve("t.jsonl"), text));
+      for (int step = 1; step < text.length(); step++) {
+        assertThat(reading.csv(cutEvery(reading, step))).isEqualTo("a\n\"x\ny\"\né\n\nz\n");
+      }
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package dev.daybreak.storage.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import dev.daybreak.storage.DuckFiles;
+import dev.daybreak.storage.Reading;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TextFilesTest {
+  @TempDir Path folder;
+
+  private Path file(String name, String text) throws IOException {
+    return Files.writeString(folder.resolve(name), text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t.csv", "t.csv.gz", "t.jsonl", "t.jsonl.gz"})
+  void readsWhatDuckDbWrote(String name) {
+    try (DuckFiles files = new DuckFiles(folder)) {
+      files.db.execute("CREATE TABLE t AS " + DuckFiles.everyType(20_000));
+      Path parquet = files.write("types.parquet", "FROM t", "FORMAT parquet");
+      Field[] declared = Reading.of(parquet).table().schema().columns().toArray(Field[]::new);
+      // DuckDB's JSON would hold a wide decimal as a double.
+      String rows = "SELECT * REPLACE (wide::VARCHAR AS wide, amount::VARCHAR AS amount) FROM t";
+      Path text = files.write(name, rows, name.contains("csv") ? "FORMAT csv" : "FORMAT json");
+      Reading reading = Reading.of(text, declared);
+      files.assertSame(reading.csv(), "FROM t");
+      Literal bound = Literal.of(Type.TINYINT, 100);
+      reading.where(Call.of(Function.GREATER, Type.BOOLEAN, reading.column("tiny"), bound));
+      files.assertSame(
+          reading.select("name", "id").csv(), "SELECT name, id FROM t WHERE tiny > 100");
+
+      Reading inferred =
+          Reading.of(text)
+              .select("id", "flag", "large", "precise", "day", "clock", "moment", "label");
+      files.assertSame(
+          inferred.csv(), "SELECT id, flag, large, precise, day, clock, moment, label FROM t");
+      assertThat(inferred.columns())
+          .contains(
+              "flag BOOLEAN",
+              "large BIGINT",
+              "precise DOUBLE",
+              "day DATE",
+              "clock TIME",
+              "moment TIMESTAMP");
+      assertThat(inferred.table().rows()).isBetween(15_000L, 25_000L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,name\n1,a b\n2,\n",
+        "\uFEFFid,name\r\n1,a b\r\n2,",
+        "id,name\r1,a b\r2,\r",
+        "\n \nid;name\n\n1;a b\n  \n2;\n\n",
+        "id\tname\n1\ta b\n2\t\n",
+        "id|name\n1|a b\n2|\n",
+        "\"id\", \"name\" \n\"1\", \"a b\"\n 2 ,\n"
+      })
+  void filesAsPeopleSaveThemGiveTheCleanResult(String text) throws IOException {
+    Reading reading = Reading.of(file("t.csv", text));
+    assertThat(reading.columns()).containsExactly("id BIGINT", "name VARCHAR");
+    assertThat(reading.csv()).isEqualTo("id,name\n1,a b\n2,\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1 -22 9223372036854775807, BIGINT",
+    "1 007, VARCHAR",
+    "+4412345 1, VARCHAR",
+    "1 12345678901234567890, 'DECIMAL(38,0)'",
+    "1.5 9007199254740993, 'DECIMAL(38,1)'",
+    "12345678901234567.89, 'DECIMAL(38,2)'",
+    "1 2.5 1e-7 0.30000000000000004 NaN, DOUBLE",
+    "1e999, VARCHAR",
+    "0x1F, VARCHAR",
+    "1_000, VARCHAR",
+    "TRUE false, BOOLEAN",
+    "t f, VARCHAR",
+    "2024-02-29, DATE",
+    "2023-02-29, VARCHAR",
+    "01/02/2024, VARCHAR",
+    "2024-02-29 2024-02-29T01:02:03, TIMESTAMP",
+    "2024-02-29T01:02:03.123456789, VARCHAR"
+  })
+  void anInferredTypeKeepsEveryValue(String values, String type) throws IOException {
+    Path file = file("t.csv", "v\n" + values.replace(' ', '\n'));
+    assertThat(Reading.of(file).columns()).containsExactly("v " + type);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7, 007",
+    "7, 7.5",
+    "7, n/a",
+    "0.5, 12345678901234567.5",
+    "2024-01-01, 2024-01-01 10:00:00"
+  })
+  void aValueAfterTheSampleIsNeverChanged(String usual, String late) throws IOException {
+    String filler = ("x".repeat(999) + "," + usual + "\n").repeat(5000);
+    Reading reading = Reading.of(file("t.csv", "pad,v\n" + filler + "x," + late + "\n"));
+    assertThatThrownBy(reading::csv)
+        .hasMessageContainingAll("t.csv, line 5002, column \"v\"", '"' + late + '"', "Declare");
+  }
+
+  static Stream<Arguments> badFiles() {
+    return Stream.of(
+        bad("t.csv", "Sales report\nid,name\n1,a\n2,b\n", "line 1", "title"),
+        bad("t.csv", "Sales report;;\nid;name;x\n1;a;2\n", "line 1", "title"),
+        bad("t.csv", "id,name\n1,\"a\nb\"\n2,b,c\n", "line 4", "3 fields, but the header has 2"),
+        bad("t.csv", "id,name\n1,\"a\n2,b\n", "line 2", "never closed"),
+        bad("t.csv", "id,name\n1,\"a \\\"b\\\" c\"\n", "line 2", "must be doubled"),
+        bad("t.csv", "id,ID\n1,2\n", "line 1", "twice"),
+        bad("t.csv", "id,name\n1," + "x".repeat(3 << 20) + "\n", "line 2", "limit of 2 MiB"),
+        bad("t.csv.gz", "id\n1\n", "line 1", "gzip"),
+        Arguments.of("t.csv", "id,name\n1,a\n".getBytes(UTF_16), "line 1", "UTF-8"),
+        Arguments.of(
+            "t.csv", "id,name\n1,é\n".getBytes(ISO_8859_1), "line 2, column \"name\"", "UTF-8"),
+        bad("t.jsonl", "{\"a\": 1}\n\n{\"a\": }\n", "line 3", "not valid JSON"),
+        bad("t.jsonl", "[{\"a\": 1}]\n", "line 1", "one whole JSON object"),
+        bad("t.jsonl", "{\"a\": 1}\n{\n\"a\": 1}\n", "line 2", "one whole JSON object"),
+        bad("t.jsonl", "{\"a\": 1} {\"a\": 2}\n", "line 1", "one whole JSON object"),
+        bad("t.jsonl", "{\"a\": 1, \"A\": 2}\n", "line 1", "twice"));
+  }
+
+  private static Arguments bad(String name, String text, String place, String cause) {
+    return Arguments.of(name, text.getBytes(UTF_8), place, cause);
+  }
+
+  @ParameterizedTest(name = "{0} {3}")
+  @MethodSource("badFiles")
+  void badFilesNameThePlaceAndTheCause(String name, byte[] bytes, String place, String cause)
+      throws IOException {
+    Path file = Files.write(folder.resolve(name), bytes);
+    assertThatThrownBy(() -> Reading.of(file).csv())
+        .isInstanceOf(JobException.class)
+        .hasMessageContainingAll(name + ", " + place, cause);
+  }
+
+  @Test
+  void aGzipFileThatIsCutShortFails() throws IOException {
+    try (DuckFiles files = new DuckFiles(folder)) {
+      Path file = files.write("t.csv.gz", "SELECT hash(i) h FROM range(50000) t(i)", "FORMAT csv");
+      byte[] whole = Files.readAllBytes(file);
+      Files.write(file, Arrays.copyOf(whole, whole.length - 100));
+      assertThatThrownBy(() -> Reading.of(file).csv())
+          .hasMessageContaining("not a whole gzip file");
+    }
+  }
+
+  @Test
+  void declaredTypesNameTheValueThatDoesNotFit() throws IOException {
+    Path file = file("t.csv", "n\n1\n3000000000\n");
+    assertThatThrownBy(() -> Reading.of(file, new Field("n", Type.INTEGER)).csv())
+        .hasMessageContainingAll("line 3, column \"n\"", "\"3000000000\" is not a INTEGER");
+    assertThatThrownBy(() -> Reading.of(file, new Field("m", Type.INTEGER)))
+        .hasMessageContaining("none of the declared columns");
+  }
+
+  @Test
+  void jsonKeysMayComeAndGoAndNest() throws IOException {
+    String text =
+        """
+        {"id": "12", "n": 1, "tags": ["a", {"b": null}]}
+        {"n": 2.5, "id": "\\u00e9\\n", "late": true, "tags": {}}
+        {}
+        """;
+    Reading reading = Reading.of(file("t.jsonl", text));
+    assertThat(reading.columns())
+        .containsExactly("id VARCHAR", "n DOUBLE", "tags VARCHAR", "late BOOLEAN");
+    assertThat(reading.csv())
+        .isEqualTo(
+            "id,n,tags,late\n12,1.0,\"[\"\"a\"\", {\"\"b\"\": null}]\",\n\"é\n\",2.5,{},true\n,,,\n");
+  }
+}
