@@ -61,6 +61,7 @@ public final class Leadership {
   private final RaftNode raft;
   private final long epoch;
   private final WitnessWriter writer;
+  private final Watchdog appending = new Watchdog();
 
   /** Holds inputs, and questions to answer after them. */
   private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
@@ -177,7 +178,9 @@ public final class Leadership {
 
   private void append(Batch batch) {
     try {
+      appending.expectWithin(Watchdog.PATIENCE);
       raft.append(batch);
+      appending.done();
     } catch (IOException | RuntimeException e) {
       resign("the log refused a batch: " + e.getMessage());
       return;
@@ -238,8 +241,12 @@ public final class Leadership {
     return epoch;
   }
 
-  Duration witnessStuckFor() {
-    return writer.stuckFor();
+  boolean isAppendOverdue() {
+    return appending.isOverdue();
+  }
+
+  boolean isTestimonyOverdue() {
+    return writer.isOverdue();
   }
 
   boolean isServing() {

@@ -7,16 +7,17 @@ import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.coordinator.witness.Generation;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Testifier;
+import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.scheduler.Policy;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +29,6 @@ public final class Supervisor implements AutoCloseable {
   private static final long CHECK_MILLIS = 100;
   private static final long RETRY_MILLIS = 1000;
   private static final int CHECKS_BETWEEN_LOOKS = 10;
-  private static final Duration STORE_PATIENCE = Duration.ofSeconds(6);
 
   private final Member self;
   private final RaftDisk disk;
@@ -41,13 +41,13 @@ public final class Supervisor implements AutoCloseable {
   /** The members in the configuration, until they have been put to the witness. */
   private @Nullable List<Member> configured;
 
-  /** A generation in which Raft has gone wrong. */
-  private int unsound;
-
   private long lastEpochLed;
   private volatile @Nullable RaftNode raft;
   private volatile @Nullable Leadership leadership;
-  private volatile int superseded;
+
+  /** The last generation that is known to be over, or in which Raft has gone wrong. */
+  private final AtomicInteger over = new AtomicInteger();
+
   private volatile long storeSeenNanos = System.nanoTime();
   private volatile @Nullable String trouble;
   private volatile boolean closed;
@@ -87,10 +87,7 @@ public final class Supervisor implements AutoCloseable {
     if (!disk.isEmpty() && witness.latest().isEmpty()) {
       throw witness.erased();
     }
-    Generation generation =
-        witness.join(
-            configured,
-            last -> last.generation().number() != unsound && disk.bearsOut(last, self.name()));
+    Generation generation = witness.join(configured, this::canStayIn);
     configured = null;
     Snapshot base = witness.base(generation);
     if (!generation.members().contains(self)) {
@@ -99,7 +96,13 @@ public final class Supervisor implements AutoCloseable {
     raft = new RaftNode(self, generation, base, disk, credentials, changed::release);
     storeSeenNanos = System.nanoTime();
     trouble = null;
-    LOG.info("Joined generation {}, with {} jobs in it.", generation.number(), base.jobs().size());
+    LOG.info("Joined generation {}.", generation.number());
+  }
+
+  private boolean canStayIn(Testimony last) {
+    // A coordinator that has been replaced must not disturb those that go on without it.
+    return !last.generation().members().contains(self)
+        || (last.generation().number() > over.get() && disk.bearsOut(last, self.name()));
   }
 
   private void supervise() {
@@ -131,9 +134,9 @@ public final class Supervisor implements AutoCloseable {
     Leadership current = leadership;
     Leadership.Stop stop = current == null ? null : current.stopped();
     if (stop != null && stop.standing() == Testifier.Standing.UNSOUND) {
-      unsound = generation;
+      over.accumulateAndGet(generation, Math::max);
     }
-    if (unsound == generation || superseded == generation || !node.isAlive()) {
+    if (over.get() >= generation || !node.isAlive()) {
       leave("generation " + generation + " is over for it");
       changed.release();
       return;
@@ -144,6 +147,8 @@ public final class Supervisor implements AutoCloseable {
     } else if (current != null && isCutOff(current)) {
       trouble = "The last leader could not use the state store. Check the store.";
       stopLeading("it cannot use the state store");
+    } else if (current != null && current.isAppendOverdue()) {
+      stopLeading("its log has stalled");
     }
     if (epoch > lastEpochLed) {
       lastEpochLed = epoch;
@@ -158,8 +163,8 @@ public final class Supervisor implements AutoCloseable {
   }
 
   private boolean isCutOff(Leadership current) {
-    return System.nanoTime() - storeSeenNanos > STORE_PATIENCE.toNanos()
-        || current.witnessStuckFor().compareTo(STORE_PATIENCE) > 0;
+    return System.nanoTime() - storeSeenNanos > Watchdog.PATIENCE.toNanos()
+        || current.isTestimonyOverdue();
   }
 
   private void stopLeading(String reason) {
@@ -186,8 +191,8 @@ public final class Supervisor implements AutoCloseable {
       RaftNode node = raft;
       if (node != null && (checks % CHECKS_BETWEEN_LOOKS == 0 || !hasLeader(node))) {
         try {
-          if (witness.isSuperseded(node.generation())) {
-            superseded = node.generation().number();
+          if (witness.isOver(node.generation())) {
+            over.accumulateAndGet(node.generation().number(), Math::max);
             changed.release();
           }
           storeSeenNanos = System.nanoTime();
@@ -238,7 +243,7 @@ public final class Supervisor implements AutoCloseable {
     closed = true;
     changed.release();
     try {
-      if (thread.isAlive() && !thread.join(STORE_PATIENCE)) {
+      if (thread.isAlive() && !thread.join(Watchdog.PATIENCE)) {
         thread.interrupt();
       }
     } catch (InterruptedException e) {

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +15,8 @@ import org.slf4j.LoggerFactory;
 final class WitnessWriter {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessWriter.class);
   private static final long RETRY_MILLIS = 100;
+
+  private static final Duration CHECKPOINT_PATIENCE = Duration.ofSeconds(60);
 
   /** How long a change that nothing waits for may stay unwitnessed. */
   private static final long LINGER_MILLIS = 200;
@@ -33,7 +34,7 @@ final class WitnessWriter {
   private final Semaphore urged = new Semaphore(1);
   private final AtomicBoolean behind = new AtomicBoolean();
   private volatile boolean stopped;
-  private volatile @Nullable Long busySinceNanos;
+  private final Watchdog watchdog = new Watchdog();
   private long prunedUpTo;
 
   WitnessWriter(Witness witness, Testifier testifier, Listener listener) {
@@ -55,20 +56,19 @@ final class WitnessWriter {
     urge();
   }
 
-  /** How long the present write has been failing or stalling. */
-  Duration stuckFor() {
-    Long since = busySinceNanos;
-    return since == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - since);
+  boolean isOverdue() {
+    return watchdog.isOverdue();
   }
 
   void run() throws InterruptedException {
     while (!stopped) {
       if (urged.tryAcquire(LINGER_MILLIS, TimeUnit.MILLISECONDS) || behind.get()) {
-        busySinceNanos = System.nanoTime();
+        watchdog.expectWithin(
+            testifier.isCheckpointDue() ? CHECKPOINT_PATIENCE : Watchdog.PATIENCE);
         while (!stopped && !write()) {
           Thread.sleep(RETRY_MILLIS);
         }
-        busySinceNanos = null;
+        watchdog.done();
       }
     }
   }

@@ -98,11 +98,14 @@ final class Admission {
         if (!dependents.contains(run)) {
           dependents.add(run);
         }
-      } else if (ending != null && ending.state() != JobState.SUCCEEDED) {
+      } else if (upstream != null && ending != null && ending.state() != JobState.SUCCEEDED) {
+        // A reason can quote a team's SQL or data.
+        String why =
+            upstream.team().equals(run.logged().team()) ? ending.reason() : "ask its team why.";
         run.fail(
             ErrorCode.UPSTREAM_FAILED,
             "Job %s, which this one comes after, ended as %s: %s"
-                .formatted(id, ending.state(), ending.reason()));
+                .formatted(id, ending.state(), why));
         wake.accept(run);
         return;
       }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Reports {
   private static final int MAX_REASON_LENGTH = 4000;
 
+  private static final int MAX_PROFILE_BYTES = 256 << 10;
+
   private final JobLog log;
   private final Map<String, JobRun> runs;
   private final Admission admission;
@@ -132,6 +134,10 @@ public final class Reports {
 
   Ending ending(JobRun run, JobState state, @Nullable ErrorCode code, @Nullable String reason) {
     JobStatus status = status(run.logged());
+    Blob profile = Blob.of(profile(run));
+    if (profile.size() > MAX_PROFILE_BYTES) {
+      profile = Blob.of(new JobProfile("The plan was too large to keep.", List.of(), run.redone()));
+    }
     return new Ending(
         state,
         code,
@@ -142,7 +148,7 @@ public final class Reports {
         status.splits(),
         state == JobState.SUCCEEDED ? status.splits() : status.splitsDone(),
         status.slotS(),
-        Blob.of(profile(run)));
+        profile);
   }
 
   private JobProfile profile(JobRun run) {

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -20,6 +22,7 @@ import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -30,6 +33,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps this member's copy of the job log, and its snapshots. */
 final class LogMachine extends BaseStateMachine {
@@ -42,6 +46,7 @@ final class LogMachine extends BaseStateMachine {
   private final Generation generation;
   private final Runnable onRoleChange;
   private JobLog log;
+  private @Nullable FutureTask<SingleFileSnapshotInfo> writing;
   private volatile Settings settings;
 
   LogMachine(Generation generation, Snapshot base, Runnable onRoleChange) {
@@ -104,9 +109,30 @@ final class LogMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(current ? APPLIED : Message.EMPTY);
   }
 
+  /**
+   * Ratis applies nothing during this call, and a month of history takes a while to write. So the
+   * file is written aside, and Ratis, which keeps asking, hears of it once it is durable.
+   */
   @Override
   public long takeSnapshot() throws IOException {
-    Applied all = since(0);
+    if (writing == null) {
+      Applied all = since(0);
+      writing = new FutureTask<>(() -> write(all));
+      Thread.ofPlatform().name("snapshot").daemon().start(writing);
+    }
+    FutureTask<SingleFileSnapshotInfo> written = writing;
+    if (!written.isDone()) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    writing = null;
+    if (written.state() != Future.State.SUCCESS) {
+      throw new IOException("Cannot write a snapshot", written.exceptionNow());
+    }
+    // A newer one may have come from the leader meanwhile.
+    return snapshots.updateLatestSnapshot(written.resultNow()).getIndex();
+  }
+
+  private SingleFileSnapshotInfo write(Applied all) throws IOException {
     File file = snapshots.getSnapshotFile(all.entry().getTerm(), all.entry().getIndex());
     try (var out = new AtomicFileOutputStream(file)) {
       out.write(Stored.encode(all.changes()));
@@ -116,8 +142,7 @@ final class LogMachine extends BaseStateMachine {
       folder.force(true);
     }
     var info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
-    snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(info, all.entry()));
-    return all.entry().getIndex();
+    return new SingleFileSnapshotInfo(info, all.entry());
   }
 
   @Override

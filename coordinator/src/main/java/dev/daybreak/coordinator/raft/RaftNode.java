@@ -88,7 +88,7 @@ public final class RaftNode implements AutoCloseable {
       division = server.getDivision(group);
     } catch (IOException | RuntimeException e) {
       server.close();
-      throw e;
+      throw new IOException("Raft did not start on port %d: %s".formatted(self.raftPort(), e), e);
     }
   }
 

@@ -15,6 +15,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class RatisSettings {
   static final long SNAPSHOT_EVERY_ENTRIES = 1024;
   private static final String PEER_SERVICE = "ratis.grpc.RaftServerProtocolService";
+
+  static {
+    // Otherwise a port that is taken ends the process with no word of the cause.
+    ExitUtils.disableSystemExit();
+  }
 
   private RatisSettings() {}
 
@@ -43,7 +49,6 @@ final class RatisSettings {
 
     // Logging the commit index would cost a second sync for each batch.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(p, false);
-    RaftServerConfigKeys.Log.Appender.setWaitTimeMin(p, TimeDuration.ZERO);
 
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(p, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(p, SNAPSHOT_EVERY_ENTRIES);

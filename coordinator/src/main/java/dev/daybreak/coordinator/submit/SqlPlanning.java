@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Planning with the real SQL compiler, tables and stager. */
 public final class SqlPlanning implements Planning {
@@ -37,7 +38,9 @@ public final class SqlPlanning implements Planning {
   public Query compile(Submission job, Instant at) {
 
     Map<String, PinnedTable> pinned = new TreeMap<>();
-    job.tables().forEach((name, table) -> pinned.put(name, pin(table)));
+    Map<String, CompletableFuture<PinnedTable>> pinning = new TreeMap<>();
+    job.tables().forEach((name, table) -> pinning.put(name, Aside.start(() -> pin(table))));
+    pinning.forEach((name, table) -> pinned.put(name, Aside.join(table)));
     var environment = new Environment(at, ZoneOffset.UTC, job.parameters());
     return plan(job.sql(), pinned, OutputFormat.of(job.output()), environment);
   }
@@ -47,7 +50,7 @@ public final class SqlPlanning implements Planning {
     return pinner.pin(table.toSpec(SqlCompiler::type), url -> !guard.check(url).isEmpty());
   }
 
-  static Query plan(
+  private static Query plan(
       String sql, Map<String, PinnedTable> pinned, OutputFormat format, Environment environment) {
     Map<String, TableSchema> schemas = new TreeMap<>();
     pinned.forEach((name, table) -> schemas.put(name, table.schema()));

@@ -16,6 +16,7 @@ import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -73,11 +73,7 @@ public final class Submitter {
       var _ = mine.completeAsync(() -> take(leader, team, request, fingerprint), Runnable::run);
       underWay.remove(thisTry);
     }
-    try {
-      return requireNonNullElse(earlier, mine).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    return Aside.join(requireNonNullElse(earlier, mine));
   }
 
   private String take(Leadership leader, String team, Submission request, String fingerprint) {
@@ -127,6 +123,11 @@ public final class Submitter {
     Map<String, TableDefinition> tables =
         tablesUsed(leader, team, request.sql(), request.tables(), request.parameters());
     Submission submission = settled(request, team, tables, output);
+    require(
+        Api.JSON.writeValueAsBytes(submission).length <= 2 * Api.MAX_REQUEST_BYTES,
+        "With its named tables written out, the job is over 2 MiB. Use fewer tables.");
+    CompletableFuture<Query> planned =
+        request.after().isEmpty() ? Aside.start(() -> planning.compile(submission, now)) : null;
     String replaces = store.head(output).map(ObjectInfo::etag).orElse(null);
     if (replaces != null && !request.overwrite()) {
       throw new JobException(
@@ -135,10 +136,10 @@ public final class Submitter {
               .formatted(request.output()));
     }
     var submitted = new Change.Submitted(job, submission, fingerprint, replaces, now);
-    if (!request.after().isEmpty()) {
+    if (planned == null) {
       return new Change[] {submitted};
     }
-    Blob query = errands.keep(job, planning.compile(submission, now));
+    Blob query = errands.keep(job, Aside.join(planned));
     return new Change[] {submitted, new Change.Pinned(job, query)};
   }
 

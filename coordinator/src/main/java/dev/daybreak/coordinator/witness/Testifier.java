@@ -59,10 +59,7 @@ public final class Testifier {
       if (last.epoch() > epoch) {
         return Standing.DEPOSED;
       }
-      boolean checkpoint =
-          last.writer().equals(writer)
-              && last.number() - last.checkpoint()
-                  >= Math.max(MIN_BETWEEN_CHECKPOINTS, jobsAtCheckpoint / 8);
+      boolean checkpoint = isCheckpointDue();
       Evidence evidence = source.since(checkpoint ? 0 : last.position().version());
       Position position = evidence.changes().position();
       if (position.isBefore(last.position())
@@ -88,6 +85,14 @@ public final class Testifier {
         return Standing.LEADING;
       }
     }
+  }
+
+  /** Whether the next testimony will hold the whole job log. A leader's first never does. */
+  public boolean isCheckpointDue() {
+    return last != null
+        && last.writer().equals(writer)
+        && last.number() - last.checkpoint()
+            >= Math.max(MIN_BETWEEN_CHECKPOINTS, jobsAtCheckpoint / 8);
   }
 
   /** The last testimony that this has seen. */

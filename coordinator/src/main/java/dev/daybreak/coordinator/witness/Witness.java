@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the witness. Calls block, and fail with {@link StoreException}. */
 public final class Witness {
+  private static final String OVER = ".over";
+
   private final ObjectStore store;
   private final String testimonies;
   private final String bases;
@@ -51,8 +53,14 @@ public final class Witness {
   public Generation join(@Nullable List<Member> members, Predicate<Testimony> trusted) {
     Testimony last = latest().orElse(null);
     UUID writer = UUID.randomUUID();
+    int condemned = 0;
     while (last == null
         || !(last.writer().equals(writer) || (sameMembers(last, members) && trusted.test(last)))) {
+      if (last != null && last.generation().number() != condemned) {
+        // A busy leader would win every race for the next number, so it is first told to stop.
+        condemned = last.generation().number();
+        store.put(bases + nameOf(condemned) + OVER, new byte[0], Condition.ALWAYS);
+      }
       last = append(founding(last, writer, members));
     }
     return last.generation();
@@ -77,7 +85,7 @@ public final class Witness {
         number, next, writer, next.epoch(0), Map.of(), last.position(), last.checkpoint(), null);
   }
 
-  /** The job log that a generation starts from. Having it read announces the generation. */
+  /** The job log that a generation starts from. */
   public Snapshot base(Generation generation) {
     String url = bases + nameOf(generation.number());
     Optional<ObjectContent> saved = store.get(url);
@@ -102,8 +110,10 @@ public final class Witness {
     return base;
   }
 
-  public boolean isSuperseded(Generation generation) {
-    return numbersIn(bases).stream().anyMatch(number -> number > generation.number());
+  /** Whether a later generation has begun, or some member wants one to. */
+  public boolean isOver(Generation generation) {
+    String own = nameOf(generation.number());
+    return namesIn(bases).anyMatch(name -> name.compareTo(own) > 0);
   }
 
   /** Offers the next testimony, and returns it, or else a later one than its predecessor. */
@@ -131,11 +141,10 @@ public final class Witness {
         store.delete(urlOf(number));
       }
     }
-    for (long number : numbersIn(bases)) {
-      if (number < last.generation().number()) {
-        store.delete(bases + nameOf(number));
-      }
-    }
+    String current = nameOf(last.generation().number());
+    namesIn(bases)
+        .filter(name -> name.compareTo(current) < 0)
+        .forEach(name -> store.delete(bases + name));
   }
 
   /** The failure of finding no records where some must be. */
@@ -155,11 +164,14 @@ public final class Witness {
   }
 
   private List<Long> numbersIn(String folder) {
+    return namesIn(folder).map(Long::valueOf).toList();
+  }
+
+  /** In order, without the hidden files of writes that are under way. */
+  private Stream<String> namesIn(String folder) {
     return store.list(folder, Integer.MAX_VALUE).stream()
         .map(object -> object.url().substring(object.url().lastIndexOf('/') + 1))
-        .filter(name -> name.chars().allMatch(Character::isDigit) && !name.isEmpty())
-        .map(Long::valueOf)
-        .toList();
+        .filter(name -> name.matches("\\d+(\\.over)?"));
   }
 
   private String urlOf(long number) {

@@ -78,7 +78,7 @@ class WitnessTest {
   void aNewGenerationShutsOutEveryLeaderOfTheOld() {
     Leader old = elect(900, new JobLog());
     assertThat(teamsInANewGeneration()).isEmpty();
-    assertThat(witness.isSuperseded(generation)).isTrue();
+    assertThat(witness.isOver(generation)).isTrue();
     assertThat(old.weigh("late")).isEqualTo(Testifier.Standing.DEPOSED);
   }
 
@@ -105,6 +105,23 @@ class WitnessTest {
     assertThat(store.list(state.toString(), 1000)).hasSizeLessThan(20);
     assertThat(sleeper.weigh("late")).isEqualTo(Testifier.Standing.DEPOSED);
     assertThat(teamsInANewGeneration()).hasSize(510).doesNotContain("late");
+  }
+
+  @Test
+  void aLeaderThatWinsEveryRaceIsToldToStop() {
+    Leader busy = elect(1, new JobLog());
+    ObjectStore outrun =
+        FaultyStore.of(
+            store,
+            (method, _, real) -> {
+              if (method.equals("put") && !witness.isOver(generation)) {
+                busy.weigh("kept");
+              }
+              return real.get();
+            });
+    Generation next = new Witness(outrun, state.toString()).join(MEMBERS, _ -> false);
+    assertThat(witness.isOver(next)).isFalse();
+    assertThat(witness.base(next).settings().weights()).containsOnlyKeys("kept");
   }
 
   @Test

@@ -1,0 +1,99 @@
+package dev.daybreak.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.PoolEvent;
+import dev.daybreak.api.SlotSeconds;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.Token;
+import dev.daybreak.coordinator.witness.Mark;
+import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Testimony;
+import dev.daybreak.plan.table.TableFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What an earlier version stored must still be read, or be refused in plain words. */
+class StoredTest {
+  private static final Path SAMPLES = Path.of("src/test/resources/stored-v1");
+  private static final Instant AT = Instant.parse("2030-01-01T00:00:00Z");
+
+  /** One change of every kind. */
+  private static Batch batch() {
+    var table = new TableDefinition("s3://b/t", TableFormat.CSV, Map.of("k", "INT"), Map.of());
+    var job =
+        new Submission(
+            "SELECT $p",
+            Map.of("t", table),
+            Map.of("p", "1"),
+            "s3://b/o.csv",
+            true,
+            "a",
+            "n",
+            "k",
+            AT,
+            List.of());
+    var blob = new Blob("digest", null);
+    var ending = new Ending(JobState.SUCCEEDED, null, null, AT, 2, 2, SlotSeconds.NONE, blob);
+    var event = new PoolEvent(AT, PoolEvent.Kind.WORKER_LOST, "w", "text");
+    return new Batch(
+        7,
+        List.of(
+            new Change.Forgotten(0),
+            new Change.Submitted("j", job, "print", "etag", AT),
+            new Change.Pinned("j", blob),
+            new Change.Stepped("j", 0, blob, AT),
+            new Change.UploadOpened("j", 0, "first"),
+            new Change.UploadDropped("j", 0, true),
+            new Change.UploadOpened("j", 1, "second"),
+            new Change.CommitDecided("j", 1, List.of("part")),
+            new Change.Ended("j", ending),
+            new Change.Cleaned("j"),
+            new Change.WeightSet("a", 2),
+            new Change.TokenIssued("digest", new Token("id", "a", AT, null)),
+            new Change.TokenRevoked("other"),
+            new Change.TableSet("a", "t", table),
+            new Change.DrainSet("w", true),
+            new Change.Tallied(new Tally(SlotSeconds.NONE, List.of(event))),
+            new Change.Barrier()));
+  }
+
+  private static byte[] sample(String name) throws IOException {
+    return Files.readAllBytes(SAMPLES.resolve(name));
+  }
+
+  @Test
+  void aSavedEntryAndTestimonyStillMeanTheSame() throws IOException {
+    var log = new JobLog();
+    assertThat(log.apply(batch())).containsOnly(Verdict.ACCEPTED);
+    assertThat(Stored.decode(sample("batch"), Batch.class)).isEqualTo(batch());
+    Testimony testimony = Stored.decode(sample("testimony"), Testimony.class);
+    assertThat(testimony.changes().decode(Snapshot.class)).isEqualTo(log.since(0));
+    assertThat(testimony.marks()).containsEntry("c", new Mark(3, 4));
+    assertThat(testimony.generation().members()).containsExactly(new Member("c", "host", 1, 2, 3));
+  }
+
+  @Test
+  void aLaterFormatIsRefusedByName() throws IOException {
+    byte[] bytes = sample("batch");
+    bytes[0]++;
+    assertThatThrownBy(() -> Stored.decode(bytes, Batch.class)).hasMessageContaining("format 2");
+  }
+
+  @Test
+  void aFlippedBitIsNoticed() throws IOException {
+    byte[] bytes = sample("batch");
+    bytes[bytes.length / 2] ^= 1;
+    assertThatThrownBy(() -> Stored.decode(bytes, Batch.class))
+        .isInstanceOf(UncheckedIOException.class);
+  }
+}
