@@ -26,7 +26,8 @@ import java.util.TreeMap;
 
 /** The state of one step: what is known of earlier stages, and the new ones cut so far. */
 public final class Cutter {
-  private static final int MIN_BUCKETS = 16;
+  private static final int MAX_STAGES = 2000;
+ private static final int MIN_BUCKETS = 16;
   private static final int MAX_BUCKETS = 1 << 14;
 
   /** So that a hot bucket can be read by this many consumers. */
@@ -158,6 +159,9 @@ public final class Cutter {
     Nodes.find(node, Node.Scan.class)
         .forEach(scan -> tables.put(scan.table(), estimator.table(scan).schema()));
     Program program = new Program(node, sink, tables);
+    if (nextStage == MAX_STAGES) {
+      throw new JobException(ErrorCode.LIMIT_EXCEEDED, "The query needs more than %d stages. Split it into several jobs.".formatted(MAX_STAGES));
+    }
     int id = nextStage++;
     // Runs hold narrowed columns, about half their size in memory.
     stages.add(

@@ -90,7 +90,7 @@ final class JoinStaging {
     }
     List<Integer> largeKeys = large.hashedAmong(join.leftKeys());
     List<Integer> smallKeys = small.hashedAmong(join.rightKeys());
-    if (!largeKeys.isEmpty() && largeKeys.equals(smallKeys)) {
+    if (spreadAlike(join, large, small)) {
       return byBucket(join, large, small);
     }
     if (small.stored() == null && !staysInPlace(join, small)) {
@@ -114,6 +114,13 @@ final class JoinStaging {
         join,
         storeRight(Joins.flipped(join), large, keys),
         smallKeys.isEmpty() ? storeRight(join, small, keys) : small.node());
+  }
+
+  /** Whether each key of one side's hash is joined to the key in the same place of the other's. */
+  private static boolean spreadAlike(Node.Join join, Flow left, Flow right) {
+    int keys = left.hashedOn().size();
+    return keys > 0 && keys == right.hashedOn().size()
+        && IntStream.range(0, keys).allMatch(i -> join.keys().stream().anyMatch(key -> left.hashedOn().get(i).contains(key.left()) && right.hashedOn().get(i).contains(key.right())));
   }
 
   /** Whether the right side is already spread by its keys, and too large to be worth copying. */
