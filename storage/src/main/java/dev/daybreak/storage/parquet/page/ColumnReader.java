@@ -23,6 +23,7 @@ public final class ColumnReader {
   private final FileColumn column;
   private final PlainDecoder plain;
   private final Gatherer lookup = new Gatherer();
+  private final LongColumn numbers = new LongColumn(new long[MAX_ROWS], null);
   private final int[] scratch = new int[MAX_ROWS];
   private final int[] positions = new int[MAX_ROWS];
   private final int[] pickedCodes = new int[MAX_ROWS];
@@ -148,24 +149,49 @@ public final class ColumnReader {
       return plain.read(consumed, at, count);
     }
     codes.read(scratch, consumed);
-    int[] picked = scratch;
-    if (at != null) {
-      picked = pickedCodes;
-      for (int i = 0; i < count; i++) {
-        picked[i] = scratch[at[i]];
-      }
-    }
     PageDictionary dictionary = Objects.requireNonNull(pages).dictionary();
-    int last = dictionary.size() - 1;
-    int signs = 0;
-    for (int i = 0; i < count; i++) {
-      signs |= picked[i] | (last - picked[i]);
+    MalformedException.require(
+        allBelow(scratch, consumed, dictionary.size()), "a value is not in its dictionary");
+    if (dictionary.values() instanceof LongColumn(var entries, var _)) {
+      if (at == null) {
+        lookUp(entries, scratch, count, numbers.values());
+      } else {
+        lookUp(entries, scratch, at, count, numbers.values());
+      }
+      return numbers;
     }
-    MalformedException.require(signs >= 0, "a value is not in its dictionary");
+    int[] picked = at == null ? scratch : pick(scratch, at, count, pickedCodes);
     Dictionary strings = dictionary.strings();
     return strings == null
         ? lookup.gather(dictionary.values(), picked, count)
         : new DictionaryColumn(strings, picked, null);
+  }
+
+  private static boolean allBelow(int[] codes, int count, int size) {
+    int signs = 0;
+    for (int i = 0; i < count; i++) {
+      signs |= codes[i] | (size - 1 - codes[i]);
+    }
+    return signs >= 0;
+  }
+
+  private static void lookUp(long[] entries, int[] codes, int count, long[] out) {
+    for (int i = 0; i < count; i++) {
+      out[i] = entries[codes[i]];
+    }
+  }
+
+  private static void lookUp(long[] entries, int[] codes, int[] at, int count, long[] out) {
+    for (int i = 0; i < count; i++) {
+      out[i] = entries[codes[at[i]]];
+    }
+  }
+
+  private static int[] pick(int[] codes, int[] at, int count, int[] out) {
+    for (int i = 0; i < count; i++) {
+      out[i] = codes[at[i]];
+    }
+    return out;
   }
 
   private Column withNulls(Column values, int count) {

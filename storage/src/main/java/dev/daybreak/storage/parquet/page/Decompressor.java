@@ -11,11 +11,10 @@ import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.CompressionCodec;
-import org.xerial.snappy.Snappy;
 
 /** The codecs of Parquet pages. */
 final class Decompressor {
-  private static final String DAMAGED = "a page does not decompress to its stated size";
+  static final String DAMAGED = "a page does not decompress to its stated size";
   private static final int HADOOP_FRAME_HEADER = 8;
 
   private Decompressor() {}
@@ -31,7 +30,7 @@ final class Decompressor {
     try {
       made =
           switch (codec) {
-            case SNAPPY -> snappy(input, out, size);
+            case SNAPPY -> SnappyDecoder.decompress(input, out, size);
             case ZSTD ->
                 Zstd.decompressByteArray(
                     out, 0, size, input.array(), input.start(), input.length());
@@ -59,13 +58,6 @@ final class Decompressor {
       case GZIP -> 1100;
       case ZSTD, UNCOMPRESSED, BROTLI, LZO -> 1 << 16;
     };
-  }
-
-  private static int snappy(Bytes input, byte[] out, int size) throws IOException {
-    // The native code writes as many bytes as the input says, whatever room there is.
-    int claimed = Snappy.uncompressedLength(input.array(), input.start(), input.length());
-    MalformedException.require(claimed == size, DAMAGED);
-    return Snappy.uncompress(input.array(), input.start(), input.length(), out, 0);
   }
 
   private static int gzip(Bytes input, byte[] out, int size) throws IOException {

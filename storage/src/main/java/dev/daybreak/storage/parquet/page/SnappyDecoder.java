@@ -1,0 +1,144 @@
+package dev.daybreak.storage.parquet.page;
+
+import static dev.daybreak.storage.source.LittleEndian.getInt;
+import static dev.daybreak.storage.source.LittleEndian.getLong;
+import static dev.daybreak.storage.source.LittleEndian.putLong;
+import static dev.daybreak.storage.source.MalformedException.require;
+
+/**
+ * Decompresses snappy, about twice as fast as the libraries do on columns.
+ *
+ * <p>A compressed column is a long series of a literal of a few bytes and then a copy of a few
+ * bytes. The fast loop takes such a pair at each turn, with no branch that depends on the data.
+ */
+final class SnappyDecoder {
+  private static final int LITERAL = 0;
+  private static final int COPY_1 = 1;
+  private static final int COPY_2 = 2;
+
+  /** The fast loop moves this many bytes for each element, whatever its length. */
+  private static final int STRIDE = 16;
+
+  /** The fast loop returns this often, so that it is compiled as a whole method. */
+  private static final int BURST_BYTES = 8 << 10;
+
+  private static final int LONGEST_INLINE_LITERAL = 60;
+  private static final int TOO_LONG = 0xFF;
+
+  /** By tag: a copy's length, and above it the bits of the offset that the tag holds. */
+  private static final int[] COPIES = new int[256];
+
+  static {
+    for (int tag = 0; tag < COPIES.length; tag++) {
+      COPIES[tag] =
+          switch (tag & 3) {
+            case COPY_1 -> ((tag >>> 2 & 7) + 4) | ((tag >>> 5) << 16);
+            case COPY_2 -> (tag >>> 2) + 1;
+            default -> TOO_LONG;
+          };
+    }
+  }
+
+  private final byte[] in;
+  private final int inEnd;
+  private final byte[] out;
+  private final int outEnd;
+  private int read;
+  private int written;
+
+  private SnappyDecoder(Bytes elements, byte[] out, int size) {
+    this.in = elements.array();
+    this.read = elements.start();
+    this.inEnd = elements.end();
+    this.out = out;
+    this.outEnd = size;
+  }
+
+  /** Writes at most {@code size} bytes, and returns how many. */
+  static int decompress(Bytes input, byte[] out, int size) {
+    ByteCursor header = new ByteCursor(input);
+    require(header.varint() == size, Decompressor.DAMAGED);
+    SnappyDecoder decoder = new SnappyDecoder(header.rest(), out, size);
+    while (decoder.read < decoder.inEnd) {
+      decoder.takeShortElements();
+      decoder.takeAnyElement();
+    }
+    return decoder.written;
+  }
+
+  /** Stops before an element that is long, overlaps its own output, or is near either end. */
+  private void takeShortElements() {
+    byte[] source = in;
+    byte[] target = out;
+    int from = read;
+    int to = written;
+    int fromLimit = Math.min(inEnd - 2 * STRIDE, from + BURST_BYTES);
+    int toLimit = outEnd - 2 * STRIDE;
+    while (from < fromLimit && to < toLimit) {
+      int tag = source[from];
+      // All ones if this is a literal of at most 16 bytes. If not, the bytes moved are overwritten.
+      int isLiteral = ((tag & 0xC3) - 1) >> 31;
+      int literalLength = ((tag >>> 2) + 1) & isLiteral;
+      putLong(target, to, getLong(source, from + 1));
+      putLong(target, to + Long.BYTES, getLong(source, from + 1 + Long.BYTES));
+      to += literalLength;
+      from += literalLength - isLiteral;
+
+      int word = getInt(source, from);
+      int copy = COPIES[word & 0xFF];
+      int length = copy & 0xFF;
+      int offsetBytes = word & 3;
+      int offset = (copy >>> 8) | ((word >>> 8) & ((1 << (offsetBytes << 3)) - 1));
+      if (length > STRIDE || length > offset || offset > to) {
+        break;
+      }
+      long first = getLong(target, to - offset);
+      long second = getLong(target, to - offset + Long.BYTES);
+      putLong(target, to, first);
+      putLong(target, to + Long.BYTES, second);
+      to += length;
+      from += 1 + offsetBytes;
+    }
+    read = from;
+    written = to;
+  }
+
+  private void takeAnyElement() {
+    int tag = in[read++] & 0xFF;
+    int length = (tag >>> 2) + 1;
+    switch (tag & 3) {
+      case LITERAL ->
+          literal(
+              length <= LONGEST_INLINE_LITERAL
+                  ? length
+                  : 1 + number(length - LONGEST_INLINE_LITERAL));
+      case COPY_1 -> copy(COPIES[tag] & 0xFF, (COPIES[tag] >>> 8) | number(1));
+      case COPY_2 -> copy(length, number(2));
+      default -> copy(length, number(4));
+    }
+  }
+
+  private long number(int bytes) {
+    require(bytes <= inEnd - read, Decompressor.DAMAGED);
+    read += bytes;
+    return getLong(in, read - bytes) & ((1L << bytes * Byte.SIZE) - 1);
+  }
+
+  private void literal(long length) {
+    require(length <= inEnd - read && length <= outEnd - written, Decompressor.DAMAGED);
+    System.arraycopy(in, read, out, written, (int) length);
+    read += (int) length;
+    written += (int) length;
+  }
+
+  /** A copy longer than its offset repeats a pattern, of which each step doubles what is there. */
+  private void copy(int length, long offset) {
+    require(offset > 0 && offset <= written && length <= outEnd - written, Decompressor.DAMAGED);
+    int from = written - (int) offset;
+    for (int end = written + length; written < end; ) {
+      int step = Math.min(end - written, written - from);
+      System.arraycopy(out, from, out, written, step);
+      written += step;
+    }
+  }
+}
