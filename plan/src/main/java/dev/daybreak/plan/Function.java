@@ -79,6 +79,8 @@ public enum Function {
   MULTIPLY,
   /** (Real, Real) Real. Division by zero gives an infinity or NaN. */
   DIVIDE,
+  /** (DECIMAL sum, BIGINT count) DOUBLE: the double that is nearest to the exact quotient. */
+  MEAN,
   /** (Int, Int) Int, or exact values of one scale, towards zero. Null if the divisor is zero. */
   INTEGER_DIVIDE,
   /** (Real, Real) Real; or integers or decimals of one scale, where a divisor of 0 gives null. */

@@ -31,6 +31,7 @@ final class Kernels {
           call.args().getFirst().type().floating()
               ? RealFunctions.kernel(call)
               : ExactArithmetic.kernel(call);
+      case MEAN -> Mean.kernel(call);
       case ROUND, TRUNCATE, FLOOR, CEIL ->
           call.type().floating() ? RealFunctions.kernel(call) : Rounding.kernel(call);
       case BIT_AND, BIT_OR, BIT_XOR, SHIFT_LEFT, SHIFT_RIGHT, GCD, LCM, BIT_COUNT ->

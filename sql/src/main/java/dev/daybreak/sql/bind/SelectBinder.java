@@ -107,6 +107,7 @@ final class SelectBinder {
     Set<Symbol> ungrouped = new HashSet<>(rows.node().outputs());
     Map<Expr, Expr> values = exprs.aggregation.addTo(rows);
     rows.node().outputs().forEach(ungrouped::remove);
+    context.subqueries.settle(rows.node().outputs());
     return expr -> {
       Expr replaced = context.subqueries.replace(expr, values);
       for (Symbol symbol : context.subqueries.inputsOf(replaced)) {
@@ -159,6 +160,7 @@ final class SelectBinder {
       }
     }
     List<SortKey> sortKeys = rows.computeOrder(keys);
+    context.subqueries.settle(visible);
     // The output columns come first, so that a LIMIT breaks ties as the output is ordered.
     Node node =
         Nodes.select(

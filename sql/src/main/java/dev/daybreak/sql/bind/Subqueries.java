@@ -201,6 +201,15 @@ final class Subqueries {
     return replaced;
   }
 
+  /**
+   * From here on these symbols are plain columns, as a query's outputs and a GROUP BY's keys are
+   * above them.
+   */
+  void settle(List<Symbol> columns) {
+    columns.forEach(results::remove);
+    columns.forEach(tested::remove);
+  }
+
   private void register(Node row) {
     row.outputs().forEach(symbol -> results.put(symbol, row));
   }

@@ -1,9 +1,11 @@
 package dev.daybreak.sql.scalar;
 
 import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
@@ -176,7 +178,9 @@ public final class Aggregates {
   }
 
   private static Expr average(Expr value, Accumulator group) {
-    return Arithmetic.divide(sum(value, group), count(value, group));
+    return value.type().floating()
+        ? Arithmetic.divide(sum(value, group), count(value, group))
+        : Call.of(Function.MEAN, Type.DOUBLE, sum(value, group), count(value, group));
   }
 
   private static Definition statistic(AggregateFunction kernel) {
@@ -269,13 +273,12 @@ public final class Aggregates {
         Comparisons.equal(low, high), Coercion.to(type, low), Coercion.to(type, between));
   }
 
-  /** Exact, and then cut towards zero to the values' scale. */
+  /** Rounded down to the values' scale. */
   private static Expr interpolateDecimals(Expr low, Expr high, Expr share) {
     int scale = low.type().scale();
     Expr gap = Arithmetic.subtract(Coercion.to(Type.decimal(Type.MAX_PRECISION, scale), high), low);
-    Expr exact =
-        Arithmetic.add(low, Arithmetic.multiply(gap, Coercion.to(Type.decimal(7, 6), share)));
-    return Functions.call("trunc", exact, Build.bigint(scale));
+    Expr part = Arithmetic.multiply(gap, Coercion.to(Type.decimal(7, 6), share));
+    return Arithmetic.add(low, Functions.call("trunc", part, Build.bigint(scale)));
   }
 
   private static Expr valueAt(Expr place, Expr value, Accumulator group) {

@@ -126,6 +126,8 @@ public final class Dialect implements SqlBabelParserImplConstants {
           VARCHAR,
           CHAR);
 
+  private static final Set<Integer> FRAME_WORDS = Set.of(PRECEDING, FOLLOWING, CURRENT);
+
   private static final Pattern INTERVAL_UNIT =
       Pattern.compile(
           "(millennium|decade|year|quarter|month|week|day|hour|minute|(milli|micro)?second)s?|century|centuries",
@@ -243,6 +245,13 @@ public final class Dialect implements SqlBabelParserImplConstants {
   /** Rewrites up to the closing parenthesis, and moves an IGNORE NULLS from before it to after. */
   private void parentheses(Token open) {
     out.add(open);
+    if (kind(0) == LPAREN
+        && Set.of(UNION, INTERSECT, EXCEPT).contains(kind(seek(1, Set.of()) + 1))) {
+      // Calcite takes no ORDER BY in parentheses that start with another parenthesis.
+      emit(open, SELECT, "SELECT");
+      emit(open, STAR, "*");
+      emit(open, FROM, "FROM");
+    }
     while (kind(0) != RPAREN && kind(0) != EOF) {
       if ((kind(0) == IGNORE || kind(0) == RESPECT) && kind(1) == NULLS && kind(2) == RPAREN) {
         out.addAll(List.of(peek(2), peek(0), peek(1)));
@@ -284,6 +293,8 @@ public final class Dialect implements SqlBabelParserImplConstants {
       keep(token);
       return;
     }
+    // A window frame takes a call only in parentheses.
+    emit(token, LPAREN, "(");
     emit(token, IDENTIFIER, INTERVAL_FUNCTION);
     emit(token, LPAREN, "(");
     for (int i = 0; i <= amount; i++) {
@@ -294,6 +305,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
       emit(unit, COMMA, ",");
       emit(unit, QUOTED_STRING, "'" + unit.image + "'");
     }
+    emit(token, RPAREN, ")");
     emit(token, RPAREN, ")");
   }
 
@@ -348,29 +360,27 @@ public final class Dialect implements SqlBabelParserImplConstants {
                   || kind(-3) == DOT);
       case ROW, ROWS, RANGE ->
           before == CURRENT || after == ONLY || kind(-3) == OFFSET || startsFrame();
-      case TRIM -> after == LPAREN && holdsFrom();
+      case TRIM -> after == LPAREN && kind(seek(1, Set.of(FROM))) == FROM;
       default -> KEYWORDS.contains(kind) || (after == LPAREN && CALL_KEYWORDS.contains(kind));
     };
   }
 
   private boolean startsFrame() {
-    return kind(0) == UNBOUNDED
-        || kind(0) == CURRENT
-        || kind(0) == UNSIGNED_INTEGER_LITERAL
-        || kind(0) == INTERVAL
-        || (kind(0) == BETWEEN && kind(-2) != WHERE && kind(-2) != AND && kind(-2) != OR);
+    return kind(-2) != BY && kind(-2) != COMMA && FRAME_WORDS.contains(kind(seek(0, FRAME_WORDS)));
   }
 
-  /** Whether the parentheses that follow hold a FROM of their own. */
-  private boolean holdsFrom() {
-    int depth = 1;
-    for (int i = 1; depth > 0; i++) {
-      if (kind(i) == FROM && depth == 1) {
-        return true;
-      }
-      depth += kind(i) == LPAREN ? 1 : kind(i) == RPAREN ? -1 : 0;
+  /**
+   * From an offset on, where the first of these tokens is outside further parentheses, or else
+   * where those around it end.
+   */
+  private int seek(int from, Set<Integer> kinds) {
+    int depth = 0;
+    int at = from;
+    while (kind(at) != EOF && !(depth == 0 && (kind(at) == RPAREN || kinds.contains(kind(at))))) {
+      depth += kind(at) == LPAREN ? 1 : kind(at) == RPAREN ? -1 : 0;
+      at++;
     }
-    return false;
+    return at;
   }
 
   /** The token so many places after the next one to read; before the start or past the end, EOF. */

@@ -1,0 +1,153 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Seeded random queries give DuckDB's answer, and the same bytes in every shape of pool. {@code
+ * -Drandom.count}, {@code -Drandom.seed} and {@code -Drandom.threads} size a longer run.
+ */
+class RandomQueriesTest {
+  private static final int COUNT = Integer.getInteger("random.count", 250);
+  private static final long SEED = Long.getLong("random.seed", 1);
+  private static final int THREADS = Integer.getInteger("random.threads", 2);
+
+  /**
+   * What a row's values can cause. Whether that row is ever computed is up to each engine's plan.
+   */
+  private static final Set<ErrorCode> VALUE_ERRORS =
+      Set.of(ErrorCode.OVERFLOW, ErrorCode.BAD_CAST, ErrorCode.INVALID_ARGUMENT);
+
+  private enum Verdict {
+    AGREE,
+    /** DuckDB contradicts itself, and agrees once its optimizer is off. */
+    AGREE_WITHOUT_OPTIMIZER,
+    /** DuckDB forgets the type of a constant that it folds to null. */
+    AGREE_BUT_FOR_TYPES,
+    BOTH_FAIL,
+    ONLY_DUCKDB_FAILS,
+    ONLY_DAYBREAK_FAILS,
+    WRONG
+  }
+
+  private record Outcome(Verdict verdict, String detail) {}
+
+  @Test
+  void agreeWithDuckDb(@TempDir Path tables, @TempDir Path scratch) throws Exception {
+    Warehouse.writeSampleTables(tables, SEED);
+    Multiset<Verdict> verdicts = ConcurrentHashMultiset.create();
+    AtomicInteger next = new AtomicInteger();
+    Callable<Void> worker =
+        () -> {
+          try (Warehouse warehouse = new Warehouse(tables, scratch, 1)) {
+            for (int number = next.getAndIncrement();
+                number < COUNT;
+                number = next.getAndIncrement()) {
+              String sql = RandomQueries.generate(SEED * 1_000_000 + number);
+              Outcome outcome = judge(warehouse, sql);
+              verdicts.add(outcome.verdict);
+              if (outcome.verdict == Verdict.WRONG
+                  || (Boolean.getBoolean("random.verbose") && outcome.verdict != Verdict.AGREE)) {
+                System.out.printf(
+                    "### %s, query %d: %s%n---%n%s%n",
+                    outcome.verdict, number, outcome.detail, sql);
+              }
+            }
+          }
+          return null;
+        };
+    try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
+      for (Future<Void> done : pool.invokeAll(Collections.nCopies(THREADS, worker))) {
+        done.get();
+      }
+    }
+    System.out.println("Random queries: " + verdicts);
+    assertThat(verdicts.count(Verdict.WRONG)).isZero();
+    assertThat(verdicts.count(Verdict.AGREE_BUT_FOR_TYPES)).isLessThanOrEqualTo(COUNT / 100);
+    assertThat(verdicts.count(Verdict.AGREE)).isGreaterThan(COUNT * 3 / 4);
+    assertThat(verdicts.count(Verdict.ONLY_DAYBREAK_FAILS)).isLessThanOrEqualTo(COUNT / 25);
+  }
+
+  private static Outcome judge(Warehouse warehouse, String sql) throws IOException {
+    Answer expected = null;
+    String theirError = "";
+    try {
+      expected = Answer.expected(warehouse.db, sql);
+    } catch (IllegalStateException e) {
+      theirError = e.getMessage().lines().findFirst().orElse("");
+    }
+    List<Warehouse.Output> outputs = new ArrayList<>();
+    String ourError = "";
+    for (Reference.Options shape : Warehouse.SHAPES) {
+      try {
+        outputs.add(warehouse.run(sql, shape));
+      } catch (JobException e) {
+        ourError = e.code() + " " + e.getMessage();
+        if (!VALUE_ERRORS.contains(e.code())
+            && expected != null
+            && e.code() != ErrorCode.NOT_SUPPORTED) {
+          return new Outcome(Verdict.WRONG, Throwables.getStackTraceAsString(e));
+        }
+      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+        return new Outcome(Verdict.WRONG, Throwables.getStackTraceAsString(e));
+      }
+    }
+    if (outputs.stream().map(Warehouse.Output::digest).distinct().count() > 1) {
+      return new Outcome(
+          Verdict.WRONG,
+          "the bytes depend on the pool: "
+              + outputs.stream()
+                  .map(output -> outputs.getFirst().answer().difference(output.answer()))
+                  .toList());
+    }
+    if (expected == null) {
+      return new Outcome(
+          outputs.isEmpty() ? Verdict.BOTH_FAIL : Verdict.ONLY_DUCKDB_FAILS, theirError);
+    }
+    Optional<String> difference =
+        outputs.isEmpty() ? Optional.empty() : expected.difference(outputs.getFirst().answer());
+    if (difference.isPresent()
+        && expected.untyped().difference(outputs.getFirst().answer().untyped()).isEmpty()) {
+      return new Outcome(Verdict.AGREE_BUT_FOR_TYPES, difference.get());
+    }
+    if (difference.isPresent()) {
+      return new Outcome(
+          agreesWithoutOptimizer(warehouse.db, sql, outputs.getFirst().answer())
+              ? Verdict.AGREE_WITHOUT_OPTIMIZER
+              : Verdict.WRONG,
+          difference.get());
+    }
+    return new Outcome(ourError.isEmpty() ? Verdict.AGREE : Verdict.ONLY_DAYBREAK_FAILS, ourError);
+  }
+
+  private static boolean agreesWithoutOptimizer(DuckDb db, String sql, Answer actual) {
+    db.execute("PRAGMA disable_optimizer");
+    try {
+      return Answer.expected(db, sql).difference(actual).isEmpty();
+    } catch (IllegalStateException e) {
+      return false;
+    } finally {
+      db.execute("PRAGMA enable_optimizer");
+    }
+  }
+}

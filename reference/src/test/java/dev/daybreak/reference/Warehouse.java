@@ -1,0 +1,113 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.Resources;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** A folder of Parquet tables, one folder each, which both Daybreak and DuckDB can query. */
+final class Warehouse implements AutoCloseable {
+  /** One process with plenty of memory: the fewest stages. */
+  static final Reference.Options PLAIN = Reference.Options.defaults().withPool(1, 2, 1L << 30);
+
+  /** Pools and sizes under which small tables are shuffled, split and spilled as large ones are. */
+  static final List<Reference.Options> SHAPES =
+      List.of(
+          PLAIN,
+          PLAIN.withPool(3, 2, 4L << 20).withSizing(new Sizing(16)),
+          PLAIN.withPool(8, 1, 64L << 20).withSizing(new Sizing(300)));
+
+  /** More than any query here needs: a plan that gets this far would never end. */
+  private static final int MAX_STAGES = 500;
+
+  final DuckDb db;
+  private final Path scratch;
+  private final ObjectStores stores = ObjectStores.fromEnvironment();
+  private final Map<String, TableSpec> tables = new TreeMap<>();
+
+  Warehouse(Path folder, Path scratch, int threads) throws IOException {
+    this.scratch = scratch;
+    this.db = DuckDb.open(threads);
+    try (Stream<Path> children = Files.list(folder)) {
+      for (Path table : children.filter(Files::isDirectory).toList()) {
+        tables.put(table.getFileName().toString(), TableSpec.of(table.toString()));
+        db.execute(
+            "CREATE TABLE \"%s\" AS FROM read_parquet(%s)"
+                .formatted(table.getFileName(), DuckDb.quote(table.resolve("*.parquet"))));
+      }
+    }
+  }
+
+  /** What Daybreak wrote. */
+  record Output(Answer answer, HashCode digest) {}
+
+  Output run(String sql, Reference.Options options) throws IOException {
+    Path file = scratch.resolve(UUID.randomUUID() + ".parquet");
+    try {
+      Reference.run(
+          sql,
+          tables,
+          file.toString(),
+          stores,
+          options.withOnStage(stage -> assertThat(stage.id()).as("stages").isLessThan(MAX_STAGES)));
+      return new Output(Answer.read(db, file), MoreFiles.asByteSource(file).hash(Hashing.sha256()));
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** Asserts that the query gives DuckDB's answer, with the same bytes in every shape. */
+  Answer check(String sql, List<Reference.Options> shapes) throws IOException {
+    Answer expected = Answer.expected(db, sql);
+    Output first = null;
+    for (Reference.Options shape : shapes) {
+      Output output = run(sql, shape);
+      first = first == null ? output : first;
+      assertThat(expected.difference(output.answer))
+          .as("%s\non %d workers", sql, shape.workers())
+          .isEmpty();
+      assertThat(output.digest)
+          .as("%s\nthe bytes on %d workers", sql, shape.workers())
+          .isEqualTo(first.digest);
+    }
+    return first.answer;
+  }
+
+  /** Creates the tables of {@code tables.sql}, with values that depend on the seed. */
+  static void writeSampleTables(Path folder, long seed) throws IOException {
+    try (DuckDb db = DuckDb.open(1)) {
+      for (String table : List.of("big", "mid", "few", "zero")) {
+        Files.createDirectories(folder.resolve(table));
+      }
+      db.execute(
+          resource("dev/daybreak/reference/tables.sql")
+              .replace("{folder}", folder.toString())
+              .replace("{seed}", Long.toString(seed)));
+    }
+  }
+
+  static String resource(String name) throws IOException {
+    return Resources.toString(Resources.getResource(name), StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public void close() {
+    db.close();
+    stores.close();
+  }
+}

@@ -1,0 +1,26 @@
+SELECT count(*), count(i), sum(i), sum(huge), sum(wide), avg(d), min(s), max(ts), sum(b), count_if(b) FROM big;
+SELECT count(*), sum(i), avg(x), min(s), count(DISTINCT k), median(i) FROM zero;
+SELECT g, count(DISTINCT k), count(DISTINCT s), sum(DISTINCT d), avg(DISTINCT i), count(*), max(DISTINCT x) FROM big GROUP BY g;
+SELECT k, count(*) FILTER (WHERE b), sum(d) FILTER (WHERE i > 0), count(DISTINCT g) FILTER (WHERE NOT b) FROM big GROUP BY k;
+SELECT g, b, grouping(g, b), grouping(b), count(*), sum(g), count(DISTINCT k), sum(coalesce(i, 1)) FROM big GROUP BY CUBE (g, b);
+SELECT g, b, s, count(*) FROM mid GROUP BY s, ROLLUP ((g, b));
+SELECT g, count(*) FROM mid GROUP BY GROUPING SETS ((g), (g), (), ());
+-- The grand total has a row even if the table has none.
+SELECT g, count(*), count(1), sum(1), max(coalesce(i, 5)) FROM zero GROUP BY ROLLUP (g);
+SELECT i % 3 AS r, (i % 3) * 2, count(*) AS n FROM big GROUP BY r HAVING n > 10 AND r <> 0 ORDER BY sum(d) DESC;
+SELECT g, sum(i) AS i FROM mid GROUP BY 1 HAVING i > 0;
+SELECT 1 FROM zero HAVING true;
+SELECT odd, count(*) FROM big GROUP BY odd;
+SELECT g, median(i), median(d), median(x), median(s), median(dt), quantile_cont(d, 0.25), quantile_disc(i, 0.9), quantile_disc(s, 0),
+       percentile_cont(0.75) WITHIN GROUP (ORDER BY x) FROM big GROUP BY ROLLUP (g);
+SELECT g, arg_min(s, id), arg_max(i, id), max_by(dt, id) FILTER (WHERE b), mode(k) FROM big GROUP BY g;
+-- same as SELECT g, min(s) FROM big GROUP BY g
+SELECT g, any_value(s) FROM big GROUP BY g;
+SELECT g, stddev(i), stddev_pop(d), variance(x), var_pop(x), covar_samp(i, x), covar_pop(d, f), corr(i, d), bit_and(i), bit_or(k), bit_xor(huge) FROM big GROUP BY g;
+-- A large mean costs no digits.
+-- same as SELECT var_pop(x) FROM big
+SELECT var_pop(x + 1e12) FROM big;
+SELECT id, stddev(i), var_pop(i) FROM few GROUP BY id;
+SELECT g, string_agg(s, '|' ORDER BY id DESC), string_agg(DISTINCT s ORDER BY s), string_agg(i, '' ORDER BY b NULLS FIRST, id) FILTER (WHERE i > 0) FROM mid GROUP BY g;
+-- same as SELECT string_agg(s, ';' ORDER BY s), string_agg(code, ',' ORDER BY id) FROM mid
+SELECT string_agg(s, ';'), listagg(code, ',') WITHIN GROUP (ORDER BY id) FROM mid;

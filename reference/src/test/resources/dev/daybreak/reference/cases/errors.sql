@@ -1,0 +1,24 @@
+-- fails OVERFLOW
+SELECT id FROM few WHERE 2147483647 + 1 > id;
+-- fails OVERFLOW
+SELECT huge + 1 FROM big;
+-- fails OVERFLOW
+SELECT abs(huge) FROM big;
+-- fails OVERFLOW
+SELECT g * 20000 FROM big;
+-- fails OVERFLOW
+SELECT wide * wide FROM big;
+-- fails BAD_CAST
+SELECT s::INTEGER FROM big;
+-- fails BAD_CAST
+SELECT DATE '2023-02-29';
+-- fails INVALID_ARGUMENT
+SELECT (SELECT i FROM mid b WHERE b.k = a.k) FROM big a;
+-- fails INVALID_ARGUMENT
+SELECT sqrt(x) FROM big;
+-- fails TYPE_MISMATCH
+SELECT i < s FROM few;
+-- fails TYPE_MISMATCH
+SELECT i, k FROM few UNION SELECT i FROM few;
+-- fails UNKNOWN_NAME
+SELECT g, (SELECT count(*) FROM few b WHERE b.i = a.i) FROM mid a GROUP BY g;

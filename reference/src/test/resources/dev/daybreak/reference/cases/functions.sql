@@ -1,0 +1,21 @@
+SELECT i / k, d / 3, wide / d, f / 2, f * d, x / 0, i // 0, i % 0, d // 2, x // 0, g + 1, g * 1000000, d * i, wide + i FROM mid;
+SELECT round(x, 1), round(d, 1), round(d, -1), round(i, -2), trunc(x), floor(i), ceil(d), sign(x), abs(g), mod(i, 7) FROM mid;
+SELECT sqrt(abs(x)), cbrt(x), exp(x / 10), ln(id + 1), log(id + 1), log2(id + 1), log(3, id + 1), pow(x, 2), atan2(x, i), sin(x), degrees(x), radians(x), pi() FROM mid;
+SELECT isnan(odd), isinf(odd), isfinite(odd), odd = odd, odd > 1e308, gcd(i, k), lcm(i, k), xor(i, k), bit_count(i) FROM mid;
+SELECT d::INTEGER, x::INTEGER, d::DOUBLE, wide::DOUBLE, x::DECIMAL(6, 1), d::DECIMAL(5, 0), i::BOOLEAN, x::VARCHAR, f::VARCHAR, odd::VARCHAR, wide::VARCHAR, i::DECIMAL, i::HUGEINT FROM mid;
+SELECT TRY_CAST(s AS INTEGER), TRY_CAST(huge AS INTEGER), TRY_CAST(s AS DATE), TRY_CAST(odd AS BIGINT), TRY_CAST(s AS BOOLEAN), ts::TIME, ts::DATE FROM mid;
+SELECT id FROM mid WHERE dt = '2024-02-01' OR ts > '2024-03-01' OR i = '7' OR dt IN ('2024-02-02', '2024-02-03') OR d < '-100.5';
+SELECT len(s), strlen(s), upper(s), instr(s, 'b'), ends_with(s, 'c'), levenshtein(s, 'abc'), sha256(s), chr(id + 200), s || code, concat(s, NULL, i) FROM mid;
+SELECT s LIKE 'a!%c' ESCAPE '!', s ILIKE 'ZÜ%', s SIMILAR TO 'a.*', s ~ 'a.', s !~ 'a.', regexp_full_match(s, 'A.*', 'i'),
+       regexp_extract(code, '(\w+)-(\d+)', 2), regexp_replace(code, '(\d)(\d)', '\2\1') FROM mid;
+SELECT year(dt), month(dt), day(dt), dayofweek(dt), dayofyear(dt), weekofyear(dt), yearweek(dt), quarter(dt), hour(ts), microsecond(ts), epoch(ts), epoch_ms(ts), epoch_us(ts), monthname(dt) FROM mid;
+SELECT dt + INTERVAL 1 MONTH, dt - INTERVAL '2' YEAR, ts + INTERVAL (g) DAY, ts + INTERVAL '1 year 2 months 3 days 04:05:06', dt + g * INTERVAL 1 MONTH,
+       INTERVAL 90 MINUTES + ts, ts + '1 day', date_add(dt, INTERVAL 2 WEEK), ts - to_seconds(x), dt + TIME '10:11:12' FROM mid;
+SELECT (ts - dt)::VARCHAR, epoch(ts - TIMESTAMP '2024-01-01'), ts - dt > INTERVAL 3 DAY, date_sub('month', dt, ts), datediff('day', dt, ts), ts::TIME + INTERVAL 5 HOUR FROM mid;
+SELECT make_date(2024, 2, 1 + id % 29), make_timestamp(2024, 1, 2, 3, 4, 5.5), epoch_ms(id * 1000), strftime(dt, '%d.%m.%Y %a %j'),
+       strptime('2024/02/' || (1 + id % 29), '%Y/%m/%d'), try_strptime(s, '%Y'), date(ts) FROM mid;
+SELECT coalesce(NULL, g, 1), coalesce(d, i), ifnull(s, 'none'), CASE WHEN b THEN dt ELSE ts END, CASE g WHEN 1 THEN 1.5 WHEN 2 THEN 100 END, nullif(i, d), greatest(x, i, d) FROM mid;
+-- A branch that is not taken raises no error.
+SELECT CASE WHEN huge BETWEEN -10 AND 10 THEN huge * 1000 END, CASE WHEN id < 0 THEN 2147483647 + 1 ELSE 0 END FROM mid;
+-- same as SELECT make_timestamp(id * 1000000), (dt + INTERVAL 2 MONTH)::DATE, coalesce(i, 0), regexp_matches(s, 'b') FROM few
+SELECT to_timestamp(id), add_months(dt, 2), nvl(i, 0), s RLIKE 'b' FROM few;

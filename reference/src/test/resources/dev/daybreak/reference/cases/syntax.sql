@@ -1,0 +1,30 @@
+-- A cast binds more tightly than any operator.
+SELECT d + x::INTEGER, -d::INTEGER * 2, i::VARCHAR || 'x', d::DECIMAL(5, 1)::DOUBLE PRECISION FROM mid;
+-- Two slashes divide, and start no comment.
+SELECT i // 7 * 2, 100 * i // 3 % 5, '//' AS text, i == 7 FROM mid /*+ no hint */;
+SELECT id AS date, k AS value, g AS year, i AS user, d AS time, s AS range, b AS first FROM few WHERE date > 0 ORDER BY year;
+SELECT t.date, "select", "a ""b" FROM (SELECT dt AS date, i AS "select", 1 AS "a ""b" FROM few) t;
+SELECT i ISNULL, i NOTNULL, b IS UNKNOWN, b IS NOT TRUE, FROM few;
+SELECT 1, 1.50, 1e3, 0.001, 12345678901, 123456789012345678901, -2147483648, 'it''s', NULL, true;
+SELECT * EXCLUDE (k, s) FROM few;
+SELECT f.* REPLACE (i + 1 AS i) FROM few f;
+SELECT i + 1 AS next, next * 2 AS twice FROM mid WHERE next > 0;
+SELECT -i AS i FROM mid WHERE i > 0 ORDER BY i + 1;
+SELECT g, b, count(*), 1 FROM mid GROUP BY ALL ORDER BY ALL DESC;
+SELECT s FROM mid ORDER BY i DESC NULLS FIRST, id LIMIT 7 OFFSET 3;
+SELECT id FROM big LIMIT 0;
+SELECT * FROM (SELECT id FROM big ORDER BY id DESC OFFSET 5 ROWS FETCH FIRST 3 ROWS ONLY);
+SELECT DISTINCT g + 1 AS h FROM mid ORDER BY g + 1 DESC;
+SELECT * FROM (VALUES (1, 'a'), (2.5, NULL), (NULL, 'c')) v(n, t);
+WITH a(n) AS MATERIALIZED (SELECT k FROM mid), few AS (SELECT n FROM a WHERE n > 7) SELECT * FROM few JOIN a USING (n);
+SELECT trim(BOTH 'a' FROM s), trim(LEADING FROM s), trim(s, 'a'), position('b' IN s), substring(s FROM 2 FOR 2) FROM mid;
+SELECT 'n' || i + 1, i * 2 || 'n', 'n' || i * 2 || 'm', ('1' || '2')::INTEGER + 1, dt + 1 || '' FROM mid;
+SELECT i IS DISTINCT FROM k, NOT i = k, i < k IS NULL, b = i BETWEEN 1 AND 500 FROM mid;
+-- names
+SELECT ID, m.k, i + 1, -i, count(*), sum(d), count(DISTINCT s), i IS NULL, CAST(i AS BIGINT), coalesce(i, 0), s LIKE 'a%',
+       i IN (1, 2), i BETWEEN 1 AND 2, CASE WHEN b THEN 1 END, max(d) FILTER (WHERE b), rank() OVER (ORDER BY i DESC), 'a', 1.5
+FROM mid m GROUP BY id, k, i, s, b;
+-- names
+SELECT * FROM (SELECT i, i, k AS i FROM few);
+-- same as SELECT i AS "a b" FROM few
+SELECT `i` AS `a b` FROM few;

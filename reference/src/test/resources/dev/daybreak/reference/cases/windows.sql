@@ -1,0 +1,13 @@
+SELECT id, row_number() OVER w, rank() OVER w, lag(s) OVER w, lead(i, 2, -1) OVER w, lag(i, -1) OVER w, ntile(4) OVER w FROM big WINDOW w AS (PARTITION BY k ORDER BY i, id);
+SELECT id, percent_rank() OVER (w ORDER BY g), cume_dist() OVER (w ORDER BY g DESC), avg(d) OVER w FROM big WINDOW w AS (PARTITION BY b);
+SELECT id, sum(d) OVER (ORDER BY i RANGE BETWEEN 10 PRECEDING AND 5 FOLLOWING), count(*) OVER (ORDER BY d DESC RANGE 1.125 PRECEDING),
+       count(*) OVER (ORDER BY x RANGE BETWEEN CURRENT ROW AND 2 FOLLOWING), count(*) OVER (ORDER BY i RANGE 1.5 PRECEDING) FROM big;
+SELECT id, count(*) OVER (ORDER BY ts RANGE INTERVAL 2 DAY PRECEDING), count(*) OVER (PARTITION BY g ORDER BY dt RANGE INTERVAL 36 HOUR PRECEDING) FROM big;
+SELECT id, first_value(i IGNORE NULLS) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING), nth_value(s, 3) OVER (ORDER BY id), last_value(1) OVER () FROM mid;
+SELECT g, b, sum(sum(d)) OVER (PARTITION BY g), rank() OVER (PARTITION BY grouping(b) ORDER BY count(*) DESC) FROM big GROUP BY ROLLUP (g, b);
+SELECT k, id FROM big QUALIFY row_number() OVER (PARTITION BY k ORDER BY ts DESC, id) = 1;
+SELECT k, i, dense_rank() OVER (PARTITION BY k ORDER BY i) AS place FROM big QUALIFY place <= 2 AND i < 0;
+SELECT id, count(DISTINCT g) OVER (PARTITION BY k), sum(DISTINCT g) OVER (ORDER BY i), median(i) OVER (PARTITION BY k) FROM mid;
+SELECT DISTINCT g, count(*) OVER (PARTITION BY g) FROM mid;
+SELECT id FROM mid ORDER BY sum(i) OVER (PARTITION BY g) DESC LIMIT 30;
+SELECT count(*) OVER (), row_number() OVER () FROM few;
