@@ -23,6 +23,6 @@ public final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var settings = PoolConfig.read(node.config()).workers().with(worker.slots(), worker.memory());
     return NodeOptions.become(
-        NodeJvm.worker(node.config(), node.name(), node.dir(), host, settings));
+        NodeJvm.worker(node.config(), node.name(), node.dir(), host, settings, 1));
   }
 }

@@ -121,7 +121,7 @@ public final class LocalCluster {
           before.stream()
               .filter(old -> old.name().equals(node.name()) && old.process().isPresent())
               .findAny();
-      after.add(running.isPresent() ? running.get() : start(node, pool));
+      after.add(running.isPresent() ? running.get() : start(node, pool, workers));
     }
     UserFiles.writePrivateJson(clusterFile(), pool.clusterFile(null, after));
     return after.stream().filter(node -> !before.contains(node)).toList();
@@ -131,12 +131,13 @@ public final class LocalCluster {
     return new Node(name, role, 0, dir.resolve("nodes").resolve(name).toString());
   }
 
-  private Node start(Node node, PoolConfig pool) throws IOException {
+  private Node start(Node node, PoolConfig pool, int workers) throws IOException {
     Path home = Files.createDirectories(Path.of(node.dir()));
     List<String> java =
         switch (node.role()) {
           case COORDINATOR -> NodeJvm.coordinator(poolFile(), node.name(), home);
-          case WORKER -> NodeJvm.worker(poolFile(), node.name(), home, HOST, pool.workers());
+          case WORKER ->
+              NodeJvm.worker(poolFile(), node.name(), home, HOST, pool.workers(), workers);
         };
     // nohup becomes the JVM, under the same pid, and lets it outlive this terminal.
     Process process =

@@ -1,10 +1,13 @@
 package dev.daybreak.cli.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.daybreak.api.NodeStatus.Role;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The command lines of nodes. No secret is ever in them. */
 public final class NodeJvm {
@@ -17,6 +20,25 @@ public final class NodeJvm {
           "--sun-misc-unsafe-memory-access=allow",
           "-Dorg.slf4j.simpleLogger.log.dev.daybreak=info");
 
+  /**
+   * Every worker compiles the same code, on the cores that run its tasks. The engine's time is in
+   * small loops, which gain nothing from being inlined into their callers, and the glue between
+   * them runs once a batch. So inline little, and optimise only what has looped or been called
+   * often.
+   */
+  private static final List<String> WORKER_COMPILER_OPTIONS =
+      List.of(
+          "-XX:FreqInlineSize=80",
+          "-XX:InlineSmallCode=600",
+          "-XX:Tier3InvocationThreshold=1000",
+          "-XX:Tier3MinInvocationThreshold=10",
+          "-XX:Tier3CompileThreshold=5000",
+          "-XX:Tier3BackEdgeThreshold=10000",
+          "-XX:Tier4InvocationThreshold=60000",
+          "-XX:Tier4MinInvocationThreshold=100",
+          "-XX:Tier4CompileThreshold=70000",
+          "-XX:Tier4BackEdgeThreshold=100000");
+
   private NodeJvm() {}
 
   public static List<String> coordinator(Path config, String name, Path dir) {
@@ -24,9 +46,13 @@ public final class NodeJvm {
     return command(options, Role.COORDINATOR, List.of(config, name, dir));
   }
 
-  /** A worker whose resident memory stays within the settings' {@code memory}. */
+  /**
+   * A worker whose resident memory stays within the settings' {@code memory}. It takes its heap
+   * from the system at once, rather than page by page in its first tasks' collections, unless the
+   * machine's {@code workers} would then hold over half of its memory.
+   */
   public static List<String> worker(
-      Path config, String name, Path dir, String host, PoolConfig.Workers settings) {
+      Path config, String name, Path dir, String host, PoolConfig.Workers settings, int workers) {
     WorkerMemory memory = new WorkerMemory(settings.memory());
     List<String> options =
         List.of(
@@ -38,12 +64,20 @@ public final class NodeJvm {
             "-Xmx" + (memory.heapBytes() >> 20) + "m",
             "-XX:MaxDirectMemorySize=" + memory.directBytes(),
             "-XX:+UseTransparentHugePages",
+            workers * settings.memory().bytes() <= machineBytes() / 2
+                ? "-XX:+AlwaysPreTouch"
+                : "-XX:-AlwaysPreTouch",
+            "-XX:MetaspaceSize=128m",
             "-Dio.netty.leakDetection.level=disabled",
             "-XX:TrimNativeHeapInterval=5000");
     return command(
-        options,
+        Stream.concat(WORKER_COMPILER_OPTIONS.stream(), options.stream()).toList(),
         Role.WORKER,
         List.of(config, name, dir, host, settings.slots(), settings.memory()));
+  }
+
+  private static long machineBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   private static List<String> command(List<String> options, Role role, List<Object> arguments) {
