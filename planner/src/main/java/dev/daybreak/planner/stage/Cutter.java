@@ -1,6 +1,8 @@
 package dev.daybreak.planner.stage;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Ids;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
@@ -27,7 +29,7 @@ import java.util.TreeMap;
 /** The state of one step: what is known of earlier stages, and the new ones cut so far. */
 public final class Cutter {
   private static final int MAX_STAGES = 2000;
- private static final int MIN_BUCKETS = 16;
+  private static final int MIN_BUCKETS = 16;
   private static final int MAX_BUCKETS = 1 << 14;
 
   /** So that a hot bucket can be read by this many consumers. */
@@ -160,7 +162,9 @@ public final class Cutter {
         .forEach(scan -> tables.put(scan.table(), estimator.table(scan).schema()));
     Program program = new Program(node, sink, tables);
     if (nextStage == MAX_STAGES) {
-      throw new JobException(ErrorCode.LIMIT_EXCEEDED, "The query needs more than %d stages. Split it into several jobs.".formatted(MAX_STAGES));
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The query needs more than %d stages. Split it into several jobs.".formatted(MAX_STAGES));
     }
     int id = nextStage++;
     // Runs hold narrowed columns, about half their size in memory.

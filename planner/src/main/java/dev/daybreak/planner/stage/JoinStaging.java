@@ -119,8 +119,16 @@ final class JoinStaging {
   /** Whether each key of one side's hash is joined to the key in the same place of the other's. */
   private static boolean spreadAlike(Node.Join join, Flow left, Flow right) {
     int keys = left.hashedOn().size();
-    return keys > 0 && keys == right.hashedOn().size()
-        && IntStream.range(0, keys).allMatch(i -> join.keys().stream().anyMatch(key -> left.hashedOn().get(i).contains(key.left()) && right.hashedOn().get(i).contains(key.right())));
+    return keys > 0
+        && keys == right.hashedOn().size()
+        && IntStream.range(0, keys)
+            .allMatch(
+                i ->
+                    join.keys().stream()
+                        .anyMatch(
+                            key ->
+                                left.hashedOn().get(i).contains(key.left())
+                                    && right.hashedOn().get(i).contains(key.right())));
   }
 
   /** Whether the right side is already spread by its keys, and too large to be worth copying. */
