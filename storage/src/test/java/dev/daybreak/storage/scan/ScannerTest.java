@@ -1,0 +1,141 @@
+package dev.daybreak.storage.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.DuckFiles;
+import dev.daybreak.storage.MemoryStore;
+import dev.daybreak.storage.Reading;
+import dev.daybreak.storage.store.Condition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What scans read from the store, alone and when they share. */
+class ScannerTest {
+  private static final String TABLE = "s3://bucket/t";
+  private static final String FILE = TABLE + "/1.parquet";
+  private static final int GROUPS = 4;
+  private static final long ROWS = GROUPS * 51_200;
+  private static final long SUM = ROWS * (ROWS - 1) / 2;
+
+  @TempDir static Path folder;
+  static byte[] first;
+  static byte[] second;
+
+  private final MemoryStore store = new MemoryStore();
+  private final MemoryPool pool = new MemoryPool(256 << 20, 2);
+  private Reading reading;
+
+  @BeforeAll
+  static void writeFiles() throws IOException {
+    try (DuckFiles files = new DuckFiles(folder)) {
+      String query = "SELECT i + %d AS a, -i AS b, md5(i::VARCHAR) AS unused FROM range(%d) t(i)";
+      first =
+          Files.readAllBytes(
+              files.write("1.parquet", query.formatted(0, ROWS), "ROW_GROUP_SIZE 51200"));
+      second =
+          Files.readAllBytes(
+              files.write("2.parquet", query.formatted(1, ROWS), "ROW_GROUP_SIZE 51200"));
+    }
+  }
+
+  @BeforeEach
+  void pin() {
+    store.put(FILE, first, Condition.ALWAYS);
+    reading = new Reading(store, TableSpec.of(TABLE)).select("a", "b");
+    store.reads.set(0);
+    store.bytesRead.set(0);
+  }
+
+  private long sum(Scanner scanner, String job) {
+    long sum = 0;
+    try (TaskContext task = pool.openTask(folder);
+        BatchStream rows =
+            scanner.open(job, reading.scan(), reading.table().schema(), reading.pieces(), task)) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        for (int row = 0; row < batch.rows(); row++) {
+          sum += ((LongColumn) batch.column(0)).values()[row];
+        }
+      }
+    }
+    return sum;
+  }
+
+  private void announce(Scanner scanner, String job) {
+    scanner.prefetch(job, reading.scan(), reading.table().schema(), List.of());
+  }
+
+  @Test
+  void aLoneJobFetchesOnlyItsColumnsOncePerRowGroupAndKeepsNothing() {
+    assertThat(sum(new Scanner(store, pool, true), "a")).isEqualTo(SUM);
+    assertThat(store.reads).hasValue(1 + GROUPS);
+    assertThat(store.bytesRead.get()).isLessThan(first.length / 3);
+    assertThat(pool.cachedBytes() + pool.reservedBytes()).isZero();
+  }
+
+  @Test
+  void runningJobsShareReadsUntilTheLastOneEnds() {
+    Scanner scanner = new Scanner(store, pool, true);
+    List<String> jobs = IntStream.range(0, 6).mapToObj(i -> "job" + i).toList();
+    jobs.forEach(job -> announce(scanner, job));
+    assertThat(jobs.parallelStream().map(job -> sum(scanner, job))).containsOnly(SUM);
+    assertThat(store.bytesRead.get()).isLessThan(first.length / 3);
+    assertThat(pool.cachedBytes()).isPositive();
+
+    jobs.forEach(scanner::release);
+    assertThat(pool.cachedBytes()).isZero();
+  }
+
+  @Test
+  void sharingCanBeTurnedOff() {
+    Scanner scanner = new Scanner(store, pool, false);
+    announce(scanner, "b");
+    assertThat(List.of(sum(scanner, "a"), sum(scanner, "b"))).containsOnly(SUM);
+    assertThat(store.reads).hasValue(1 + 2 * GROUPS);
+  }
+
+  @Test
+  void sharedChunksGiveWayToOperators() {
+    Scanner scanner = new Scanner(store, pool, true);
+    announce(scanner, "b");
+    sum(scanner, "a");
+    try (Reservation half = pool.newReservation();
+        Reservation rest = pool.newReservation()) {
+      half.resize(pool.capacityBytes() / 2);
+      rest.resize(pool.capacityBytes() / 2);
+      assertThat(pool.cachedBytes()).isZero();
+      assertThat(sum(scanner, "b")).isEqualTo(SUM);
+    }
+  }
+
+  @Test
+  void aReplacedFileFailsItsJobAndIsNeverServedToTheNext() {
+    Scanner scanner = new Scanner(store, pool, true);
+    announce(scanner, "b");
+    sum(scanner, "a");
+    store.put(FILE, second, Condition.ALWAYS);
+    assertThatThrownBy(() -> sum(new Scanner(store, pool, true), "a"))
+        .hasMessageContaining(FILE)
+        .isInstanceOfSatisfying(
+            JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INPUT_CHANGED));
+
+    reading = new Reading(store, TableSpec.of(TABLE)).select("a", "b");
+    assertThat(sum(scanner, "b")).isEqualTo(SUM + ROWS);
+  }
+}

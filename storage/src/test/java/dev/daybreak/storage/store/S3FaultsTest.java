@@ -1,0 +1,134 @@
+package dev.daybreak.storage.store;
+
+import static dev.daybreak.storage.store.ObjectStoresTest.failureOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.daybreak.storage.store.StoreException.Kind;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The S3 client against a server that plays a script of replies. */
+class S3FaultsTest {
+  private static final String URL = "s3://bucket/key";
+  private static final HttpHandler LOST_REPLY = HttpExchange::close;
+  private static final HttpHandler SILENCE = _ -> {};
+
+  private final Queue<HttpHandler> script = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger requests = new AtomicInteger();
+  private HttpServer server;
+  private ObjectStores store;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          requests.incrementAndGet();
+          (script.size() > 1 ? script.remove() : script.element()).handle(exchange);
+        });
+    server.start();
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    store = ObjectStores.of(new S3Settings(endpoint, "key", "top-secret", Duration.ofSeconds(3)));
+  }
+
+  @AfterEach
+  void stop() {
+    store.close();
+    server.stop(0);
+  }
+
+  private void play(HttpHandler... replies) {
+    requests.set(0);
+    script.clear();
+    script.addAll(List.of(replies));
+  }
+
+  private static HttpHandler reply(int status, String range, int statedLength, String body) {
+    return exchange -> {
+      exchange.getResponseHeaders().set("ETag", "\"1\"");
+      exchange.getResponseHeaders().set("Content-Range", range);
+      exchange.sendResponseHeaders(status, statedLength);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+      exchange.getResponseBody().flush();
+      exchange.close();
+    };
+  }
+
+  private static HttpHandler error(int status, String code) {
+    String body = "<Error><Code>%s</Code><Message>top-secret</Message></Error>".formatted(code);
+    return reply(status, "", body.length(), body);
+  }
+
+  @Test
+  void aReadOutlastsThrottlingErrorsStallsAndShortOrWrongBodies() {
+    play(
+        error(503, "SlowDown"),
+        error(500, "InternalError"),
+        LOST_REPLY,
+        SILENCE,
+        reply(206, "bytes 2-5/9", 4, "xx"),
+        reply(206, "bytes 0-3/9", 4, "abcd"),
+        reply(206, "bytes 2-5/9", 4, "cdef"));
+    byte[] into = new byte[4];
+    store.read(URL, "\"1\"", 2, into, 0, 4);
+    assertThat(into).asString(UTF_8).isEqualTo("cdef");
+  }
+
+  @Test
+  void aStoreThatKeepsFailingMayBeTriedAgain() {
+    play(error(500, "InternalError"));
+    assertThat(failureOf(() -> store.get(URL))).isEqualTo(Kind.TRY_AGAIN);
+    assertThat(requests).hasValueGreaterThan(1);
+  }
+
+  @Test
+  void aConditionalWriteIsNeverRepeatedOnceItMayHaveTakenEffect() {
+    for (HttpHandler doubt :
+        List.of(LOST_REPLY, SILENCE, error(500, "InternalError"), error(200, "InternalError"))) {
+      play(doubt, error(412, "PreconditionFailed"));
+      assertThat(
+              failureOf(() -> store.completeUpload(URL, "id", List.of("e"), Condition.IF_ABSENT)))
+          .isEqualTo(Kind.DOUBTFUL);
+      assertThat(requests).hasValue(1);
+    }
+    play(LOST_REPLY, error(412, "PreconditionFailed"));
+    assertThat(failureOf(() -> store.put(URL, new byte[1], Condition.IF_ABSENT)))
+        .isEqualTo(Kind.DOUBTFUL);
+  }
+
+  @Test
+  void aThrottledWriteAndALostPartAreSentAgain() {
+    play(error(503, "SlowDown"), reply(200, "", -1, ""));
+    assertThat(store.put(URL, new byte[1], Condition.IF_ABSENT)).isEqualTo("\"1\"");
+    play(LOST_REPLY, reply(200, "", -1, ""));
+    assertThat(store.uploadPart(URL, "id", 1, List.of(ByteBuffer.allocate(9)))).isEqualTo("\"1\"");
+  }
+
+  @Test
+  void aRefusalIsNotRetriedAndQuotesNoSecret() {
+    play(error(403, "SignatureDoesNotMatch"));
+    assertThatThrownBy(() -> store.get(URL))
+        .hasMessageContainingAll("403 SignatureDoesNotMatch", URL, "credentials")
+        .hasMessageNotContaining("top-secret")
+        .hasNoCause();
+    assertThat(requests).hasValue(1);
+  }
+}
