@@ -13,10 +13,13 @@ import dev.daybreak.worker.control.Command.Work;
 
 /** Runs tasks on the engine. */
 final class SqlComputation implements Computation {
+  /** A system property that stops jobs from sharing reads, so that the gain can be measured. */
+  private static final String SEPARATE_SCANS = "daybreak.separateScans";
+
   private final TaskRunner runner;
 
   SqlComputation(MemoryPool memory, ObjectStore store) {
-    runner = new TaskRunner(memory, store);
+    runner = new TaskRunner(memory, store, !Boolean.getBoolean(SEPARATE_SCANS));
   }
 
   @Override

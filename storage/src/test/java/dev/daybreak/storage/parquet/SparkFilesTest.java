@@ -20,13 +20,22 @@ class SparkFilesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"partitioned", "legacy.lz4hadoop.parquet", "v2.zstd.parquet", "rows.csv.gz", "rows.json.gz"})
+      strings = {
+        "partitioned",
+        "legacy.lz4hadoop.parquet",
+        "v2.zstd.parquet",
+        "rows.csv.gz",
+        "rows.json.gz"
+      })
   void givesTheRowsThatDuckDbReadsFromTheDefaultFiles(String name, @TempDir Path scratch) {
     boolean text = name.endsWith(".gz");
     // Spark's text has only milliseconds, and no type to say how many places a decimal has.
     String columns = text ? "id,part,flag,tiny,d38,f,day,text,last" : FLAT;
     try (DuckFiles files = new DuckFiles(scratch)) {
-      String expected = files.csv("SELECT %s FROM %s".formatted(columns, quote(SAVED.resolve("partitioned/*/*.parquet"))));
+      String expected =
+          files.csv(
+              "SELECT %s FROM %s"
+                  .formatted(columns, quote(SAVED.resolve("partitioned/*/*.parquet"))));
       String actual = Reading.of(SAVED.resolve(name)).select(columns.split(",", -1)).csv();
       assertThat(actual.lines().toList())
           .hasSize(201)
