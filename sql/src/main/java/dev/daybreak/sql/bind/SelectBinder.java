@@ -133,7 +133,8 @@ final class SelectBinder {
         outputs.columns().stream().map(column -> perGroup.apply(column.value())).toList();
     List<Symbol> symbols = rows.compute(values);
     List<Symbol> visible = symbols.stream().distinct().toList();
-    Map<Expr, Expr> computed = new HashMap<>();
+    context.subqueries.settle(visible);
+Map<Expr, Expr> computed = new HashMap<>();
     for (int i = 0; i < values.size(); i++) {
       if (!(values.get(i) instanceof Literal)) {
         computed.put(values.get(i), symbols.get(i));
@@ -160,7 +161,7 @@ final class SelectBinder {
       }
     }
     List<SortKey> sortKeys = rows.computeOrder(keys);
-    context.subqueries.settle(visible);
+    
     // The output columns come first, so that a LIMIT breaks ties as the output is ordered.
     Node node =
         Nodes.select(
