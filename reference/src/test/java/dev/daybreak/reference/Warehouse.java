@@ -64,7 +64,10 @@ final class Warehouse implements AutoCloseable {
           tables,
           file.toString(),
           stores,
-          options.withOnStage(stage -> assertThat(stage.id()).as("stages").isLessThan(MAX_STAGES)));
+          options.withOnStage(
+              options
+                  .onStage()
+                  .andThen(stage -> assertThat(stage.id()).as("stages").isLessThan(MAX_STAGES))));
       return new Output(Answer.read(db, file), MoreFiles.asByteSource(file).hash(Hashing.sha256()));
     } finally {
       Files.deleteIfExists(file);

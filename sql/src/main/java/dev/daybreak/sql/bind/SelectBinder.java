@@ -134,7 +134,7 @@ final class SelectBinder {
     List<Symbol> symbols = rows.compute(values);
     List<Symbol> visible = symbols.stream().distinct().toList();
     context.subqueries.settle(visible);
-Map<Expr, Expr> computed = new HashMap<>();
+    Map<Expr, Expr> computed = new HashMap<>();
     for (int i = 0; i < values.size(); i++) {
       if (!(values.get(i) instanceof Literal)) {
         computed.put(values.get(i), symbols.get(i));
@@ -161,7 +161,7 @@ Map<Expr, Expr> computed = new HashMap<>();
       }
     }
     List<SortKey> sortKeys = rows.computeOrder(keys);
-    
+
     // The output columns come first, so that a LIMIT breaks ties as the output is ordered.
     Node node =
         Nodes.select(
