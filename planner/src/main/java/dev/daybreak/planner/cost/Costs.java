@@ -8,6 +8,7 @@ import dev.daybreak.plan.stage.Sink;
 public final class Costs {
   public static final int UPLOAD_BYTES_PER_MICRO = 200;
 
+  private static final double OPEN_NANOS_PER_FILE = 500_000;
   private static final double SCAN_NANOS_PER_VALUE = 5;
   private static final double MOVE_NANOS_PER_VALUE = 3;
   private static final double HASH_NANOS_PER_ROW = 15;
@@ -37,7 +38,8 @@ public final class Costs {
   private double ownNanos(Node node) {
     return switch (node) {
       case Node.Scan n ->
-          estimator.rowsRead(n) * Math.max(1, n.columns().size()) * SCAN_NANOS_PER_VALUE;
+          estimator.rowsRead(n) * Math.max(1, n.columns().size()) * SCAN_NANOS_PER_VALUE
+              + estimator.read(n).files() * OPEN_NANOS_PER_FILE;
       case Node.Read n -> values(n) * MOVE_NANOS_PER_VALUE;
       case Node.Aggregate n -> estimator.rows(n.input()) * HASH_NANOS_PER_ROW;
       case Node.TopPerGroup n -> estimator.rows(n.input()) * HASH_NANOS_PER_ROW;

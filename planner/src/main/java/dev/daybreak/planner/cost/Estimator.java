@@ -35,7 +35,7 @@ public final class Estimator {
   private final Map<Integer, Node> definitions = new HashMap<>();
   private final Map<Integer, Estimate> stages = new HashMap<>();
   private final Map<Integer, StageSummary> summaries = new HashMap<>();
-  private final Map<Node.Scan, Long> rowsRead = new HashMap<>();
+  private final Map<Node.Scan, Splits.Cut> reads = new HashMap<>();
   private final IdentityHashMap<Node, Estimate> known = new IdentityHashMap<>();
 
   public Estimator(Map<String, PinnedTable> tables, Node root) {
@@ -95,7 +95,12 @@ public final class Estimator {
 
   /** The rows in the parts of the table that the scan cannot skip. */
   public double rowsRead(Node.Scan scan) {
-    return rowsRead.computeIfAbsent(scan, _ -> Splits.survivingRows(table(scan), scan));
+    return (double) read(scan).rows();
+  }
+
+  /** The parts of the table that the scan cannot skip. */
+  public Splits.Cut read(Node.Scan scan) {
+    return reads.computeIfAbsent(scan, _ -> Splits.whole(table(scan), scan));
   }
 
   public Estimate of(Node node) {

@@ -30,7 +30,7 @@ final class SplitLayout {
     double rows = 1;
     for (Node node : Nodes.find(root, Node.class)) {
       if (node instanceof Node.Scan scan) {
-        rows += cutter.estimator().rowsRead(scan);
+        rows += (double) cutter.estimator().read(scan).effort();
       } else if (node instanceof Node.Read read && !read.whole()) {
         rows += cutter.estimator().rows(read);
       }
@@ -65,10 +65,7 @@ final class SplitLayout {
   private Share everything() {
     List<Split.TablePart> parts = new ArrayList<>();
     for (Node.Scan scan : Nodes.find(root, Node.Scan.class)) {
-      List<Splits.Cut> cuts = Splits.cut(cutter.estimator().table(scan), scan, Integer.MAX_VALUE);
-      parts.add(
-          new Split.TablePart(
-              scan.id(), cuts.stream().flatMap(cut -> cut.pieces().stream()).toList()));
+      parts.add(new Split.TablePart(scan.id(), cutter.estimator().read(scan).pieces()));
     }
     return new Share(
         parts,
@@ -115,7 +112,7 @@ final class SplitLayout {
                     List.of(new Split.TablePart(scan.id(), cut.pieces())),
                     List.of(),
                     1,
-                    (double) cut.rows()))
+                    (double) cut.effort()))
         .toList();
   }
 

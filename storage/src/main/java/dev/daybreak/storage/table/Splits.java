@@ -31,21 +31,30 @@ public final class Splits {
   /** Row groups are joined in one piece only up to this size, as a piece is read ahead whole. */
   private static final long MAX_JOINED_BYTES = 8 << 20;
 
-  /** One split: its pieces, an estimate of their rows, and their stored bytes in all columns. */
-  public record Cut(List<FilePiece> pieces, long rows, long bytes) {}
+  /**
+   * One split.
+   *
+   * @param rows an estimate
+   * @param files how many the pieces are from
+   */
+  public record Cut(List<FilePiece> pieces, long rows, long files) {
+    /** The rows that would take as long to read if opening a file cost nothing. */
+    public long effort() {
+      return rows + files * ROWS_PER_FILE_OPENED;
+    }
+  }
 
   private final long targetRows;
   private final List<Cut> cuts = new ArrayList<>();
   private final List<FilePiece> pieces = new ArrayList<>();
   private long rows;
-  private long bytes;
-  private long cost;
+  private long files;
 
   private Splits(long targetRows) {
     this.targetRows = Math.max(1, targetRows);
   }
 
-  /** Splits of about {@code targetRows} rows each; none if no row can pass. */
+  /** Splits whose effort is about {@code targetRows} each; none if no row can pass. */
   public static List<Cut> cut(PinnedTable table, Node.Scan scan, long targetRows) {
     scan.columns().forEach(column -> requireReadable(column, scan));
     Map<Integer, List<Layout.Group>> layout = Layout.unpack(table);
@@ -68,9 +77,10 @@ public final class Splits {
     return splits.cuts;
   }
 
-  /** An estimate of the rows that pruning leaves for the scan to read. */
-  public static long survivingRows(PinnedTable table, Node.Scan scan) {
-    return cut(table, scan, Long.MAX_VALUE / 2).stream().mapToLong(Cut::rows).sum();
+  /** All that pruning leaves for the scan to read, as one split. */
+  public static Cut whole(PinnedTable table, Node.Scan scan) {
+    List<Cut> cuts = cut(table, scan, Long.MAX_VALUE);
+    return cuts.isEmpty() ? new Cut(List.of(), 0, 0) : cuts.getFirst();
   }
 
   private static void requireReadable(Symbol column, Node.Scan scan) {
@@ -111,7 +121,7 @@ public final class Splits {
   }
 
   private void add(FilePiece piece, long pieceRows, boolean joinable) {
-    if (cost + pieceRows / 2 > targetRows) {
+    if (rows + files * ROWS_PER_FILE_OPENED + pieceRows / 2 > targetRows) {
       finishCut();
     }
     FilePiece last = pieces.isEmpty() ? null : pieces.getLast();
@@ -128,17 +138,15 @@ public final class Splits {
       pieces.add(piece);
     }
     rows += pieceRows;
-    bytes += piece.length();
-    cost += pieceRows + (sameFile ? 0 : ROWS_PER_FILE_OPENED);
+    files += sameFile ? 0 : 1;
   }
 
   private void finishCut() {
     if (!pieces.isEmpty()) {
-      cuts.add(new Cut(List.copyOf(pieces), rows, bytes));
+      cuts.add(new Cut(List.copyOf(pieces), rows, files));
     }
     pieces.clear();
     rows = 0;
-    bytes = 0;
-    cost = 0;
+    files = 0;
   }
 }

@@ -142,7 +142,7 @@ class TablesTest {
       reading.where(
           Call.of(
               Function.LESS, Type.BOOLEAN, reading.column("id"), Literal.of(Type.BIGINT, 10_241)));
-      assertThat(Splits.survivingRows(reading.table(), reading.scan())).isEqualTo(20_480);
+      assertThat(Splits.whole(reading.table(), reading.scan()).rows()).isEqualTo(20_480);
     }
   }
 
