@@ -7,8 +7,10 @@ when a coordinator is killed, paused or wiped. Every output is checked.
 
 import argparse
 import http.client
+import itertools
 import json
 import os
+import random
 import shutil
 import signal
 import statistics
@@ -17,12 +19,13 @@ import tempfile
 import threading
 import time
 import uuid
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-DAYBREAK = Path(__file__).resolve().parent.parent / "daybreak"
+DAYBREAK = Path(os.environ.get("DAYBREAK", Path(__file__).resolve().parent.parent / "daybreak"))
 WAIT_MS = 500
 
 
@@ -137,6 +140,84 @@ def pause_leader(cluster: Cluster) -> None:
     time.sleep(3)
 
 
+def resume(pids: list[int]) -> None:
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+
+
+def random_fault(cluster: Cluster, choose: random.Random) -> str:
+    """Breaks one to three coordinators, each in its own way, and starts them again."""
+    kinds = []
+    paused = []
+    nodes = [node for node in cluster.file["nodes"] if node["role"] == "coordinator"]
+    for node in choose.sample(nodes, choose.choice([1, 1, 1, 2, 3])):
+        kind = choose.choice(["kill", "pause", "wipe", "old disk"])
+        kinds.append(kind)
+        saved = cluster.folder / f"saved-{node['name']}"
+        os.kill(node["pid"], signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
+        time.sleep(choose.uniform(0.1, 0.5))
+        if kind == "pause":
+            paused.append(node["pid"])
+        elif kind == "kill" or (kind == "old disk" and not saved.exists()):
+            shutil.rmtree(saved, ignore_errors=True)
+            shutil.copytree(node["dir"], saved)
+        else:
+            shutil.rmtree(node["dir"])
+            if kind == "old disk":
+                shutil.copytree(saved, node["dir"])
+    wake = threading.Timer(choose.uniform(0.5, 8), resume, [paused])
+    wake.start()
+    time.sleep(choose.uniform(0, 2))
+    cluster.run("up")
+    if paused:
+        wake.join()
+    return " + ".join(kinds)
+
+
+def chaos(cluster: Cluster, seconds: int, seed: int) -> None:
+    """Eight clients submit, and cancel every third job, while coordinators and their disks come and go."""
+    cluster.timeout_s = 2
+    done = threading.Event()
+    ends: dict[str, str] = {}
+
+    def client(first: int) -> None:
+        for number in itertools.takewhile(lambda _: not done.is_set(), itertools.count(first, 8)):
+            job = cluster.submit(number)
+            if number % 3 == 0:
+                time.sleep(number % 50 / 1000)
+                if cluster.call("POST", f"/v1/jobs/{job}/cancel")["state"] == "cancelled":
+                    ends[job] = "cancelled"
+                    continue
+            cluster.finish(job, number)
+            ends[job] = "succeeded"
+            time.sleep(0.1)
+
+    choose = random.Random(seed)
+    faults: list[str] = []
+    with ThreadPoolExecutor(8) as threads:
+        clients = [threads.submit(client, first) for first in range(8)]
+        until = time.monotonic() + seconds
+        try:
+            while time.monotonic() < until and not any(running.done() for running in clients):
+                faults += random_fault(cluster, choose).split(" + ")
+                time.sleep(choose.uniform(0, 2))
+        finally:
+            done.set()
+    for running in clients:
+        running.result()
+    time.sleep(5)
+    page = cluster.call("GET", "/v1/jobs?limit=10000")
+    jobs = page["jobs"]
+    while page["next"]:
+        page = cluster.call("GET", f"/v1/jobs?limit=10000&before={page['next']}")
+        jobs += page["jobs"]
+    outputs = {Path(job["output"]) for job in jobs if job["state"] == "succeeded"}
+    strays = set((cluster.folder / "out").iterdir()) ^ outputs
+    if {job["id"]: job["state"] for job in jobs} != ends or strays:
+        raise RuntimeError(f"{len(jobs)} jobs are listed, and clients saw {len(ends)}. Stray or missing: {strays}")
+    print(f"right: {dict(Counter(ends.values()))} under {dict(Counter(faults))}")
+
+
 def measure(cluster: Cluster, jobs: int, rounds: int) -> None:
     print(f"first job: {cluster.one_job() * 1000:.0f} ms")
     times = [cluster.one_job() for _ in range(200)]
@@ -160,12 +241,19 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=5000, help="in the burst")
     parser.add_argument("--rounds", type=int, default=3, help="of each fault")
     parser.add_argument("--dir", type=Path, help="an empty folder to use and keep")
+    parser.add_argument("--state", help="the cluster's state store, if not a local folder")
+    parser.add_argument("--chaos", type=int, metavar="SECONDS", help="instead, check the jobs under random faults")
+    parser.add_argument("--seed", type=int, default=1, help="of the random faults")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary:
         cluster = Cluster((options.dir or Path(temporary)).resolve())
-        cluster.run("up", "--workers", "4", "--slots", "2", "--memory", "1g")
+        state = ["--state", options.state] if options.state else []
+        cluster.run("up", "--workers", "4", "--slots", "2", "--memory", "1g", *state)
         try:
-            measure(cluster, options.jobs, options.rounds)
+            if options.chaos:
+                chaos(cluster, options.chaos, options.seed)
+            else:
+                measure(cluster, options.jobs, options.rounds)
         finally:
             cluster.run("down")
 

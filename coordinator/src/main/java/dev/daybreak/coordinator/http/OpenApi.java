@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.classmate.ResolvedType;
 import com.github.victools.jsonschema.generator.CustomDefinition;
 import com.github.victools.jsonschema.generator.Option;
 import com.github.victools.jsonschema.generator.OptionPreset;
@@ -50,7 +51,7 @@ final class OpenApi {
     config
         .forTypesInGeneral()
         .withCustomDefinitionProvider((type, _) -> inlineEnum(type.getErasedType()))
-        .withDefinitionNamingStrategy((key, _) -> nameOf(key.getType().getErasedType()));
+        .withDefinitionNamingStrategy((key, _) -> nameOf(key.getType()));
     return new SchemaGenerator(config.build());
   }
 
@@ -72,7 +73,11 @@ final class OpenApi {
     return new CustomDefinition(schema, true);
   }
 
-  private static String nameOf(Class<?> type) {
+  private static String nameOf(ResolvedType resolved) {
+    Class<?> type = resolved.getErasedType();
+    if (type == Map.class) {
+      return nameOf(resolved.getTypeParameters().getLast()) + "ByName";
+    }
     Class<?> outer = type.getEnclosingClass();
     return (outer == null ? "" : outer.getSimpleName()) + type.getSimpleName();
   }

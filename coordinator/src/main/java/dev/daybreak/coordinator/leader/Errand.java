@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
+import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Upload;
@@ -24,13 +25,18 @@ public sealed interface Errand {
   /** Reads a job's logged plan. */
   record Load(String job, Blob query, List<Blob> steps) implements Errand {}
 
-  /** Asks the stager for the next step; without a remainder, for the first. */
+  /**
+   * Asks the stager for the next step; without a remainder, for the first.
+   *
+   * @param finished the figures of the complete stages, to be logged with the step
+   */
   record Advance(
       String job,
       Query query,
       @Nullable Remainder remainder,
       Map<Integer, StageSummary> complete,
-      PoolShape pool)
+      PoolShape pool,
+      List<StageProfile> finished)
       implements Errand {}
 
   record Open(String job, String url) implements Errand {}
@@ -76,7 +82,10 @@ public sealed interface Errand {
    *
    * @param outlines in the order of its stages
    */
-  record PlannedStep(Step step, Blob blob, List<Outline> outlines) {}
+  record PlannedStep(LoggedStep logged, Blob blob, List<Outline> outlines) {}
+
+  /** What the log holds of a step. Its figures let a profile outlive the leader that saw them. */
+  record LoggedStep(Step step, List<StageProfile> finished) {}
 
   /** A stage without its splits. */
   record Outline(int id, String label, String plan, List<Integer> inputs, int splits) {}

@@ -100,7 +100,7 @@ public final class Errands {
     Query query = read(load.job(), load.query(), Query.class);
     List<Errand.PlannedStep> steps =
         load.steps().stream()
-            .map(blob -> outlined(read(load.job(), blob, Step.class), blob))
+            .map(blob -> outlined(read(load.job(), blob, Errand.LoggedStep.class), blob))
             .toList();
     return new Errand.Loaded(query, planning.explain(query), steps);
   }
@@ -110,13 +110,14 @@ public final class Errands {
     Remainder before = advance.remainder();
     Remainder remainder = before == null ? stager.start(advance.query()) : before;
     Step step = stager.advance(advance.query(), remainder, advance.complete(), advance.pool());
+    var logged = new Errand.LoggedStep(step, advance.finished());
     return new Errand.Advanced(
-        step.stages().isEmpty() ? null : outlined(step, keep(advance.job(), step)));
+        step.stages().isEmpty() ? null : outlined(logged, keep(advance.job(), logged)));
   }
 
-  private Errand.PlannedStep outlined(Step step, Blob blob) {
+  private Errand.PlannedStep outlined(Errand.LoggedStep logged, Blob blob) {
     List<Errand.Outline> outlines =
-        step.stages().stream()
+        logged.step().stages().stream()
             .map(
                 stage ->
                     new Errand.Outline(
@@ -126,7 +127,7 @@ public final class Errands {
                         stage.inputs(),
                         stage.splits().size()))
             .toList();
-    return new Errand.PlannedStep(step, blob, outlines);
+    return new Errand.PlannedStep(logged, blob, outlines);
   }
 
   private Errand.Result publish(Errand.Publish publish) {

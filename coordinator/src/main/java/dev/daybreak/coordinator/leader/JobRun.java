@@ -45,6 +45,8 @@ final class JobRun implements Commit.Context {
 
     void schedule(Event event);
 
+    JobProfile profile(JobRun run);
+
     Ending ending(JobRun run, JobState state, @Nullable ErrorCode code, @Nullable String reason);
   }
 
@@ -143,7 +145,7 @@ final class JobRun implements Commit.Context {
     PoolShape pool = plan.canAdvance() && !stepping ? leader.poolFor(this) : null;
     if (pool != null) {
       stepping = true;
-      run(plan.advance(pool));
+      run(plan.advance(pool, leader.profile(this).stages()));
     }
   }
 

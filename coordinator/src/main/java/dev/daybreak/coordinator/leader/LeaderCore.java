@@ -373,6 +373,11 @@ public final class LeaderCore {
     }
 
     @Override
+    public JobProfile profile(JobRun run) {
+      return reports().profile(run);
+    }
+
+    @Override
     public Ending ending(
         JobRun run, JobState state, @Nullable ErrorCode code, @Nullable String reason) {
       return reports().ending(run, state, code, reason);

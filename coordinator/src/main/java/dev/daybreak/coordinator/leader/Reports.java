@@ -107,7 +107,16 @@ public final class Reports {
         stages.stream().mapToLong(JobView.StageView::splits).sum(),
         stages.stream().mapToLong(JobView.StageView::splitsDone).sum(),
         stages.stream().mapToInt(JobView.StageView::tasksRunning).sum(),
-        view == null ? SlotSeconds.NONE : Pool.seconds(view.slotTime()));
+        inheritedTime(run).plus(view == null ? SlotSeconds.NONE : Pool.seconds(view.slotTime())));
+  }
+
+  private static SlotSeconds inheritedTime(JobRun run) {
+    Staging staging = run.staging();
+    double useful =
+        staging == null
+            ? 0
+            : staging.inherited().values().stream().mapToDouble(StageProfile::slotS).sum();
+    return new SlotSeconds(useful, 0, 0, 0, 0);
   }
 
   private @Nullable String waitingFor(JobRun run, @Nullable JobView view) {
@@ -151,7 +160,7 @@ public final class Reports {
         profile);
   }
 
-  private JobProfile profile(JobRun run) {
+  JobProfile profile(JobRun run) {
     Staging staging = run.staging();
     if (staging == null) {
       return JobProfile.EMPTY;
@@ -169,6 +178,12 @@ public final class Reports {
                         outline,
                         views.getOrDefault(outline.id(), unscheduled(outline)),
                         staging.written(outline.id())))
+            // This leader's figures for an inherited stage say more only if it had to redo some.
+            .map(
+                stage ->
+                    stage.slotS() > 0 || stage.tasksRunning() > 0
+                        ? stage
+                        : staging.inherited().getOrDefault(stage.id(), stage))
             .toList();
     return new JobProfile(staging.plan(), stages, run.redone());
   }

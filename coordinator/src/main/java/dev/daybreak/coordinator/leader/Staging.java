@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
+import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Upload;
@@ -9,6 +10,7 @@ import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.stage.Step;
 import dev.daybreak.scheduler.Event;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +31,9 @@ final class Staging {
   private final List<Errand.Outline> outlines = new ArrayList<>();
   private final Map<Integer, StageSummary> complete = new TreeMap<>();
   private final Map<Integer, Written> written = new TreeMap<>();
+  private final Map<Integer, StageProfile> recorded = new TreeMap<>();
   private final List<Event.LoggedStage> untold = new ArrayList<>();
+  private final Map<Integer, StageProfile> inherited;
   private List<Integer> toldWanted = List.of();
 
   /** Of the query and every step so far, so that a run of any other history has another name. */
@@ -51,6 +55,7 @@ final class Staging {
     this.plan = loaded.plan();
     this.digest = queryBlob.digest();
     loaded.steps().forEach(this::add);
+    inherited = new TreeMap<>(recorded);
     hasNews = loaded.steps().isEmpty();
   }
 
@@ -58,11 +63,13 @@ final class Staging {
   void add(Errand.PlannedStep planned) {
     digest = extend(planned.blob().digest());
     outlines.addAll(planned.outlines());
-    remainder = planned.step().remainder();
+    planned.logged().finished().forEach(stage -> recorded.putIfAbsent(stage.id(), stage));
+    Step step = planned.logged().step();
+    remainder = step.remainder();
     if (remainder == null) {
-      layout = planned.step().stages().getFirst();
+      layout = step.stages().getFirst();
     } else {
-      planned.step().stages().forEach(stage -> untold.add(new Event.LoggedStage(stage, digest)));
+      step.stages().forEach(stage -> untold.add(new Event.LoggedStage(stage, digest)));
     }
     complete.keySet().retainAll(remainderInputs());
   }
@@ -89,9 +96,13 @@ final class Staging {
     return hasNews && layout == null;
   }
 
-  Errand.Advance advance(PoolShape pool) {
+  Errand.Advance advance(PoolShape pool, List<StageProfile> stages) {
+    List<StageProfile> finished =
+        stages.stream()
+            .filter(stage -> stage.rows() != null && !recorded.containsKey(stage.id()))
+            .toList();
     hasNews = false;
-    return new Errand.Advance(job, query, remainder, new TreeMap<>(complete), pool);
+    return new Errand.Advance(job, query, remainder, new TreeMap<>(complete), pool, finished);
   }
 
   /** What the scheduler has not been told yet, if anything. */
@@ -142,6 +153,11 @@ final class Staging {
 
   List<Errand.Outline> outlines() {
     return outlines;
+  }
+
+  /** The figures of the stages that earlier leaders saw finish, by id. */
+  Map<Integer, StageProfile> inherited() {
+    return inherited;
   }
 
   @Nullable Written written(int outline) {

@@ -33,7 +33,7 @@ public sealed interface Change {
   /** The job's {@link dev.daybreak.plan.Query}, and so its input. */
   record Pinned(String job, Blob query) implements OfJob {}
 
-  /** The job's next {@link dev.daybreak.plan.stage.Step}, counting from 0. */
+  /** The job's next step, counting from 0. */
   record Stepped(String job, int number, Blob step, Instant at) implements OfJob {}
 
   record UploadOpened(String job, int attempt, String uploadId) implements OfJob {}

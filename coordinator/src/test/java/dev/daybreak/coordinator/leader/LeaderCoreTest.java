@@ -143,8 +143,10 @@ class LeaderCoreTest {
   }
 
   @Test
-  void aProfileOutlivesItsLeader() {
+  void aProfileOutlivesTheLeadersThatSawItsStages() {
     submit("a", null);
+    world.runUntil(() -> world.logged("a").steps().size() == 2);
+    world.crash(false);
     world.settle();
     world.crash(false);
     JobProfile profile = world.detail("a").profile();
