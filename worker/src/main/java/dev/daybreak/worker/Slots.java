@@ -5,10 +5,10 @@ import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.StageSummary;
-import dev.daybreak.task.run.RunWriter;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.store.FileStore;
+import dev.daybreak.worker.store.RunDraft;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -77,7 +77,7 @@ final class Slots implements AutoCloseable {
     try (context;
         TaskInputs inputs =
             new TaskInputs(store, start.inputs(), file -> events.accept(new Event.FileLost(file)));
-        RunWriter output = store.newRun(start.file())) {
+        RunDraft output = store.newRun(start.file())) {
       StageSummary summary = computation.run(work, context, inputs, output);
       bytes = store.seal(start.file(), output, work.run(), summary);
     } catch (RuntimeException | Error failure) {

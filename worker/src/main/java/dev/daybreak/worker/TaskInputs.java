@@ -10,6 +10,7 @@ import dev.daybreak.task.run.RunBytes;
 import dev.daybreak.task.run.RunIndex;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.store.FileStore;
+import dev.daybreak.worker.store.HeldFiles;
 import dev.daybreak.worker.store.StoredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,18 +31,21 @@ final class TaskInputs implements Inputs, AutoCloseable {
 
   private final LongConsumer unreadable;
   private final List<Cover> covers = new ArrayList<>();
+  private final HeldFiles files;
   private final Map<Long, StoredFile.Reader> readers = new HashMap<>();
   private final List<StoredFile.Reader> open = new ArrayList<>();
 
   /** Calls {@code unreadable} with each file that fails, before the failure is thrown. */
   TaskInputs(FileStore store, List<Command.Input> inputs, LongConsumer unreadable) {
     this.unreadable = unreadable;
+    files = new HeldFiles(store);
     for (Command.Input input : inputs) {
       List<Run> runs = new ArrayList<>();
       for (Command.Source source : input.sources()) {
-        StoredFile file = store.get(source.file());
+        StoredFile file = files.get(source.file());
         StoredFile.Placed placed = file == null ? null : file.run(source.range());
         if (file == null || placed == null) {
+          close();
           unreadable.accept(source.file());
           throw new CorruptRunException(source, "it is not on this worker", null);
         }
@@ -83,7 +87,7 @@ final class TaskInputs implements Inputs, AutoCloseable {
   @Override
   public void close() {
     open.forEach(StoredFile.Reader::close);
-    open.clear();
+    files.close();
   }
 
   private void read(StoredFile.Reader reader, long offset, ByteBuffer into) throws IOException {

@@ -59,7 +59,7 @@ public final class Worker implements AutoCloseable {
       WorkerConfig config, MemoryPool memory, Computation computation, Deque<Runnable> closers) {
     this.computation = computation;
     this.closers = closers;
-    store = new FileStore(config.dir(), config.credentials().clusterId(), config.fetchBytes());
+    store = new FileStore(config.dir(), config.credentials().clusterId(), config.blockBytes());
     closers.push(store::close);
     List<Event.Recovered> recovered = store.recover();
 
@@ -139,6 +139,11 @@ public final class Worker implements AutoCloseable {
       }
     }
     ended.complete(true);
+  }
+
+  /** Leaves no run in memory alone. */
+  void writeOutRuns() {
+    store.writeOutAll();
   }
 
   private void execute(Command command) {

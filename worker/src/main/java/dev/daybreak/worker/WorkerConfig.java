@@ -16,7 +16,7 @@ import java.util.List;
  * @param advertisedHost the name by which other workers reach it
  * @param coordinators where all the coordinators accept workers
  * @param poolBytes the heap that operators may use
- * @param fetchBytes the direct memory that holds fetched blocks. More goes to disk
+ * @param blockBytes the direct memory that holds young runs and fetched blocks. More goes to disk
  * @param diskBytes the most that its runs may take, if the disk has that much
  */
 public record WorkerConfig(
@@ -28,7 +28,7 @@ public record WorkerConfig(
     NodeCredentials credentials,
     int slots,
     long poolBytes,
-    long fetchBytes,
+    long blockBytes,
     long diskBytes) {
   private static final int MAX_SLOTS = 1024;
 

@@ -39,7 +39,7 @@ final class ShuffleCost implements Computation {
     ShuffleCost cost = new ShuffleCost();
     try (TestPool pool = new TestPool(dir, NodeCredentials.create(dir.resolve("keys"), hosts))) {
       pool.computation = cost;
-      pool.fetchBytes = Long.parseLong(args[1]) << 20;
+      pool.blockBytes = Long.parseLong(args[1]) << 20;
       Node[] nodes = new Node[WORKERS];
       for (int i = 0; i < WORKERS; i++) {
         nodes[i] = pool.start("worker" + i);

@@ -28,7 +28,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
 
   final Arithmetic arithmetic = new Arithmetic();
   Computation computation = arithmetic;
-  long fetchBytes = 64 << 20;
+  long blockBytes = 64 << 20;
 
   private final Path dir;
   private final NodeCredentials credentials;
@@ -84,6 +84,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
     }
 
     List<Path> files() {
+      worker.writeOutRuns();
       File[] files = dir.resolve(peer.name()).resolve("runs").toFile().listFiles();
       return Stream.of(files).map(File::toPath).sorted().toList();
     }
@@ -104,7 +105,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
             credentials,
             2,
             1 << 20,
-            fetchBytes,
+            blockBytes,
             Long.MAX_VALUE);
     workers.add(Worker.start(config, new MemoryPool(1 << 20, 2), computation));
     return new Node(workers.getLast());

@@ -149,7 +149,7 @@ class WorkerFaultTest {
 
   @Test
   void aDiskThatTakesNoWritesIsTheWorkersFault() throws Exception {
-    pool.fetchBytes = 0;
+    pool.blockBytes = 0;
     Node broken = pool.start("broken");
     Files.delete(dir.resolve("broken/runs"));
     Files.createFile(dir.resolve("broken/runs"));

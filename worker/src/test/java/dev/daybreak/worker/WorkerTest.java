@@ -33,11 +33,11 @@ class WorkerTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @CsvSource({"false,64", "false,0", "true,64"})
-  void shufflesThenLeavesNothingBehind(boolean tls, long fetchMegabytes) throws Exception {
+  @CsvSource({"false,64", "false,0", "false,3", "true,64"})
+  void shufflesThenLeavesNothingBehind(boolean tls, long blockMegabytes) throws Exception {
     List<String> hosts = tls ? List.of("localhost") : List.of();
     try (TestPool pool = new TestPool(dir, NodeCredentials.create(dir.resolve("keys"), hosts))) {
-      pool.fetchBytes = fetchMegabytes << 20;
+      pool.blockBytes = blockMegabytes << 20;
       Node[] nodes = {pool.start("a"), pool.start("b"), pool.start("c")};
       for (int split = 0; split < 14; split += 2) {
         nodes[split % 3].finish(produce(split, split, split + 2));
@@ -83,6 +83,19 @@ class WorkerTest {
   }
 
   @Test
+  void aYoungRunReachesTheDiskByItself() throws Exception {
+    try (TestPool pool = pool()) {
+      Node node = pool.start("a");
+      node.finish(produce(1, 0, 2));
+      while (!Files.exists(dir.resolve("a/runs/1.run"))) {
+        Thread.sleep(10);
+      }
+      node.finish(consume(100, 0, BUCKETS, 2));
+      assertThat(pool.arithmetic.sums.get(100L)).isEqualTo(expectedSum(0, BUCKETS, 2));
+    }
+  }
+
+  @Test
   void runsOfAnotherClusterAreNotOffered() throws Exception {
     try (TestPool pool = pool()) {
       pool.start("a").finish(produce(1, 0, 1));
@@ -110,7 +123,6 @@ class WorkerTest {
       source.finish(produce(1, 0, 4));
       buddy.send(new ToWorker.CopyRuns(5, source.peer, List.of(run(0, 4), run(4, 8))));
       assertThat(buddy.next(ToLeader.RunsCopied.class).runs()).containsExactly(run(0, 4));
-      assertThat(buddy.files().getFirst()).hasSameBinaryContentAs(source.files().getFirst());
       source.worker.close();
       buddy.worker.close();
 

@@ -63,7 +63,7 @@ public final class NodeMain {
         pool.loadCredentials(),
         settings.slots(),
         memory.poolBytes(),
-        memory.fetchBytes(),
+        memory.blockBytes(),
         settings.disk() == null ? Long.MAX_VALUE : settings.disk().bytes());
   }
 }

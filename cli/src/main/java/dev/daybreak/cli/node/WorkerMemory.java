@@ -23,16 +23,16 @@ record WorkerMemory(Size total) {
     return (total.bytes() - JVM_BYTES) / 100 * 96;
   }
 
-  long fetchBytes() {
+  long blockBytes() {
     return usableBytes() / 5;
   }
 
   long directBytes() {
-    return fetchBytes() + IO_BYTES + usableBytes() / 50;
+    return blockBytes() + IO_BYTES + usableBytes() / 50;
   }
 
   long heapBytes() {
-    return usableBytes() - fetchBytes() - usableBytes() / 50;
+    return usableBytes() - blockBytes() - usableBytes() / 50;
   }
 
   /** Operators' memory must fit the old generation, which is two thirds of the heap. */

@@ -62,6 +62,6 @@ class PoolConfigTest {
 
     assertThat(memory.heapBytes() + memory.directBytes()).isLessThan(memory.total().bytes());
     assertThat(memory.poolBytes()).isPositive().isLessThan(memory.heapBytes());
-    assertThat(memory.fetchBytes()).isPositive().isLessThan(memory.directBytes());
+    assertThat(memory.blockBytes()).isPositive().isLessThan(memory.directBytes());
   }
 }

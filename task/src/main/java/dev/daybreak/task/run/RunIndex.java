@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.zip.CRC32C;
 
 /**
  * Where the blocks of a run are. They lie end to end from offset zero, in the order written. Empty
@@ -67,7 +68,7 @@ public final class RunIndex {
 
   /** The rows of a range of buckets. */
   public long rows(int fromBucket, int toBucket) {
-    return sum(fromBucket, toBucket, block -> entries[block * FIELDS + ROWS]);
+    return sum(fromBucket, toBucket, this::rowsOf);
   }
 
   /** The size of a range of buckets. */
@@ -110,6 +111,10 @@ public final class RunIndex {
     return entries[block * FIELDS + BUCKET];
   }
 
+  int rowsOf(int block) {
+    return entries[block * FIELDS + ROWS];
+  }
+
   long offset(int block) {
     return offsets[block];
   }
@@ -132,22 +137,25 @@ public final class RunIndex {
   }
 
   /** Collects entries in the order of writing. */
-  static final class Builder {
+  public static final class Builder {
+    private final CRC32C crc = new CRC32C();
     private int[] entries = new int[64 * FIELDS];
     private int size;
 
-    void add(int bucket, int rows, int length, int checksum) {
+    public void add(int bucket, int rows, byte[] bytes, int offset, int length) {
+      crc.reset();
+      crc.update(bytes, offset, length);
       if (size == entries.length) {
         entries = Arrays.copyOf(entries, size * 2);
       }
       entries[size + BUCKET] = bucket;
       entries[size + ROWS] = rows;
       entries[size + LENGTH] = length;
-      entries[size + CHECKSUM] = checksum;
+      entries[size + CHECKSUM] = (int) crc.getValue();
       size += FIELDS;
     }
 
-    RunIndex build() {
+    public RunIndex build() {
       return new RunIndex(Arrays.copyOf(entries, size));
     }
   }

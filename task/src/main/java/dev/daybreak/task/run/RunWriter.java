@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
+import java.util.List;
 
 /** Writes one run file, on one thread. Closing it before it is sealed deletes the file. */
 public final class RunWriter implements BlockSink, AutoCloseable {
@@ -23,7 +23,6 @@ public final class RunWriter implements BlockSink, AutoCloseable {
   private final Arena arena;
   private final ByteBuffer buffer;
   private final RunIndex.Builder index = new RunIndex.Builder();
-  private final CRC32C crc = new CRC32C();
   private boolean sealed;
 
   /** Creates the file, which must not exist. */
@@ -44,13 +43,28 @@ public final class RunWriter implements BlockSink, AutoCloseable {
     if (!channel.isOpen()) {
       throw new IllegalStateException("A block came after the end of the run " + path);
     }
-    crc.reset();
-    crc.update(bytes, offset, length);
-    index.add(bucket, rows, length, (int) crc.getValue());
+    index.add(bucket, rows, bytes, offset, length);
     try {
       write(bytes, offset, length);
     } catch (IOException e) {
       throw diskFault("write", e);
+    }
+  }
+
+  /** Adds a segment in order of bucket, so that any range of its buckets is one extent. */
+  public void appendSorted(RunIndex segment, RunBytes bytes) {
+    var all = new RunBlocks.Part(path, segment, bytes, 0, Integer.MAX_VALUE);
+    try (RunBlocks blocks = new RunBlocks(List.of(all))) {
+      int rank = 0;
+      for (ByteBuffer data; (data = blocks.next()) != null; rank++) {
+        int block = segment.blockAt(rank);
+        append(
+            segment.bucket(block),
+            segment.rowsOf(block),
+            data.array(),
+            data.arrayOffset(),
+            data.remaining());
+      }
     }
   }
 

@@ -9,11 +9,8 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.task.run.CorruptRunException;
 import dev.daybreak.task.run.RunFile;
-import dev.daybreak.task.run.RunWriter;
-import dev.daybreak.wire.Codec;
 import dev.daybreak.worker.control.Event;
 import java.io.IOException;
-import java.lang.ref.SoftReference;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -23,8 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +30,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
-/** The files that the control logic names by number. Thread-safe. */
+/**
+ * The files that the control logic names by number. Thread-safe.
+ *
+ * <p>A new run stays in memory if there is room, and is written to disk once it is {@link
+ * #WRITE_AFTER_SECONDS} old. Most runs of a short job are deleted before that. A crash loses the
+ * young ones, which the leader makes again in less time than a restart takes.
+ */
 public final class FileStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileStore.class);
+  private static final int WRITE_AFTER_SECONDS = 5;
   private static final String RUN = ".run";
   private static final String FETCHED = ".fetched";
 
@@ -44,11 +49,12 @@ public final class FileStore implements AutoCloseable {
   private final FileChannel lock;
   private final PagePool memory;
   private final Map<Long, StoredFile> files = new ConcurrentHashMap<>();
-  // Saves reading a run's label back for the one request that most runs get.
-  private final Map<Long, SoftReference<StageSummary>> freshSummaries = new ConcurrentHashMap<>();
   private final AtomicLong incomingFiles = new AtomicLong();
-  private final ExecutorService deleter =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("delete").daemon().factory());
+  private final ScheduledThreadPoolExecutor disk =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("disk").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   /** Takes the folder for this process alone. */
   public FileStore(Path dir, String cluster, long memoryBytes) {
@@ -56,6 +62,7 @@ public final class FileStore implements AutoCloseable {
     runs = dir.resolve("runs");
     spills = dir.resolve("spill");
     memory = new PagePool(memoryBytes);
+    disk.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     try {
       makeFolders();
       lock = FileChannel.open(dir.resolve("worker.lock"), CREATE, WRITE);
@@ -94,23 +101,29 @@ public final class FileStore implements AutoCloseable {
     return spills;
   }
 
-  public RunWriter newRun(long file) {
-    return new RunWriter(runs.resolve(file + RUN));
+  public RunDraft newRun(long file) {
+    return new RunDraft(this, runs.resolve(file + RUN), memory);
   }
 
   /** Ends a run, and returns its size. */
-  public long seal(long file, RunWriter writer, RunId run, StageSummary summary) {
-    RunFile sealed = writer.seal(Codec.encode(new RunLabel(cluster, run, summary)));
-    freshSummaries.put(file, new SoftReference<>(summary));
-    add(file, StoredFile.of(run.range(), sealed));
-    return sealed.index().bytes();
+  public long seal(long file, RunDraft draft, RunId run, StageSummary summary) {
+    StoredFile sealed = draft.seal(new RunLabel(cluster, run, summary));
+    add(file, sealed);
+    writeOutLater(file);
+    return sealed.diskBytes();
+  }
+
+  /** Writes every run that is in memory to disk now. */
+  public void writeOutAll() {
+    files.keySet().forEach(this::writeOut);
   }
 
   /** Room for fetched blocks: memory while there is enough, or else the disk. */
   public IncomingFile newFetch(long file, long bytes) {
     // A fetch may be tried twice, and the first try's file is deleted in the background.
     Path path = runs.resolve(incomingFiles.incrementAndGet() + FETCHED);
-    return new IncomingFile(this, file, path, memory.take(bytes));
+    Pages pages = new Pages(memory);
+    return new IncomingFile(this, file, path, pages.reserve(bytes) ? pages : null);
   }
 
   /** Room on disk for the copy of a run, which a restart will find like any other. */
@@ -118,30 +131,30 @@ public final class FileStore implements AutoCloseable {
     return new IncomingFile(this, file, runs.resolve(file + RUN), null);
   }
 
-  public @Nullable StoredFile get(long file) {
-    return files.get(file);
+  /** A file, which the caller must release, or null if it has been deleted. */
+  @Nullable StoredFile acquire(long file) {
+    while (true) {
+      // One that cannot be retained has just been deleted, or replaced by its copy on disk.
+      StoredFile stored = files.get(file);
+      if (stored == null || stored.retain()) {
+        return stored;
+      }
+    }
   }
 
   /** A run's summary, or throws {@link CorruptRunException}. */
   public StageSummary summary(long file) {
-    SoftReference<StageSummary> fresh = freshSummaries.remove(file);
-    StageSummary summary = fresh == null ? null : fresh.get();
-    if (summary != null) {
-      return summary;
-    }
     StoredFile stored = files.get(file);
     if (stored == null) {
       throw new CorruptRunException(file, "it has been deleted", null);
     }
-    return RunLabel.decode(stored.label()).summary();
+    return stored.label().summary();
   }
 
   /** Never waits for the disk. */
   public void delete(long file) {
-    freshSummaries.remove(file);
-    StoredFile stored = files.remove(file);
-    if (stored != null) {
-      free(stored);
+    if (files.remove(file) instanceof StoredFile stored) {
+      stored.release();
     }
   }
 
@@ -169,7 +182,8 @@ public final class FileStore implements AutoCloseable {
 
   @Override
   public void close() {
-    deleter.close();
+    writeOutAll();
+    disk.close();
     try {
       lock.close();
     } catch (IOException e) {
@@ -181,11 +195,34 @@ public final class FileStore implements AutoCloseable {
     files.put(file, stored);
   }
 
-  void free(StoredFile stored) {
-    if (stored.pages() instanceof Pages pages) {
+  void free(Path path, @Nullable Pages pages) {
+    if (pages != null) {
       pages.free();
-    } else if (stored.path() instanceof Path path && !deleter.isShutdown()) {
-      deleter.execute(() -> deleteNow(path));
+    } else {
+      disk.execute(() -> deleteNow(path));
+    }
+  }
+
+  private void writeOutLater(long file) {
+    var _ = disk.schedule(() -> writeOut(file), WRITE_AFTER_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private synchronized void writeOut(long file) {
+    StoredFile young = acquire(file);
+    if (young == null) {
+      return;
+    }
+    try {
+      StoredFile written = young.writtenOut();
+      if (!written.equals(young)) {
+        (files.replace(file, young, written) ? young : written).release();
+      }
+    } catch (JobException e) {
+      // The run is still good. Once memory is full, tasks will meet the disk and report it.
+      LOG.warn("{} The run stays in memory.", e.getMessage());
+      writeOutLater(file);
+    } finally {
+      young.release();
     }
   }
 
@@ -201,7 +238,7 @@ public final class FileStore implements AutoCloseable {
         return null;
       }
       long file = Long.parseLong(name, 0, name.length() - RUN.length(), 10);
-      add(file, StoredFile.of(label.run().range(), found.run()));
+      add(file, StoredFile.of(this, label.run().range(), found.run()));
       return new Event.Recovered(file, label.run(), found.run().index().bytes());
     } catch (CorruptRunException | JacksonException e) {
       LOG.info("Deleting {}: {}", path, e.getMessage());

@@ -44,14 +44,14 @@ public final class IncomingFile {
     if (channel != null) {
       channel.close();
     }
-    StoredFile stored = new StoredFile(path, pages, runs, diskBytes);
+    StoredFile stored = new StoredFile(store, path, pages, runs, diskBytes, null);
     store.add(file, stored);
     return stored;
   }
 
   public void discard() {
     try (FileChannel _ = channel) {
-      store.free(new StoredFile(path, pages, Map.of(), diskBytes));
+      store.free(path, pages);
     } catch (IOException _) {
       // Its bytes are unwanted, so a failure to write the last of them is no loss.
     }

@@ -3,7 +3,7 @@ package dev.daybreak.worker.store;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * Direct memory in equal pages. It grows up to a limit and never shrinks: memory that is new to the
@@ -20,11 +20,10 @@ final class PagePool {
     slabsLeft = limitBytes / (PAGE_BYTES * PAGES_PER_SLAB);
   }
 
-  /** Room for this many bytes, or null if that is over half of what is left. */
-  synchronized @Nullable Pages take(long bytes) {
-    long count = Math.ceilDiv(bytes, PAGE_BYTES);
-    if (2 * count > free.size() + slabsLeft * PAGES_PER_SLAB) {
-      return null;
+  /** Adds pages to a list, unless it would then have more than what is left. */
+  synchronized boolean grow(List<ByteBuffer> pages, long count) {
+    if (pages.size() + 2 * count > free.size() + slabsLeft * PAGES_PER_SLAB) {
+      return false;
     }
     for (; free.size() < count; slabsLeft--) {
       ByteBuffer slab = ByteBuffer.allocateDirect(PAGE_BYTES * PAGES_PER_SLAB);
@@ -32,16 +31,13 @@ final class PagePool {
         free.addLast(slab.slice(page * PAGE_BYTES, PAGE_BYTES));
       }
     }
-    ByteBuffer[] pages = new ByteBuffer[(int) count];
-    for (int page = 0; page < pages.length; page++) {
-      pages[page] = free.removeFirst();
+    for (int page = 0; page < count; page++) {
+      pages.add(free.removeFirst());
     }
-    return new Pages(this, pages);
+    return true;
   }
 
-  synchronized void giveBack(ByteBuffer[] pages) {
-    for (int page = pages.length - 1; page >= 0; page--) {
-      free.addFirst(pages[page]);
-    }
+  synchronized void giveBack(List<ByteBuffer> pages) {
+    pages.reversed().forEach(free::addFirst);
   }
 }

@@ -2,47 +2,61 @@ package dev.daybreak.worker.store;
 
 import static dev.daybreak.worker.store.PagePool.PAGE_BYTES;
 
-import java.io.IOException;
+import dev.daybreak.task.run.RunBytes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A file in memory. One thread writes it, and afterwards any may read. */
-final class Pages {
+final class Pages implements RunBytes {
   private final PagePool pool;
-  private final ByteBuffer[] pages;
+  private final List<ByteBuffer> pages = new ArrayList<>();
   private long size;
-  private volatile boolean freed;
 
-  Pages(PagePool pool, ByteBuffer[] pages) {
+  Pages(PagePool pool) {
     this.pool = pool;
-    this.pages = pages;
+  }
+
+  long size() {
+    return size;
+  }
+
+  /** Makes room to append this many bytes, or returns false if memory is short. */
+  boolean reserve(long bytes) {
+    long lacking = Math.ceilDiv(size + bytes, PAGE_BYTES) - pages.size();
+    return lacking <= 0 || pool.grow(pages, lacking);
   }
 
   void append(ByteBuffer bytes) {
     while (bytes.hasRemaining()) {
       int at = (int) (size % PAGE_BYTES);
       int count = Math.min(PAGE_BYTES - at, bytes.remaining());
-      pages[(int) (size / PAGE_BYTES)].put(at, bytes, bytes.position(), count);
+      pages.get((int) (size / PAGE_BYTES)).put(at, bytes, bytes.position(), count);
       bytes.position(bytes.position() + count);
       size += count;
     }
   }
 
-  /** Fills the rest of a buffer. A read that races with {@link #free} fails its checksum. */
-  void read(long offset, ByteBuffer into) throws IOException {
-    if (freed) {
-      throw new IOException("its memory has been freed");
-    }
+  @Override
+  public void read(long offset, byte[] into, int length) {
+    read(offset, ByteBuffer.wrap(into, 0, length));
+  }
+
+  /** Fills the rest of a buffer. */
+  void read(long offset, ByteBuffer into) {
     for (long next = offset; into.hasRemaining(); ) {
       int at = (int) (next % PAGE_BYTES);
       int count = Math.min(PAGE_BYTES - at, into.remaining());
-      into.put(into.position(), pages[(int) (next / PAGE_BYTES)], at, count);
+      into.put(into.position(), pages.get((int) (next / PAGE_BYTES)), at, count);
       into.position(into.position() + count);
       next += count;
     }
   }
 
+  /** Gives the memory back, and leaves this empty. */
   void free() {
-    freed = true;
     pool.giveBack(pages);
+    pages.clear();
+    size = 0;
   }
 }

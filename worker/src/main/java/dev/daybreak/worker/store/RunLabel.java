@@ -7,6 +7,10 @@ import java.nio.ByteBuffer;
 
 /** What is stored with a run: its full name, and its summary. */
 record RunLabel(String cluster, RunId run, StageSummary summary) {
+  byte[] encode() {
+    return Codec.encode(this);
+  }
+
   static RunLabel decode(ByteBuffer bytes) {
     return Codec.decode(bytes.array(), bytes.arrayOffset(), bytes.remaining(), RunLabel.class);
   }

@@ -1,37 +1,65 @@
 package dev.daybreak.worker.store;
 
 import dev.daybreak.protocol.Range;
+import dev.daybreak.task.run.CorruptRunException;
 import dev.daybreak.task.run.RunFile;
 import dev.daybreak.task.run.RunIndex;
 import dev.daybreak.task.run.RunReader;
+import dev.daybreak.task.run.RunWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The blocks of one or more runs, end to end: a whole run, or what one fetch brought. */
+/**
+ * The blocks of one or more runs, end to end: a whole run, or what one fetch brought. Its bytes
+ * stay until the store and everyone who has acquired it have released it.
+ */
 public final class StoredFile {
   /** One run's blocks, whose offsets count from {@code start}. */
   public record Placed(RunIndex index, long start) {}
 
+  private final FileStore store;
   private final Path path;
   private final @Nullable Pages pages;
   private final Map<Range, Placed> runs;
   private final long diskBytes;
+  private final @Nullable RunLabel unwrittenLabel;
+  private final AtomicInteger references = new AtomicInteger(1);
 
-  StoredFile(Path path, @Nullable Pages pages, Map<Range, Placed> runs, long diskBytes) {
+  StoredFile(
+      FileStore store,
+      Path path,
+      @Nullable Pages pages,
+      Map<Range, Placed> runs,
+      long diskBytes,
+      @Nullable RunLabel unwrittenLabel) {
+    this.store = store;
     this.path = path;
     this.pages = pages;
     this.runs = runs;
     this.diskBytes = diskBytes;
+    this.unwrittenLabel = unwrittenLabel;
   }
 
-  static StoredFile of(Range range, RunFile run) {
+  static StoredFile of(FileStore store, Range range, RunFile run) {
     Map<Range, Placed> runs = Map.of(range, new Placed(run.index(), 0));
-    return new StoredFile(run.path(), null, runs, run.index().bytes());
+    return new StoredFile(store, run.path(), null, runs, run.index().bytes(), null);
+  }
+
+  /** Returns false if its last user has already released it. */
+  boolean retain() {
+    return references.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  void release() {
+    if (references.decrementAndGet() == 0) {
+      store.free(path, pages);
+    }
   }
 
   public @Nullable Placed run(Range range) {
@@ -47,17 +75,31 @@ public final class StoredFile {
     return diskBytes;
   }
 
-  /** A whole run's label, read from disk. */
-  public ByteBuffer label() {
-    return RunFile.load(path).label();
+  /** A whole run's label, encoded, or throws {@link CorruptRunException}. */
+  public ByteBuffer encodedLabel() {
+    return unwrittenLabel == null
+        ? RunFile.load(path).label()
+        : ByteBuffer.wrap(unwrittenLabel.encode());
+  }
+
+  RunLabel label() {
+    return unwrittenLabel == null ? RunLabel.decode(encodedLabel()) : unwrittenLabel;
+  }
+
+  /** Writes a run that is in memory to its file, and returns that. Returns any other as it is. */
+  StoredFile writtenOut() {
+    if (unwrittenLabel == null || pages == null) {
+      return this;
+    }
+    Range range = unwrittenLabel.run().range();
+    try (RunWriter writer = new RunWriter(path)) {
+      runs.values().forEach(run -> writer.appendSorted(run.index, pages));
+      return of(store, range, writer.seal(unwrittenLabel.encode()));
+    }
   }
 
   public Reader reader() {
     return new Reader();
-  }
-
-  @Nullable Pages pages() {
-    return pages;
   }
 
   /** Reads unverified bytes on one thread. It opens the file when first needed, and after close. */

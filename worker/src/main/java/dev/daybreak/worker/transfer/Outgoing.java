@@ -2,9 +2,13 @@ package dev.daybreak.worker.transfer;
 
 import dev.daybreak.protocol.Range;
 import dev.daybreak.task.run.RunIndex;
+import dev.daybreak.worker.store.FileStore;
+import dev.daybreak.worker.store.HeldFiles;
 import dev.daybreak.worker.store.StoredFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultFileRegion;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -25,6 +29,7 @@ final class Outgoing {
 
   private record Extent(long file, StoredFile stored, long offset, long length) {}
 
+  private final HeldFiles files;
   private final boolean zeroCopy;
   private final LongConsumer unreadable;
   private final List<Reply.Indexed> runs = new ArrayList<>();
@@ -32,13 +37,15 @@ final class Outgoing {
   private long bytesLeft;
 
   /** Calls {@code unreadable} with each file that fails. */
-  Outgoing(boolean zeroCopy, LongConsumer unreadable) {
+  Outgoing(FileStore store, boolean zeroCopy, LongConsumer unreadable) {
+    files = new HeldFiles(store);
     this.zeroCopy = zeroCopy;
     this.unreadable = unreadable;
   }
 
   /** Adds some buckets of a run, if the file has that run. */
-  void add(long file, @Nullable StoredFile stored, Range range, int fromBucket, int toBucket) {
+  void add(long file, Range range, int fromBucket, int toBucket) {
+    StoredFile stored = files.get(file);
     if (stored != null && stored.run(range) instanceof StoredFile.Placed placed) {
       RunIndex.Selection selection = placed.index().select(fromBucket, toBucket);
       runs.add(new Reply.Indexed(range, selection.index().encode()));
@@ -47,6 +54,19 @@ final class Outgoing {
       }
       bytesLeft += selection.index().bytes();
     }
+  }
+
+  /** A run's label, or nothing if its file has been deleted. */
+  byte[] label(long file) {
+    StoredFile stored = files.get(file);
+    return stored == null
+        ? new byte[0]
+        : ByteBufUtil.getBytes(Unpooled.wrappedBuffer(stored.encodedLabel()));
+  }
+
+  /** Lets its files go. */
+  void close() {
+    files.close();
   }
 
   Reply.Blocks header(byte[] label) {

@@ -9,7 +9,6 @@ import dev.daybreak.wire.Frames;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.store.FileStore;
-import dev.daybreak.worker.store.StoredFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,7 +16,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -105,7 +103,7 @@ public final class PeerServer extends ByteToMessageDecoder {
 
   private @Nullable ChannelFuture writeNextPiece() {
     if (outgoing == null || outgoing.bytesLeft() == 0) {
-      outgoing = null;
+      endReply();
       Request request = requests.poll();
       if (request == null) {
         return null;
@@ -122,12 +120,16 @@ public final class PeerServer extends ByteToMessageDecoder {
   private Reply answer(Request request) {
     return switch (request) {
       case Request.ListRuns(StageId stage) -> new Reply.Runs(host.heldRuns(stage));
-      case Request.Buckets buckets -> send(select(buckets), NO_LABEL);
+      case Request.Buckets buckets -> select(buckets).header(NO_LABEL);
       case Request.Broadcast broadcast -> {
         Outgoing blocks = select(broadcast.buckets());
         Peer parent =
             blocks.bytesLeft() < Broadcasts.SMALL_BYTES ? null : broadcasts.parentOf(broadcast);
-        yield parent == null ? send(blocks, NO_LABEL) : new Reply.AskPeer(parent);
+        if (parent == null) {
+          yield blocks.header(NO_LABEL);
+        }
+        endReply();
+        yield new Reply.AskPeer(parent);
       }
       case Request.Relayed(Request.Buckets buckets) -> relay(buckets);
       case Request.Copy(RunId run) -> copy(run);
@@ -138,9 +140,7 @@ public final class PeerServer extends ByteToMessageDecoder {
     Outgoing blocks = newOutgoing();
     for (Range range : wanted.ranges()) {
       host.fileOf(new RunId(wanted.stage(), range))
-          .ifPresent(
-              file ->
-                  blocks.add(file, store.get(file), range, wanted.fromBucket(), wanted.toBucket()));
+          .ifPresent(file -> blocks.add(file, range, wanted.fromBucket(), wanted.toBucket()));
     }
     return blocks;
   }
@@ -152,36 +152,41 @@ public final class PeerServer extends ByteToMessageDecoder {
         return new Reply.NotYet();
       }
       for (Range range : wanted.ranges()) {
-        blocks.add(file, store.get(file), range, wanted.fromBucket(), wanted.toBucket());
+        blocks.add(file, range, wanted.fromBucket(), wanted.toBucket());
       }
     }
-    return send(blocks, NO_LABEL);
+    return blocks.header(NO_LABEL);
   }
 
   private Reply copy(RunId run) {
     Outgoing blocks = newOutgoing();
     long file = host.fileOf(run).orElse(-1);
-    if (store.get(file) instanceof StoredFile stored) {
-      try {
-        ByteBuffer label = stored.label();
-        byte[] labelBytes = new byte[label.remaining()];
-        label.get(labelBytes);
-        blocks.add(file, stored, run.range(), 0, Integer.MAX_VALUE);
-        return send(blocks, labelBytes);
-      } catch (CorruptRunException e) {
-        host.post(new Event.FileLost(file));
-      }
+    blocks.add(file, run.range(), 0, Integer.MAX_VALUE);
+    try {
+      return blocks.header(blocks.label(file));
+    } catch (CorruptRunException e) {
+      host.post(new Event.FileLost(file));
+      return newOutgoing().header(NO_LABEL);
     }
-    return send(blocks, NO_LABEL);
   }
 
   private Outgoing newOutgoing() {
-    return new Outgoing(zeroCopy, file -> host.post(new Event.FileLost(file)));
+    endReply();
+    outgoing = new Outgoing(store, zeroCopy, file -> host.post(new Event.FileLost(file)));
+    return outgoing;
   }
 
-  private Reply send(Outgoing blocks, byte[] label) {
-    outgoing = blocks;
-    return blocks.header(label);
+  private void endReply() {
+    if (outgoing != null) {
+      outgoing.close();
+      outgoing = null;
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    endReply();
   }
 
   @Override
