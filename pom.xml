@@ -184,9 +184,9 @@
         <version>1.6.0-1</version>
       </dependency>
       <dependency>
-        <groupId>com.google.re2j</groupId>
-        <artifactId>re2j</artifactId>
-        <version>1.8</version>
+        <groupId>org.safere</groupId>
+        <artifactId>safere</artifactId>
+        <version>1.1.0</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

@@ -15,8 +15,8 @@
       <artifactId>daybreak-plan</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.google.re2j</groupId>
-      <artifactId>re2j</artifactId>
+      <groupId>org.safere</groupId>
+      <artifactId>safere</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -62,7 +62,7 @@ final class Casts {
       return to.floating() ? exactToReal() : rescale();
     }
     if (from.floating() && (isExact(to) || to.floating())) {
-      return rowWise(to.floating() ? Casts::doubleToFloat : realToExact());
+      return to.floating() ? rowWise(Casts::doubleToFloat) : realToExact();
     }
     if (from.kind() == Kind.DATE && to.kind() == Kind.TIMESTAMP) {
       return multiplied(Civil.MICROS_PER_DAY, rowWise(Casts::dateToTimestamp));
@@ -126,7 +126,10 @@ final class Casts {
               ? column
               : careful.apply(args, rows);
     }
-    return shift < 0 || shift > Type.MAX_LONG_PRECISION
+    if (shift < 0) {
+      return Rounding.inBatches(-shift, Function.ROUND, bounds, careful);
+    }
+    return shift > Type.MAX_LONG_PRECISION
         ? careful
         : multiplied(Int128.powerOfTen(shift), careful);
   }
@@ -206,13 +209,36 @@ final class Casts {
     return Float.isFinite((float) row.real(0)) || !Double.isFinite(row.real(0));
   }
 
-  private Conversion realToExact() {
-    double factor = RealFunctions.powerOfTen(to.scale());
+  private Kernel realToExact() {
+    Kernel careful = rowWise(realToExactRow());
+    // Infinities and values beyond a long saturate, which puts them outside these bounds.
+    Bounds safe = new Bounds(Math.max(bounds.min(), -(1L << 61)), Math.min(bounds.max(), 1L << 61));
+    return (args, rows) -> {
+      long[] values = LongResult.longs(args[0]);
+      long[] out = result.values(rows);
+      for (int row = 0; row < rows; row++) {
+        double rounded = scaleAndRound(Reals.value(values[row]));
+        out[row] = Double.isNaN(rounded) ? Long.MAX_VALUE : (long) rounded;
+      }
+      return safe.containsAll(out, rows)
+          ? new LongColumn(out, args[0].nulls())
+          : careful.apply(args, rows);
+    };
+  }
+
+  /** Integers round half to even, and decimals away from zero. */
+  private double scaleAndRound(double x) {
+    double rounded =
+        to.kind() == Kind.DECIMAL
+            ? RealFunctions.round(x * RealFunctions.powerOfTen(to.scale()))
+            : Math.rint(x);
+    return from.kind() == Kind.FLOAT ? (float) rounded : rounded;
+  }
+
+  private Conversion realToExactRow() {
     Int128 value = new Int128();
     return (row, out) -> {
-      double x = Reals.value(row.number(0));
-      double rounded = to.integral() ? Math.rint(x) : RealFunctions.round(x * factor);
-      rounded = from.kind() == Kind.FLOAT ? (float) rounded : rounded;
+      double rounded = scaleAndRound(row.real(0));
       if (Math.abs(rounded) < 0x1p63) {
         value.set((long) rounded);
       } else if (Math.abs(rounded) < 0x1p127) {

@@ -55,12 +55,29 @@ final class DateFunctions {
             default -> micros -> timeField(part, micros);
           });
     }
+    if (kind == Kind.DATE
+        && (part == DatePart.YEAR || part == DatePart.MONTH || part == DatePart.DAY)) {
+      return (args, rows) -> {
+        plainField(part, LongResult.longs(args[1]), result.values(rows), rows);
+        return result.finish(args, rows);
+      };
+    }
     return result.unary(
         switch (kind) {
           case DATE -> days -> dateField(part, days);
           case TIMESTAMP -> micros -> dateField(part, Civil.dateOf(micros));
           default -> micros -> part == DatePart.DAY ? micros / MICROS_PER_DAY : 0;
         });
+  }
+
+  private static void plainField(DatePart part, long[] days, long[] out, int rows) {
+    for (int row = 0; row < rows; row++) {
+      long fields = Civil.fields(days[row]);
+      out[row] =
+          part == DatePart.YEAR
+              ? Civil.year(fields)
+              : part == DatePart.MONTH ? Civil.month(fields) : Civil.day(fields);
+    }
   }
 
   private static long timeField(DatePart part, long micros) {
@@ -164,31 +181,40 @@ final class DateFunctions {
     boolean dates = call.args().get(1).type().equals(Type.DATE);
     long unit = micros(part);
     long perDay = MICROS_PER_DAY / unit;
-    return new RowWise(
-        call,
-        (row, out) -> {
-          long start = row.number(1);
-          long end = row.number(2);
-          if (unit < MICROS_PER_DAY) {
+    if (unit < MICROS_PER_DAY) {
+      return new RowWise(
+          call,
+          (row, out) -> {
+            long start = row.number(1);
+            long end = row.number(2);
             out.set(
                 dates
                     ? Math.multiplyExact(end - start, perDay)
                     : Math.subtractExact(Math.floorDiv(end, unit), Math.floorDiv(start, unit)));
-          } else if (dates) {
-            out.set(dateDifference(part, start, end));
-          } else {
-            out.set(dateDifference(part, Civil.dateOf(start), Civil.dateOf(end)));
-          }
-        });
+          });
+    }
+    LongResult result = new LongResult();
+    return (args, rows) -> {
+      long[] starts = LongResult.longs(args[1]);
+      long[] ends = LongResult.longs(args[2]);
+      long[] out = result.values(rows);
+      for (int row = 0; row < rows; row++) {
+        out[row] =
+            dates
+                ? dateDifference(part, starts[row], ends[row])
+                : dateDifference(part, Civil.dateOf(starts[row]), Civil.dateOf(ends[row]));
+      }
+      return result.finish(args, rows);
+    };
   }
 
   private static long dateDifference(DatePart part, long start, long end) {
-    int months = months(part);
     return switch (part) {
       case MILLENNIUM, CENTURY, DECADE, YEAR ->
-          year(end) / (months / 12) - year(start) / (months / 12);
+          year(end) / (months(part) / 12) - year(start) / (months(part) / 12);
       case ISOYEAR -> Civil.isoYear(end) - Civil.isoYear(start);
-      case QUARTER, MONTH -> monthNumber(end) / months - monthNumber(start) / months;
+      case QUARTER -> monthNumber(end) / 3 - monthNumber(start) / 3;
+      case MONTH -> monthNumber(end) - monthNumber(start);
       case WEEK, YEARWEEK -> (end - start) / 7;
       default -> end - start;
     };

@@ -1,20 +1,21 @@
 package dev.daybreak.engine.expr;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
+import java.util.regex.PatternSyntaxException;
+import org.safere.Pattern;
+import org.safere.Utf8Input;
+import org.safere.Utf8Matcher;
 
-/** Regular expressions, on RE2/J, whose time is linear in the text whatever the pattern. */
+/** Regular expressions, on SafeRE, whose time is linear in the text whatever the pattern. */
 final class Regexes {
-  private final Matcher matcher;
+  private final Pattern compiled;
   private final boolean global;
 
   private Regexes(Row row) {
     String pattern = row.text(1).toString();
     String options = row.text(2).toString();
-    int flags = 0;
+    int flags = Pattern.UNIX_LINES | Pattern.UNICODE_CASE;
     for (int i = 0; i < options.length(); i++) {
       switch (options.charAt(i)) {
         case 'c' -> flags &= ~Pattern.CASE_INSENSITIVE;
@@ -27,11 +28,13 @@ final class Regexes {
     }
     global = options.contains("g");
     try {
-      matcher =
-          Pattern.compile(options.contains("l") ? Pattern.quote(pattern) : pattern, flags)
-              .matcher(new byte[0]);
+      compiled =
+          Pattern.compile(
+              options.contains("l") ? Pattern.quote(pattern) : Re2Syntax.toJava(pattern), flags);
     } catch (PatternSyntaxException e) {
       throw row.invalid(e.getDescription() + ".");
+    } catch (IllegalArgumentException e) {
+      throw row.invalid(e.getMessage() + ".");
     }
   }
 
@@ -40,15 +43,20 @@ final class Regexes {
     return new RowWise(
         call,
         switch (call.function()) {
-          case REGEXP_MATCHES -> (row, out) -> out.set(regex.of(row).over(row).find());
+          case REGEXP_MATCHES -> (row, out) -> out.set(regex.of(row).compiled.find(input(row)));
           case REGEXP_FULL_MATCH -> (row, out) -> out.set(regex.of(row).over(row).matches());
           case REGEXP_EXTRACT -> (row, out) -> regex.of(row).extract(row, out);
           default -> RowWise.writing((row, out) -> regex.of(row).replace(row, out));
         });
   }
 
-  private Matcher over(Row row) {
-    return matcher.reset(row.text(0).copy());
+  private static Utf8Input input(Row row) {
+    Text text = row.text(0);
+    return Utf8Input.trusted(text.bytes(), text.start(), text.size());
+  }
+
+  private Utf8Matcher over(Row row) {
+    return compiled.matcher(input(row));
   }
 
   private void extract(Row row, Result out) {
@@ -57,7 +65,8 @@ final class Regexes {
     if (group < 0 || group > 9) {
       throw row.invalid("the group must be from 0 to 9.");
     }
-    if (group <= matcher.groupCount() && over(row).find() && matcher.start((int) group) >= 0) {
+    Utf8Matcher matcher = over(row);
+    if (group <= matcher.groupCount() && matcher.find() && matcher.start((int) group) >= 0) {
       out.setView(base + matcher.start((int) group), base + matcher.end((int) group));
     } else {
       out.setView(base, base);
@@ -69,27 +78,27 @@ final class Regexes {
     int base = text.start();
     int copied = 0;
     int lastEnd = -1;
-    over(row);
-    for (int from = 0; from <= text.size() && matcher.find(from); ) {
+    Utf8Matcher matcher = over(row);
+    while (matcher.find()) {
       int start = matcher.start();
       int end = matcher.end();
       // An empty match right after another match does not count.
       if (end > lastEnd) {
         text.writeTo(out, base + copied, base + start);
-        substitute(row, text, out);
+        substitute(row, matcher, out);
         copied = end;
         lastEnd = end;
       }
       if (!global) {
         break;
       }
-      from = end > start ? end : text.next(base + end) - base;
     }
     text.writeTo(out, base + copied, text.end());
   }
 
   /** Writes the replacement, in which a backslash and a digit stand for a group. */
-  private void substitute(Row row, Text text, TextWriter out) {
+  private static void substitute(Row row, Utf8Matcher matcher, TextWriter out) {
+    Text text = row.text(0);
     Text replacement = row.text(3);
     byte[] bytes = replacement.bytes();
     for (int at = replacement.start(); at < replacement.end(); at++) {

@@ -2,6 +2,7 @@ package dev.daybreak.engine.text;
 
 import java.time.Month;
 import java.time.Year;
+import java.util.stream.IntStream;
 
 /** The proleptic Gregorian calendar over days since 1970-01-01, without an object for each date. */
 public final class Civil {
@@ -17,10 +18,18 @@ public final class Civil {
   private static final int DAYS_PER_ERA = 146_097;
   private static final int DAYS_BEFORE_1970 = 719_468;
 
+  /** The fields of each day from 1970 to 2059. */
+  private static final int[] RECENT =
+      IntStream.range(0, 1 << 15).map(days -> (int) computeFields(days)).toArray();
+
   private Civil() {}
 
   /** A date's fields in one long, for {@link #year}, {@link #month} and {@link #day}. */
   public static long fields(long days) {
+    return days >= 0 && days < RECENT.length ? RECENT[(int) days] : computeFields(days);
+  }
+
+  private static long computeFields(long days) {
     long quarters = 4 * (days + DAYS_BEFORE_1970) + 3;
     long century = Math.floorDiv(quarters, DAYS_PER_ERA);
     int inCentury = (int) (quarters - century * DAYS_PER_ERA) | 3;

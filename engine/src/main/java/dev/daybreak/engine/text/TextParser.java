@@ -119,8 +119,17 @@ public final class TextParser {
   }
 
   private boolean parseExact(byte[] bytes, int from, int to) {
-    if (scanPlain(bytes, from, to) && fractionDigits <= type.scale()) {
-      return value.set(digits).scaleUp(type.scale() - fractionDigits) && fits();
+    if (scanPlain(bytes, from, to)) {
+      if (fractionDigits <= type.scale()) {
+        return value.set(digits).scaleUp(type.scale() - fractionDigits) && fits();
+      }
+      long divisor = Int128.powerOfTen(fractionDigits - type.scale());
+      exact = digits % divisor == 0;
+      value.set((digits + Long.signum(digits) * (divisor / 2)) / divisor);
+      return fits();
+    }
+    if (from == to || bytes[from] > '9') {
+      return false;
     }
     String text = numberText(bytes, from, to);
     if (type.integral() && RADIX.matcher(text).matches()) {
