@@ -47,8 +47,10 @@ final class Accounts {
         new SlotTime(busy - discarded - recomputed, recomputed, discarded, report.waitMicros()));
     if (duplicateCost + redoneCost < cost) {
       stage.job.diskFullSince = null;
+ stage.job.diskFullUntil.values().removeIf(until -> until <= state.now);
     }
-    stage.stats.recordTask(report.slotMicros());
+    if (Ranking.Tier.SHORT.owns(attempt.priority)) { stage.job.team.shortMicros += report.slotMicros(); }
+ stage.stats.recordTask(report.slotMicros());
     learn(attempt, cost, report.slotMicros());
   }
 
@@ -81,7 +83,7 @@ final class Accounts {
     job.slotTime = job.slotTime.plus(time);
     job.team.usedMicros += time.total();
     job.team.unbilledMicros += time.total();
-    job.team.unbilledAheadMicros += job.tier.goesAhead() ? time.total() : 0;
+ 
     slotTime = slotTime.plus(time);
   }
 

@@ -18,8 +18,9 @@ final class DiskPressure {
 
   private final State state;
   private final Runs runs;
+ private final Bench bench;
 
-  DiskPressure(State state, Runs runs) {
+  DiskPressure(State state, Runs runs, Bench bench) { this.bench = bench;
     this.state = state;
     this.runs = runs;
   }
@@ -39,8 +40,8 @@ final class DiskPressure {
       keepOff(worker, victim);
       return true;
     }
-    keepOff(worker, job);
-    return !hopeless(job);
+    if (worker.runs.isEmpty()) { bench.bench(worker, "its disk is full, and not of runs"); }
+ keepOff(worker, job); return !hopeless(job);
   }
 
   private void keepOff(Worker worker, Job job) {
@@ -57,6 +58,6 @@ final class DiskPressure {
       job.diskFullSince = state.now;
     }
     return state.now - job.diskFullSince >= PATIENCE_MICROS
-        && job.diskFullUntil.keySet().containsAll(state.pool.usable);
+        && state.pool.live.stream().allMatch(w -> w.member.draining || job.diskFullUntil.containsKey(w));
   }
 }

@@ -10,17 +10,33 @@ final class EarlyPull {
   /** The parts of a stage that are done when each round of pulls is asked for. */
   private static final double[] ROUNDS = {0.5, 0.75, 0.9};
 
+  /** A shorter stage is over before a pull would have saved anything. */
+  private static final long MIN_STAGE_MICROS = 10 * Micros.SECOND;
+
   private EarlyPull() {}
 
-  static void pullIfDue(State state, StageState stage) {
+  /**
+   * On a shared pool other jobs hide a fetch, and consumers seldom run at their homes, so bytes
+   * would move twice. A job that is alone has only its producers to hide it behind.
+   */
+  private static boolean worthIt(State state, StageState stage, double backlogMicros) {
+    return switch (state.policy.pull()) {
+      case NEVER -> false;
+      case ALWAYS -> true;
+      case WHEN_ALONE ->
+          stage.job.remainingMicros > 0.9 * backlogMicros
+              && stage.micros(stage.splits.totalCost()) / state.pool.slots() >= MIN_STAGE_MICROS;
+    };
+  }
+
+  static void pullIfDue(State state, StageState stage, double backlogMicros) {
     List<Worker> crew = stage.job.crew.members();
-    if (!state.policy.pullEarly()
-        || stage.behindTheFront()
+    if ( stage.behindTheFront()
         || stage.satisfied()
         || stage.earlyPulls == ROUNDS.length
         || stage.splits.coveredCount() < ROUNDS[stage.earlyPulls] * stage.splits.count()
-        || crew.size() < 2
-        || !(stage.plan.program().sink() instanceof Sink.Hash(_, int buckets, _, _))) {
+        || crew.size() < 2 || !worthIt(state, stage, backlogMicros)
+        || !(stage.plan.program().sink() instanceof Sink.Hash(_, int buckets))) {
       return;
     }
     if (stage.earlyPulls++ == 0) {

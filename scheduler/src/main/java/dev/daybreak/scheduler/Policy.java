@@ -7,7 +7,7 @@ package dev.daybreak.scheduler;
  *     puts every job on all workers
  * @param maxTaskMicros the most work that is put at risk in one run, unless one split is more
  * @param protection which runs get a second copy
- * @param pullEarly whether buckets are fetched to their consumers' homes before a stage is complete
+ * @param pull when buckets are fetched to their consumers' homes before a stage is complete
  * @param lossesPerWorkerHour what is assumed until more losses than that have been seen
  * @param networkBytesPerSecond what moving data is assumed to achieve for one slot's time
  */
@@ -15,11 +15,11 @@ public record Policy(
     double crewSpread,
     long maxTaskMicros,
     Protection protection,
-    boolean pullEarly,
+    Pull pull,
     double lossesPerWorkerHour,
     double networkBytesPerSecond) {
   public static final Policy DEFAULT =
-      new Policy(2, 60_000_000, Protection.BY_EXPECTED_COST, false, 0.01, 400e6);
+      new Policy(2, 60_000_000, Protection.BY_EXPECTED_COST, Pull.WHEN_ALONE, 0.01, 400e6);
 
   /** Which runs get a second copy. */
   public enum Protection {
@@ -28,24 +28,27 @@ public record Policy(
     ALL
   }
 
+  /** When buckets are pulled early. */
+  public enum Pull { NEVER, WHEN_ALONE, ALWAYS }
+
   public Policy withCrewSpread(double spread) {
     return new Policy(
-        spread, maxTaskMicros, protection, pullEarly, lossesPerWorkerHour, networkBytesPerSecond);
+        spread, maxTaskMicros, protection, pull, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
   public Policy withMaxTaskMicros(long micros) {
     return new Policy(
-        crewSpread, micros, protection, pullEarly, lossesPerWorkerHour, networkBytesPerSecond);
+        crewSpread, micros, protection, pull, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
   public Policy withProtection(Protection runs) {
     return new Policy(
-        crewSpread, maxTaskMicros, runs, pullEarly, lossesPerWorkerHour, networkBytesPerSecond);
+        crewSpread, maxTaskMicros, runs, pull, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
-  public Policy withPullEarly(boolean pull) {
+  public Policy withPull(Pull when) {
     return new Policy(
-        crewSpread, maxTaskMicros, protection, pull, lossesPerWorkerHour, networkBytesPerSecond);
+        crewSpread, maxTaskMicros, protection, when, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
   double moveMicros(double bytes) {

@@ -22,11 +22,12 @@ final class Ranking {
     PACING,
     ORDINARY;
 
-    /** Whether it passes teams that are owed time, so that its own team goes into debt. */
-    boolean goesAhead() {
-      return this == DEADLINE || this == SHORT;
-    }
-  }
+ int firstPriority() { return Placement.REPAIR_PRIORITY + 1 + ordinal() * Long.SIZE; }
+
+ boolean owns(int priority) { return priority >= firstPriority() && priority < firstPriority() + Long.SIZE; }
+
+/** Whether it passes even the teams that are owed time. */
+ boolean goesAhead() { return this == DEADLINE || this == SHORT; } }
 
   private static final double SHORT_FRACTION = 0.01;
 
@@ -48,15 +49,15 @@ final class Ranking {
   private static final long MICROS_PER_JOB = 10;
 
   private final State state;
-  private final Attempts attempts;
+  
   private final Shares shares;
   private long rankedAt;
   private boolean stale;
   private double backlogMicros;
 
-  Ranking(State state, Attempts attempts) {
+  Ranking(State state) {
     this.state = state;
-    this.attempts = attempts;
+    
     this.shares = new Shares(state.jobs);
     this.rankedAt = state.now;
   }
@@ -91,6 +92,7 @@ final class Ranking {
     backlogMicros = 0;
     List<Job> jobs = new ArrayList<>(state.jobs.all());
     jobs.forEach(this::estimate);
+ state.jobs.teams().forEach(Shares::judge);
     jobs.sort(Comparator.comparingDouble(job -> job.remainingMicros));
     List<Job> atRisk = Deadlines.atRisk(jobs, state.now, state.pool.slots());
     Set<Job> urgent = new HashSet<>(atRisk);
@@ -134,7 +136,7 @@ final class Ranking {
         && job.sizeMicros() <= SHORT_FRACTION * nightMicros()) {
       return Tier.SHORT;
     }
-    if (Shares.owed(job.team)) {
+    if (job.team.owed) {
       return Tier.OWED;
     }
     boolean pacing = job.spanMicros >= PACING_FRACTION * backlogMicros / state.pool.slots();
@@ -150,18 +152,12 @@ final class Ranking {
   }
 
   /** Priorities are coarser than ranks, so that they stay true while a task waits in a queue. */
-  private void setTier(Job job, Tier tier) {
+  private static void setTier(Job job, Tier tier) {
     boolean bySize = tier == Tier.SHORT || tier == Tier.ORDINARY;
     int sizeClass =
         bySize ? (Long.SIZE - Long.numberOfLeadingZeros((long) job.sizeMicros())) / 2 : 0;
-    job.priority = Placement.REPAIR_PRIORITY + 1 + tier.ordinal() * Long.SIZE + sizeClass;
-    if (tier.compareTo(job.tier) < 0 && tier == Tier.DEADLINE) {
-      // Its queued tasks would go on being overtaken.
-      job.stages.values().stream()
-          .flatMap(stage -> stage.attempts.stream())
-          .filter(attempt -> attempt.queued() && attempt.priority > job.priority)
-          .forEach(attempts::recall);
-    }
+    job.priority = tier.firstPriority() + sizeClass;
+    
     job.tier = tier;
   }
 

@@ -50,9 +50,9 @@ public final class Scheduler {
     adoption = new Adoption(state, runs, attempts);
     liveness = new Liveness(state);
     bench = new Bench(state, attempts);
-    blame = new Blame(state, bench, new DiskPressure(state, runs));
+    blame = new Blame(state, bench, new DiskPressure(state, runs, bench));
     missingInputs = new MissingInputs(state, runs, attempts, bench);
-    ranking = new Ranking(state, attempts);
+    ranking = new Ranking(state);
     placement = new Placement(state, attempts, new RangeWidth(state, ranking));
     stealing = new Stealing(state, attempts, placement);
     stragglers = new Stragglers(state, attempts);
@@ -274,6 +274,7 @@ public final class Scheduler {
     bench.releaseDue();
     blame.judgeDue();
     stragglers.duplicateLate();
+ stealing.recallOvertaken();
     copies.forgetUnanswerable();
     draining.advance();
     summaries.forgetDroppedRounds();
@@ -298,7 +299,7 @@ public final class Scheduler {
       }
       for (StageState stage : job.stages.values()) {
         summaries.askIfComplete(stage);
-        EarlyPull.pullIfDue(state, stage);
+        EarlyPull.pullIfDue(state, stage, ranking.backlogMicros());
       }
       job.stages.values().forEach(missingInputs::answer);
       if (state.jobs.index(job)) {

@@ -8,9 +8,9 @@ package dev.daybreak.scheduler;
  */
 final class Shares {
   /** A team's work starts to go first when it is owed this part of what it has left. */
-  private static final double OWED_FRACTION = 0.5;
+  private static final double OWED_FRACTION = 0.25;
 
-  /** The part of the other teams' work by which a team's short jobs may exceed its share. */
+  /** The part of the other teams' work that one team's short jobs may hold up. */
   private static final double SHORT_CREDIT_FRACTION = 0.05;
 
   private final Jobs jobs;
@@ -31,12 +31,8 @@ final class Shares {
     for (Team team : jobs.teams()) {
       double share = competing(team) ? used * team.weight / weights : 0;
       team.lagMicros = jobs.all().isEmpty() ? 0 : team.lagMicros + share - team.unbilledMicros;
-      team.debtMicros =
-          jobs.all().isEmpty()
-              ? 0
-              : Math.max(0, team.debtMicros + team.unbilledAheadMicros - share);
-      team.unbilledMicros = 0;
-      team.unbilledAheadMicros = 0;
+      team.shortMicros = jobs.all().isEmpty() ? 0 : team.shortMicros;
+ team.unbilledMicros = 0; 
       if (team.jobs == 0) {
         // Share cannot be saved up for later, but a debt stands.
         team.lagMicros = Math.min(0, team.lagMicros);
@@ -54,16 +50,20 @@ final class Shares {
   }
 
   /** The allowance shrinks with the work left, so a team ends no later than its share would. */
-  static boolean owed(Team team) {
-    return team.lagMicros > OWED_FRACTION * team.remainingMicros;
+  static void judge(Team team) {
+    // It stays owed until it is well clear, so that its jobs do not change places all the time.
+    double allowance = OWED_FRACTION * team.remainingMicros;
+    team.owed = team.lagMicros > (team.owed ? allowance / 2 : allowance);
   }
 
+  /** A team that is ahead because of one long job keeps its credit; one that floods does not. */
   static boolean hasCreditForShortJobs(Team team, double backlogMicros) {
-    return team.debtMicros <= SHORT_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
+    double borrowed = Math.min(-team.lagMicros, (double) team.shortMicros);
+    return borrowed <= SHORT_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
   }
 
   /** A deadline may borrow for as long as the others' work that is left can repay them. */
   static boolean hasCreditForDeadlines(Team team, double backlogMicros) {
-    return team.debtMicros <= OWED_FRACTION * (backlogMicros - team.remainingMicros) + 1;
+    return -team.lagMicros <= OWED_FRACTION * (backlogMicros - team.remainingMicros) + 1;
   }
 }

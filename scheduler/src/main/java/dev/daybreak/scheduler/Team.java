@@ -11,16 +11,16 @@ final class Team {
   /** Used since the shares were last brought up to date. */
   long unbilledMicros;
 
-  /** The part of that which went before other jobs for being short, or for a deadline. */
-  long unbilledAheadMicros;
-
-  /** How far the time that it took ahead of others is beyond its share. */
-  double debtMicros;
+  /** What its short jobs have used of this night. */
+  long shortMicros;
 
   /** Its fair share of the night so far, less what it has used. */
   double lagMicros;
 
-  /** What its live jobs are expected to need still. */
+  /** Whether it is far enough behind for its jobs to go first. */
+ boolean owed;
+
+ /** What its live jobs are expected to need still. */
   double remainingMicros;
 
   Team(String name) {

@@ -36,7 +36,7 @@ final class World {
     policy =
         Policy.DEFAULT
             .withProtection(pick(List.of(Policy.Protection.values())))
-            .withPullEarly(chance(0.3))
+            .withPull(pick(List.of(Policy.Pull.values())))
             .withCrewSpread(pick(List.of(0.5, 2.0, Double.POSITIVE_INFINITY)));
   }
 

@@ -26,13 +26,14 @@ public final class Contests {
       case "losses" -> losses(seeds);
       case "crews" -> crews(seeds);
       case "barriers" -> barriers(seeds);
-      case "small" -> smallPool(seeds);
+      case "lone" -> loneJob(seeds);
+ case "small" -> smallPool(seeds);
       case "sharing" -> sharing(seeds);
       case "night" -> fullNight(seeds, List.of(WORKERS));
       case "sizes" -> fullNight(seeds, List.of(1000, 10_000));
       default ->
           throw new IllegalArgumentException(
-              "The contests are losses, crews, barriers, small, sharing, night and sizes.");
+              "The contests are losses, crews, barriers, lone, small, sharing, night and sizes.");
     }
   }
 
@@ -122,7 +123,18 @@ public final class Contests {
               Night.run(
                   base.apply(seed)
                       .withNetwork(network, false)
-                      .with(Policy.DEFAULT.withPullEarly(true))));
+                      .with(Policy.DEFAULT.withPull(Policy.Pull.ALWAYS))));
+    }
+  }
+
+  private static void loneJob(int seeds) {
+    var table = nights("When consumers fetch: one job alone on 60 workers", seeds);
+    for (double network : List.of(1250e6, 50e6, 25e6)) {
+      LongFunction<Scenario> base = seed -> Scenario.of(seed, 60, SLOTS, Workloads.night(seed, 0.1, 1).subList(0, 1)).withNetwork(network, false);
+      String speed = "%.0f MB/s, ".formatted(network / 1e6);
+      Policy plain = Policy.DEFAULT.withProtection(Policy.Protection.NONE);
+      table.row(speed + "before the slot", seed -> Night.run(base.apply(seed).with(plain.withPull(Policy.Pull.NEVER))));
+      table.row(speed + "before the barrier", seed -> Night.run(base.apply(seed).with(plain)));
     }
   }
 
