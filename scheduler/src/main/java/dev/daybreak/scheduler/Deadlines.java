@@ -32,7 +32,9 @@ final class Deadlines {
       if ((work + job.remainingMicros) / slots <= MARGIN * left) {
         possible.add(job);
         work += job.remainingMicros;
-        count = MARGIN * Math.max(work / slots, job.spanMicros) >= left ? possible.size() : count;
+        // A job that has been at risk stays so: it would only fall behind again.
+ boolean risk = job.tier == Ranking.Tier.DEADLINE || MARGIN * Math.max(work / slots, job.spanMicros) >= left;
+ count = risk ? possible.size() : count;
       }
     }
     return possible.subList(0, count);

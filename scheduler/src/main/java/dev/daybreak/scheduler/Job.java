@@ -59,7 +59,13 @@ final class Job {
   Ranking.Tier tier = Ranking.Tier.ORDINARY;
   int priority = Integer.MAX_VALUE;
   double remainingMicros;
+  
+  /** The least time in which it could end, with the pool to itself. */
   double spanMicros;
+
+  /** About how many stages it has yet to wait for a slot for. */
+  int barriers;
+
   long forecastMicros;
 
   SlotTime slotTime = SlotTime.NONE;

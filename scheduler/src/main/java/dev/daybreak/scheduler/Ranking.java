@@ -16,8 +16,8 @@ final class Ranking {
     SHORT,
     /** Its team is behind its fair share. */
     OWED,
-    /** Its deadline is at risk, but its team has used up its credit. */
-    OVERDRAWN_DEADLINE,
+    /** Its deadline is out of reach, or at risk while its team has used up its credit. */
+    LATE,
     /** It will decide when the night ends. The longest goes first. */
     PACING,
     ORDINARY;
@@ -29,7 +29,9 @@ final class Ranking {
 /** Whether it passes even the teams that are owed time. */
  boolean goesAhead() { return this == DEADLINE || this == SHORT; } }
 
-  private static final double SHORT_FRACTION = 0.01;
+  private static final double SHORT_OF_NIGHT = 0.01;
+ private static final double SHORT_OF_OTHERS = 0.2;
+ private static final double RECENT_FRACTION = 0.1;
 
   /** A job sets the night's pace if, alone, it would need this part of the time that is left. */
   private static final double PACING_FRACTION = 1.0 / 3;
@@ -54,12 +56,15 @@ final class Ranking {
   private long rankedAt;
   private boolean stale;
   private double backlogMicros;
+ private long hurriedAt;
+ private double hurriedMicros;
 
   Ranking(State state) {
     this.state = state;
     
     this.shares = new Shares(state.jobs);
     this.rankedAt = state.now;
+ this.hurriedAt = state.now - 24 * Micros.HOUR;
   }
 
   /** The slot time that the live jobs are expected to need. */
@@ -96,7 +101,9 @@ final class Ranking {
     jobs.sort(Comparator.comparingDouble(job -> job.remainingMicros));
     List<Job> atRisk = Deadlines.atRisk(jobs, state.now, state.pool.slots());
     Set<Job> urgent = new HashSet<>(atRisk);
-    jobs.forEach(job -> setTier(job, tier(job, urgent.contains(job))));
+    double shortLimit = shortLimitMicros(jobs);
+ jobs.forEach(job -> setTier(job, tier(job, urgent.contains(job), shortLimit)));
+ noteHurry(jobs);
     sizeCrews(jobs);
     forecast(atRisk, jobs.stream().filter(job -> !urgent.contains(job)).toList());
 
@@ -119,33 +126,57 @@ final class Ranking {
       }
     }
     int barriers = job.laterCostMicros > 0 ? 1 + LATER_STAGES : 1;
-    job.remainingMicros = remaining;
+    job.barriers = barriers;
+ job.remainingMicros = remaining;
     job.spanMicros = remaining / state.pool.slots() + barriers * longestSplit;
     job.team.remainingMicros += remaining;
     backlogMicros += remaining;
   }
 
-  private Tier tier(Job job, boolean atRisk) {
+  /** Small beside the night, or beside the jobs that most of the present work belongs to. */
+  private double shortLimitMicros(List<Job> jobs) {
+    double sizes = jobs.stream().mapToDouble(Job::sizeMicros).sum();
+    double squares = jobs.stream().mapToDouble(job -> job.sizeMicros() * job.sizeMicros()).sum();
+    return Math.max(SHORT_OF_NIGHT * nightMicros(), SHORT_OF_OTHERS * squares / (sizes + 1));
+  }
 
-    if (atRisk) {
-      return Shares.hasCreditForDeadlines(job.team, backlogMicros)
-          ? Tier.DEADLINE
-          : Tier.OVERDRAWN_DEADLINE;
+  private void noteHurry(List<Job> jobs) {
+    for (Job job : jobs) {
+      if (job.tier.goesAhead() && job.remainingMicros > 0) {
+        hurriedAt = state.now;
+        hurriedMicros += 0.05 * (job.sizeMicros() / state.pool.slots() - hurriedMicros);
+      }
     }
-    if (Shares.hasCreditForShortJobs(job.team, backlogMicros)
-        && job.sizeMicros() <= SHORT_FRACTION * nightMicros()) {
+  }
+
+  /**
+   * How long the jobs that go ahead of others would lately have taken with the pool to themselves,
+   * or infinity if there have been none. More like them are expected.
+   */
+  double hurriedJobMicros() {
+    boolean lately = state.now - hurriedAt < RECENT_FRACTION * nightMicros() / state.pool.slots();
+    return lately ? hurriedMicros : Double.POSITIVE_INFINITY;
+  }
+
+  private Tier tier(Job job, boolean atRisk, double shortLimit) {
+    
+    if (atRisk) {
+      return Shares.hasCreditForDeadlines(job.team, backlogMicros) ? Tier.DEADLINE : Tier.LATE;
+    }
+    if (job.sizeMicros() <= shortLimit && shares.hasCreditForShortJobs(job.team, backlogMicros)) {
       return Tier.SHORT;
     }
     if (job.team.owed) {
       return Tier.OWED;
     }
-    boolean pacing = job.spanMicros >= PACING_FRACTION * backlogMicros / state.pool.slots();
+    if (job.deadlineMicros != null && job.forecastMicros > job.deadlineMicros) { return Tier.LATE; }
+ boolean pacing = job.spanMicros >= PACING_FRACTION * backlogMicros / state.pool.slots();
     return pacing ? Tier.PACING : Tier.ORDINARY;
   }
 
   private static double key(Job job) {
     return switch (job.tier) {
-      case DEADLINE, OVERDRAWN_DEADLINE -> (double) Deadlines.deadline(job);
+      case DEADLINE, LATE -> (double) Deadlines.deadline(job);
       case PACING -> -job.spanMicros;
       case SHORT, OWED, ORDINARY -> job.remainingMicros;
     };
@@ -174,14 +205,13 @@ final class Ranking {
           && smallestFirst.get(peers).remainingMicros <= PEER_FACTOR * job.remainingMicros) {
         peersMicros += smallestFirst.get(peers++).remainingMicros;
       }
-      double rivalsMicros =
-          switch (job.tier) {
-            case DEADLINE, OVERDRAWN_DEADLINE, PACING -> job.remainingMicros;
-            case SHORT -> Math.min(peersMicros, shortMicros);
-            case OWED -> Math.min(peersMicros, owedMicros);
-            case ORDINARY -> peersMicros;
-          };
-      double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
+      double rivalsMicros = switch (job.tier) {
+   case DEADLINE, LATE, PACING -> job.remainingMicros;
+   case SHORT -> Math.min(peersMicros, shortMicros);
+   case OWED -> Math.min(peersMicros, owedMicros);
+   case ORDINARY -> peersMicros;
+ };
+ double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
       double useful = job.remainingMicros / (MIN_CREW_MICROS * pool.slotsPerWorker());
       double width = Math.min(state.policy.crewSpread() * workers * part, useful);
       job.crew.dropUnusable();

@@ -275,6 +275,7 @@ public final class Scheduler {
     blame.judgeDue();
     stragglers.duplicateLate();
  stealing.recallOvertaken();
+ Preemption.makeRoomForDeadlines(state, attempts);
     copies.forgetUnanswerable();
     draining.advance();
     summaries.forgetDroppedRounds();

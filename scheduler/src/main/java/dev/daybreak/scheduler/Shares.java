@@ -13,6 +13,9 @@ final class Shares {
   /** The part of the other teams' work that one team's short jobs may hold up. */
   private static final double SHORT_CREDIT_FRACTION = 0.05;
 
+  /** The part of the night that a team's short jobs may take whatever it owes. */
+  private static final double SHORT_ALLOWANCE = 0.03;
+
   private final Jobs jobs;
   private double usedMicros;
 
@@ -57,9 +60,9 @@ final class Shares {
   }
 
   /** A team that is ahead because of one long job keeps its credit; one that floods does not. */
-  static boolean hasCreditForShortJobs(Team team, double backlogMicros) {
+  boolean hasCreditForShortJobs(Team team, double backlogMicros) {
     double borrowed = Math.min(-team.lagMicros, (double) team.shortMicros);
-    return borrowed <= SHORT_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
+    return team.shortMicros <= SHORT_ALLOWANCE * (usedMicros + backlogMicros) || borrowed <= SHORT_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
   }
 
   /** A deadline may borrow for as long as the others' work that is left can repay them. */
