@@ -38,7 +38,7 @@ final class Preemption {
       return Optional.empty();
     }
     return running.stream()
-        .filter(other -> other.priority > urgent.priority)
+        .filter(other -> other.job().rank > job.rank)
         .max(Comparator.comparingLong(other -> other.sinceMicros));
   }
 }

@@ -102,7 +102,7 @@ final class Ranking {
     List<Job> atRisk = Deadlines.atRisk(jobs, state.now, state.pool.slots());
     Set<Job> urgent = new HashSet<>(atRisk);
     double shortLimit = shortLimitMicros(jobs);
- jobs.forEach(job -> setTier(job, tier(job, urgent.contains(job), shortLimit)));
+ jobs.forEach(job -> job.tier = tier(job, urgent.contains(job), shortLimit));
  noteHurry(jobs);
     sizeCrews(jobs);
     forecast(atRisk, jobs.stream().filter(job -> !urgent.contains(job)).toList());
@@ -111,7 +111,9 @@ final class Ranking {
     List<Job> runnable = List.copyOf(state.jobs.runnable);
     state.jobs.runnable.clear();
     for (int rank = 0; rank < jobs.size(); rank++) {
-      jobs.get(rank).rank = rank;
+      Job job = jobs.get(rank);
+ job.rank = rank;
+ job.priority = priority(job);
     }
     state.jobs.runnable.addAll(runnable);
   }
@@ -183,13 +185,13 @@ final class Ranking {
   }
 
   /** Priorities are coarser than ranks, so that they stay true while a task waits in a queue. */
-  private static void setTier(Job job, Tier tier) {
-    boolean bySize = tier == Tier.SHORT || tier == Tier.ORDINARY;
-    int sizeClass =
-        bySize ? (Long.SIZE - Long.numberOfLeadingZeros((long) job.sizeMicros())) / 2 : 0;
-    job.priority = tier.firstPriority() + sizeClass;
-    
-    job.tier = tier;
+  private static int priority(Job job) {
+    int sizeClass = (Long.SIZE - Long.numberOfLeadingZeros((long) job.sizeMicros())) / 2;
+ return job.tier.firstPriority() + switch (job.tier) {
+   case DEADLINE -> Math.min(job.rank, Long.SIZE - 1);
+   case SHORT, OWED, ORDINARY -> sizeClass;
+   case LATE, PACING -> 0;
+ };
   }
 
   /** A job gets its part of the pool among its peers: all of it alone, one worker in a crowd. */
