@@ -21,7 +21,7 @@ final class Deadlines {
   static List<Job> atRisk(Collection<Job> jobs, long now, int slots) {
     List<Job> due =
         jobs.stream()
-            .filter(job -> job.deadlineMicros != null && job.deadlineMicros > now)
+            .filter(job -> job.deadlineMicros != null)
             .sorted(Comparator.comparingLong(Deadlines::deadline))
             .toList();
     List<Job> possible = new ArrayList<>();
@@ -29,15 +29,22 @@ final class Deadlines {
     double work = 0;
     for (Job job : due) {
       long left = deadline(job) - now;
-      if ((work + job.remainingMicros) / slots <= MARGIN * left) {
+      // A job that has been at risk stays so to its end: late is better than much later.
+ boolean known = job.tier == Ranking.Tier.DEADLINE;
+ if (known || (work + job.remainingMicros) / slots <= MARGIN * left) {
         possible.add(job);
         work += job.remainingMicros;
-        // A job that has been at risk stays so: it would only fall behind again.
- boolean risk = job.tier == Ranking.Tier.DEADLINE || MARGIN * Math.max(work / slots, job.spanMicros) >= left;
+        
+ boolean risk = known || MARGIN * Math.max(work / slots, job.spanMicros) >= left;
  count = risk ? possible.size() : count;
       }
     }
     return possible.subList(0, count);
+  }
+
+  /** How long the job can afford to wait at each of its barriers. */
+  static double slackPerBarrier(Job job, long now) {
+    return (deadline(job) - now - job.spanMicros) / job.barriers;
   }
 
   static long deadline(Job job) {

@@ -33,8 +33,7 @@ final class Preemption {
     List<Attempt> running = urgent.worker.attempts.stream().filter(other -> other.started).toList();
     long wait =
         running.stream().mapToLong(a -> a.sinceMicros + a.expectedMicros - state.now).min().orElse(0);
-    double slack = Deadlines.deadline(job) - state.now - job.spanMicros;
-    if (wait * job.barriers <= slack) {
+    if (wait <= Deadlines.slackPerBarrier(job, state.now) / 2) {
       return Optional.empty();
     }
     return running.stream()

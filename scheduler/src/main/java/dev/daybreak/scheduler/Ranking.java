@@ -58,6 +58,7 @@ final class Ranking {
   private double backlogMicros;
  private long hurriedAt;
  private double hurriedMicros;
+ private double tightestSlackMicros = Double.POSITIVE_INFINITY;
 
   Ranking(State state) {
     this.state = state;
@@ -143,8 +144,11 @@ final class Ranking {
   }
 
   private void noteHurry(List<Job> jobs) {
+    tightestSlackMicros = Double.POSITIVE_INFINITY;
     for (Job job : jobs) {
-      if (job.tier.goesAhead() && job.remainingMicros > 0) {
+      if (job.tier == Tier.DEADLINE) {
+        tightestSlackMicros = Math.min(tightestSlackMicros, Deadlines.slackPerBarrier(job, state.now));
+      } else if (job.tier == Tier.SHORT && job.remainingMicros > 0) {
         hurriedAt = state.now;
         hurriedMicros += 0.05 * (job.sizeMicros() / state.pool.slots() - hurriedMicros);
       }
@@ -157,7 +161,7 @@ final class Ranking {
    */
   double hurriedJobMicros() {
     boolean lately = state.now - hurriedAt < RECENT_FRACTION * nightMicros() / state.pool.slots();
-    return lately ? hurriedMicros : Double.POSITIVE_INFINITY;
+    return Math.min(tightestSlackMicros, lately ? hurriedMicros : Double.POSITIVE_INFINITY);
   }
 
   private Tier tier(Job job, boolean atRisk, double shortLimit) {
