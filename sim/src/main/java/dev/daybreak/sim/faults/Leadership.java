@@ -1,7 +1,5 @@
 package dev.daybreak.sim.faults;
 
-import java.util.Set;
-
 import static dev.daybreak.sim.Timeline.MILLI;
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -215,11 +214,13 @@ final class Leadership {
         2 * world.latency(),
         () -> {
           Set<String> before = Set.copyOf(world.store.uploads.keySet());
- Errand.Result result = errands.run(errand);
+          Errand.Result result = errands.run(errand);
           world.promises.rethrow();
- if (errand instanceof Errand.Open && epoch != world.consensus.group().epoch()) {
-   world.store.uploads.keySet().stream().filter(id -> !before.contains(id)).forEach(world.store.openedByDeposed::add);
- }
+          if (errand instanceof Errand.Open && epoch != world.consensus.group().epoch()) {
+            world.store.uploads.keySet().stream()
+                .filter(id -> !before.contains(id))
+                .forEach(world.store.openedByDeposed::add);
+          }
           after(world.latency(), () -> take(new Input.ErrandDone(errand, result)));
         });
   }

@@ -1,7 +1,5 @@
 package dev.daybreak.sim.faults;
 
-import dev.daybreak.coordinator.log.Stored;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.JobState;
@@ -112,7 +110,10 @@ final class Promises {
   }
 
   /** A leader that slept through its whole term may lack jobs, but never answers a client. */
- void tookOver(long epoch, JobLog log) { if (epoch != world.consensus.group().epoch()) { return; }
+  void tookOver(long epoch, JobLog log) {
+    if (epoch != world.consensus.group().epoch()) {
+      return;
+    }
     acknowledged.values().forEach(job -> require(log.find(job) != null, "%s was lost", job));
   }
 

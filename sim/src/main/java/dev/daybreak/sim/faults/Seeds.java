@@ -18,7 +18,7 @@ public final class Seeds {
     LongAdder faults = new LongAdder();
     LongAdder outputs = new LongAdder();
     LongAdder leaks = new LongAdder();
- LongAdder failed = new LongAdder();
+    LongAdder failed = new LongAdder();
     LongStream.range(first, first + count)
         .parallel()
         .forEach(
@@ -27,7 +27,8 @@ public final class Seeds {
                 Simulation.Outcome outcome = Simulation.run(seed, null);
                 events.add(outcome.events());
                 faults.add(outcome.faults());
-                outputs.add(outcome.jobsSucceeded()); leaks.add(outcome.emptyUploadsLeft());
+                outputs.add(outcome.jobsSucceeded());
+                leaks.add(outcome.emptyUploadsLeft());
               } catch (RuntimeException | AssertionError e) {
                 failed.increment();
                 System.out.println("seed " + seed + ": " + e);
@@ -37,6 +38,6 @@ public final class Seeds {
         "%d of %d seeds failed. The rest had %d events, %d faults and %d right outputs.%n",
         failed.sum(), count, events.sum(), faults.sum(), outputs.sum());
     System.out.println("Empty uploads left by deposed leaders: " + leaks.sum());
- System.exit(failed.sum() == 0 ? 0 : 1);
+    System.exit(failed.sum() == 0 ? 0 : 1);
   }
 }

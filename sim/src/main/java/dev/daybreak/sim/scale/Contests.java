@@ -27,7 +27,7 @@ public final class Contests {
       case "crews" -> crews(seeds);
       case "barriers" -> barriers(seeds);
       case "lone" -> loneJob(seeds);
- case "small" -> smallPool(seeds);
+      case "small" -> smallPool(seeds);
       case "sharing" -> sharing(seeds);
       case "night" -> fullNight(seeds, List.of(WORKERS));
       case "sizes" -> fullNight(seeds, List.of(1000, 10_000));
@@ -130,10 +130,15 @@ public final class Contests {
   private static void loneJob(int seeds) {
     var table = nights("When consumers fetch: one job alone on 60 workers", seeds);
     for (double network : List.of(1250e6, 50e6, 25e6)) {
-      LongFunction<Scenario> base = seed -> Scenario.of(seed, 60, SLOTS, Workloads.night(seed, 0.1, 1).subList(0, 1)).withNetwork(network, false);
+      LongFunction<Scenario> base =
+          seed ->
+              Scenario.of(seed, 60, SLOTS, Workloads.night(seed, 0.1, 1).subList(0, 1))
+                  .withNetwork(network, false);
       String speed = "%.0f MB/s, ".formatted(network / 1e6);
       Policy plain = Policy.DEFAULT.withProtection(Policy.Protection.NONE);
-      table.row(speed + "before the slot", seed -> Night.run(base.apply(seed).with(plain.withPull(Policy.Pull.NEVER))));
+      table.row(
+          speed + "before the slot",
+          seed -> Night.run(base.apply(seed).with(plain.withPull(Policy.Pull.NEVER))));
       table.row(speed + "before the barrier", seed -> Night.run(base.apply(seed).with(plain)));
     }
   }
