@@ -49,7 +49,7 @@ final class Accounts {
       stage.job.diskFullSince = null;
  stage.job.diskFullUntil.values().removeIf(until -> until <= state.now);
     }
-    if (Ranking.Tier.SHORT.owns(attempt.priority)) { stage.job.team.shortMicros += report.slotMicros(); }
+    if (Tier.SHORT.owns(attempt.priority)) { stage.job.team.shortMicros += report.slotMicros(); }
  stage.stats.recordTask(report.slotMicros());
     learn(attempt, cost, report.slotMicros());
   }

@@ -30,7 +30,7 @@ final class Deadlines {
     for (Job job : due) {
       long left = deadline(job) - now;
       // A job that has been at risk stays so to its end: late is better than much later.
- boolean known = job.tier == Ranking.Tier.DEADLINE;
+ boolean known = job.tier == Tier.DEADLINE;
  if (known || (work + job.remainingMicros) / slots <= MARGIN * left) {
         possible.add(job);
         work += job.remainingMicros;

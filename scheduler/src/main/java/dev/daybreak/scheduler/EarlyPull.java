@@ -36,9 +36,8 @@ final class EarlyPull {
         || stage.earlyPulls == ROUNDS.length
         || stage.splits.coveredCount() < ROUNDS[stage.earlyPulls] * stage.splits.count()
         || crew.size() < 2 || !worthIt(state, stage, backlogMicros)
-        || !(stage.plan.program().sink() instanceof Sink.Hash(_, int buckets))) {
-      return;
-    }
+        || !(stage.plan.program().sink() instanceof Sink.Hash sink)) { return; }
+ int buckets = sink.buckets();
     if (stage.earlyPulls++ == 0) {
       stage.pulledBy = List.copyOf(crew);
     }

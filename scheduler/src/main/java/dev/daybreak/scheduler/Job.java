@@ -56,7 +56,7 @@ final class Job {
   /** Set by {@link Ranking}. */
   int rank = Integer.MAX_VALUE;
 
-  Ranking.Tier tier = Ranking.Tier.ORDINARY;
+  Tier tier = Tier.ORDINARY;
   int priority = Integer.MAX_VALUE;
   double remainingMicros;
   

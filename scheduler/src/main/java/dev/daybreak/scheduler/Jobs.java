@@ -1,5 +1,7 @@
 package dev.daybreak.scheduler;
 
+import java.util.List;
+
 import dev.daybreak.protocol.StageId;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -74,6 +76,18 @@ final class Jobs {
     return teams.values();
   }
 
+  /** Gives every live job its place in this order. */
+  void rank(List<Job> ordered) {
+    List<Job> indexed = List.copyOf(runnable);
+    runnable.clear();
+    for (int rank = 0; rank < ordered.size(); rank++) {
+      Job job = ordered.get(rank);
+      job.rank = rank;
+      job.priority = job.tier.priority(job);
+    }
+    runnable.addAll(indexed);
+  }
+
   void touch(Job job) {
     if (!job.ended) {
       changed.add(job);
@@ -88,7 +102,7 @@ final class Jobs {
 
   /** Brings the indexes up to date with the job's stages. Returns whether it has new work. */
   boolean index(Job job) {
-    int before = job.runnable.size();
+    List<StageState> before = List.copyOf(job.runnable);
     job.runnable.clear();
     boolean repairs = false;
     for (StageState stage : job.stages.values()) {
@@ -107,6 +121,6 @@ final class Jobs {
     } else {
       runnable.add(job);
     }
-    return job.runnable.size() > before;
+    return !before.containsAll(job.runnable);
   }
 }

@@ -16,7 +16,6 @@ import java.util.function.Predicate;
  * are still idle are lent; and last the crews' queues are filled, a little ahead of need.
  */
 final class Placement {
-  static final int REPAIR_PRIORITY = 0;
 
   private final State state;
   private final Attempts attempts;
@@ -89,7 +88,7 @@ final class Placement {
     deal(job, pool.idle, pool.idle::contains, repairs);
     deal(job, pool.roomy, pool.roomy::contains, repairs);
     if (fresh) {
-      deal(job, pool.usable, worker -> worker.hasRoomAhead(REPAIR_PRIORITY), repairs);
+      deal(job, pool.usable, worker -> worker.hasRoomAhead(Tier.REPAIR_PRIORITY), repairs);
     }
   }
 
@@ -205,7 +204,7 @@ final class Placement {
         widths.handedOut(stage, range);
         stage.lastHandedMicros = state.now;
         attempts.handOut(
-            worker, stage, range, stage.behindTheFront() ? REPAIR_PRIORITY : job.priority);
+            worker, stage, range, stage.behindTheFront() ? Tier.REPAIR_PRIORITY : job.priority);
         state.jobs.touch(job);
         return true;
       }

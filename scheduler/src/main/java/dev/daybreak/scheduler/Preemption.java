@@ -13,7 +13,7 @@ final class Preemption {
 
   static void makeRoomForDeadlines(State state, Attempts attempts) {
     for (Attempt urgent : attempts.all()) {
-      if (urgent.job().tier == Ranking.Tier.DEADLINE && waitsForSlot(state, urgent)) {
+      if (urgent.job().tier == Tier.DEADLINE && waitsForSlot(state, urgent)) {
         victimFor(state, urgent).ifPresent(attempts::cancel);
       }
     }

@@ -23,7 +23,9 @@ final class Shares {
     this.jobs = jobs;
   }
 
-  void update() {
+  /** Call once the jobs have their latest estimates. */
+ void update() { jobs.teams().forEach(team -> team.remainingMicros = 0);
+ jobs.all().forEach(job -> job.team.remainingMicros += job.remainingMicros);
     double used = 0;
     double weights = 0;
     for (Team team : jobs.teams()) {
@@ -38,8 +40,8 @@ final class Shares {
  team.unbilledMicros = 0; 
       if (team.jobs == 0) {
         // Share cannot be saved up for later, but a debt stands.
-        team.lagMicros = Math.min(0, team.lagMicros);
-      }
+        team.lagMicros = Math.min(0, team.lagMicros); }
+ judge(team);
     }
   }
 
@@ -53,7 +55,7 @@ final class Shares {
   }
 
   /** The allowance shrinks with the work left, so a team ends no later than its share would. */
-  static void judge(Team team) {
+  private static void judge(Team team) {
     // It stays owed until it is well clear, so that its jobs do not change places all the time.
     double allowance = OWED_FRACTION * team.remainingMicros;
     team.owed = team.lagMicros > (team.owed ? allowance / 2 : allowance);

@@ -1,0 +1,44 @@
+package dev.daybreak.scheduler;
+
+import java.util.List;
+
+/** Gives each job its part of the pool among its rivals: all of it alone, one worker in a crowd. */
+final class CrewSizes {
+  /** Jobs more than this many times a job's size wait for it, and so are not its rivals. */
+  private static final double RIVAL_FACTOR = 4;
+
+  /** A worker joins a crew only for at least this much work for each of its slots. */
+  private static final long MIN_SLOT_MICROS = 20 * Micros.MILLI;
+
+  private CrewSizes() {}
+
+  static void set(List<Job> smallestFirst, Pool pool, double spread) {
+    int workers = Math.max(1, pool.usable.size());
+    double shortMicros = remainingIn(Tier.SHORT, smallestFirst);
+    double owedMicros = remainingIn(Tier.OWED, smallestFirst);
+    double similarMicros = 0;
+    int similar = 0;
+    for (Job job : smallestFirst) {
+      while (similar < smallestFirst.size()
+          && smallestFirst.get(similar).remainingMicros <= RIVAL_FACTOR * job.remainingMicros) {
+        similarMicros += smallestFirst.get(similar++).remainingMicros;
+      }
+      double rivalsMicros =
+          switch (job.tier) {
+            case DEADLINE, LATE, PACING -> job.remainingMicros;
+            case SHORT -> Math.min(similarMicros, shortMicros);
+            case OWED -> Math.min(similarMicros, owedMicros);
+            case ORDINARY -> similarMicros;
+          };
+      double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
+      double useful = job.remainingMicros / (MIN_SLOT_MICROS * pool.slotsPerWorker());
+      double width = Math.min(spread * workers * part, useful);
+      job.crew.dropUnusable();
+      job.crew.setWidth(Math.clamp((long) Math.ceil(width), 1, workers));
+    }
+  }
+
+  private static double remainingIn(Tier tier, List<Job> jobs) {
+    return jobs.stream().filter(job -> job.tier == tier).mapToDouble(job -> job.remainingMicros).sum();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.daybreak.scheduler;
+
+/** Why a job goes before others, the first tier first. */
+enum Tier {
+  /** Its deadline is at risk. The earliest goes first. */
+  DEADLINE,
+  /** It is too small to delay anyone. */
+  SHORT,
+  /** Its team is behind its fair share. */
+  OWED,
+  /** Its deadline is out of reach, or at risk while its team has used up its credit. */
+  LATE,
+  /** It will decide when the night ends. The longest goes first. */
+  PACING,
+  ORDINARY;
+
+  /** Repairs go before every tier, since the rest of their job waits for them. */
+  static final int REPAIR_PRIORITY = 0;
+
+  private static final int PRIORITIES = 64;
+
+  /** Whether it passes even the teams that are owed time. */
+  boolean goesAhead() {
+    return this == DEADLINE || this == SHORT;
+  }
+
+  /** Orders the jobs of this tier. Unless it says otherwise, the one with least left goes first. */
+  double key(Job job) {
+    return switch (this) {
+      case DEADLINE, LATE -> (double) Deadlines.deadline(job);
+      case PACING -> -job.spanMicros;
+      case SHORT, OWED, ORDINARY -> job.remainingMicros;
+    };
+  }
+
+  /** Priorities are coarser than ranks, so that they stay true while a task waits in a queue. */
+  int priority(Job job) {
+    int sizeClass = (Long.SIZE - Long.numberOfLeadingZeros((long) job.sizeMicros())) / 2;
+    return firstPriority()
+        + switch (this) {
+          case DEADLINE -> Math.min(job.rank, PRIORITIES - 1);
+          case SHORT, OWED, ORDINARY -> sizeClass;
+          case LATE, PACING -> 0;
+        };
+  }
+
+  boolean owns(int priority) {
+    return priority >= firstPriority() && priority < firstPriority() + PRIORITIES;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The tiers are declared in their order.
+  private int firstPriority() {
+    return REPAIR_PRIORITY + 1 + ordinal() * PRIORITIES;
+  }
+}

@@ -1,0 +1,195 @@
+package dev.daybreak.scheduler;
+
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.daybreak.plan.ErrorCode;
+import static dev.daybreak.scheduler.Micros.HOUR;
+import java.util.HashSet;
+import java.util.List;
+import static dev.daybreak.scheduler.Micros.MILLI;
+import static dev.daybreak.scheduler.Micros.MINUTE;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.daybreak.protocol.RunId;
+import static dev.daybreak.scheduler.Micros.SECOND;
+import java.util.Set;
+import dev.daybreak.plan.stage.Stage;
+import org.junit.jupiter.api.Test;
+import dev.daybreak.protocol.ToLeader;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.scheduler.Rig.Held;
+
+class BlameTest {
+  private static Rig withOneSplit(int workers) {
+    Rig rig = new Rig(workers, 2);
+    rig.submit("job", Rig.scan(0, 1));
+    return rig;
+  }
+
+  /** Leaves one consumer, on another worker than some of its input. */
+  private static Rig withOneConsumer() {
+    Rig rig = new Rig(3, 1);
+    Stage scan = Rig.scan(0, 3);
+    rig.submit("job", scan);
+    rig.finishAll();
+    rig.tell(Rig.stages("job", Rig.shuffle(1, 1, scan)));
+    return rig;
+  }
+
+  private static Held remoteProducer(Rig rig, Held consumer) {
+    return rig.finished.stream().filter(task -> !task.worker().equals(consumer.worker())).findFirst().orElseThrow();
+  }
+
+  @Test
+  void badDataFailsTheJobAtOnce() {
+    Rig rig = withOneSplit(2);
+    rig.fail(rig.tasks.getFirst(), ErrorCode.BAD_DATA);
+
+    assertThat(rig.commands(Command.StageFailed.class))
+        .containsExactly(new Command.StageFailed("job", 0, ErrorCode.BAD_DATA, "the cause"));
+    assertThat(rig.tasks).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DISK_FAILED", "STORE_UNAVAILABLE", "CORRUPT_RUN"})
+  void faultsOfMachinesAndStoresNeverFailAJob(ErrorCode code) {
+    Rig rig = withOneSplit(2);
+    for (int i = 0; i < 30; i++) {
+      rig.fail(rig.tasks.getFirst(), code);
+      rig.pass(4 * SECOND);
+    }
+    rig.finishAll();
+
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
+  }
+
+  @Test
+  void aSplitThatKillsWorkersRunsAloneOnThreeAndThenFails() {
+    Rig rig = withOneSplit(8);
+    List<Held> tries = new ArrayList<>();
+    while (!rig.tasks.isEmpty()) {
+      tries.add(rig.tasks.getFirst());
+      rig.kill(tries.getLast().worker());
+      rig.pass(6 * SECOND);
+    }
+
+    assertThat(tries.stream().map(task -> task.order().alone())).containsExactly(false, false, true, true, true);
+    assertThat(rig.commands(Command.StageFailed.class))
+        .singleElement()
+        .satisfies(failed -> assertThat(failed.message()).contains("Split 0", "alone"));
+  }
+
+  @Test
+  void aSplitThatThrowsIsTriedOnDifferentWorkers() {
+    Rig rig = withOneSplit(4);
+    Set<String> aloneOn = new HashSet<>();
+    while (!rig.tasks.isEmpty()) {
+      Held task = rig.tasks.getFirst();
+      if (task.order().alone()) {
+        aloneOn.add(task.worker());
+      }
+      rig.fail(task, ErrorCode.INTERNAL_ERROR);
+    }
+
+    assertThat(aloneOn).hasSize(3);
+    assertThat(rig.commands(Command.StageFailed.class)).hasSize(1);
+  }
+
+  @Test
+  void brokenLinksAreNoCrashes() {
+    Rig rig = withOneSplit(1);
+    for (int i = 0; i < 10; i++) {
+      rig.tell(new Event.WorkerDisconnected("w0"));
+      rig.tell(new Event.WorkerConnected("w0"));
+    }
+    rig.kill("w0");
+    rig.start("w0");
+
+    assertThat(rig.tasks).singleElement().matches(task -> !task.order().alone());
+  }
+
+  /** SPARK-29965. */
+  @Test
+  void aSilentWorkerIsRoutedAroundAndALateHeartbeatDoesNotReviveIt() {
+    Rig rig = withOneSplit(2);
+    String victim = rig.tasks.getFirst().worker();
+    rig.silent.add(victim);
+    rig.pass(4 * SECOND);
+    rig.say(victim, new ToLeader.Heartbeat(Long.MAX_VALUE, new ToLeader.Disk(0, 1)));
+
+    assertThat(rig.stateOf(victim)).isEqualTo(PoolView.State.SUSPECT);
+    assertThat(rig.tasks).anyMatch(task -> !task.worker().equals(victim));
+  }
+
+  @Test
+  void aLeaderThatWasPausedSuspectsNobody() {
+    Rig rig = withOneSplit(2);
+    rig.now += HOUR;
+    rig.pass(SECOND);
+
+    assertThat(rig.commands(Command.Notice.class)).noneMatch(n -> n.kind() == Command.Notice.Kind.LOST);
+  }
+
+  @Test
+  void aLeaderThatReachesFewWorkersHandsOverOnce() {
+    Rig rig = withOneSplit(5);
+    rig.silent.addAll(List.of("w1", "w2", "w3"));
+    rig.pass(MINUTE);
+
+    assertThat(rig.commands(Command.HandOver.class)).hasSize(1);
+  }
+
+  /** TEZ-3972. */
+  @Test
+  void oneConsumerThatCannotReachALiveHolderIsMovedWithNothingRedone() {
+    Rig rig = withOneConsumer();
+    Held consumer = rig.tasks.getFirst();
+    Held producer = remoteProducer(rig, consumer);
+    rig.complain(consumer, 0, producer.range(), producer.worker());
+    rig.pass(SECOND);
+
+    assertThat(rig.tasks).singleElement().matches(task -> task.stage() == 1 && !task.worker().equals(consumer.worker()));
+  }
+
+  /** FLINK-21788. */
+  @Test
+  void aRunThatItsLiveHolderDoesNotOfferIsMadeAgain() {
+    Rig rig = withOneConsumer();
+    Held consumer = rig.tasks.getFirst();
+    Held producer = remoteProducer(rig, consumer);
+    rig.complain(consumer, 0, producer.range());
+    rig.complain(consumer, 0, producer.range());
+
+    assertThat(rig.tasks).anyMatch(task -> task.order().run().equals(producer.order().run()));
+  }
+
+  @Test
+  void aFullDiskEvictsTheLowestRankedJobAndNeverTheHighest() {
+    Rig rig = new Rig(1, 4);
+    rig.tell(
+        new Event.JobAdded("first", "team", 20 * SECOND, false), Rig.stages("first", Rig.scan(0, 4)),
+        new Event.JobAdded("last", "team", null, false), Rig.stages("last", Rig.scan(0, 40)));
+    rig.tell(new Event.DeadlineSet("first", rig.now + 3 * SECOND));
+    rig.pass(200 * MILLI);
+    rig.finishWhile(task -> task.job().equals("last") && rig.finished.size() < 2);
+    rig.finishWhile(task -> task.job().equals("first") && rig.finished.size() < 4);
+    Set<RunId> before = Set.copyOf(rig.disks.get("w0"));
+
+    rig.fail(rig.tasks.stream().filter(t -> t.job().equals("last")).findAny().orElseThrow(), ErrorCode.DISK_FULL);
+    assertThat(rig.disks.get("w0")).isEqualTo(before);
+    rig.fail(rig.tasks.stream().filter(t -> t.job().equals("first")).findAny().orElseThrow(), ErrorCode.DISK_FULL);
+    assertThat(rig.disks.get("w0")).hasSize(2).allMatch(run -> run.stage().job().equals("first"));
+  }
+
+  @Test
+  void aJobThatFitsOnNoDiskFailsWithAReason() {
+    Rig rig = withOneSplit(2);
+    for (int second = 0; second < 100; second++) {
+      List.copyOf(rig.tasks).forEach(task -> rig.fail(task, ErrorCode.DISK_FULL));
+      rig.pass(SECOND);
+    }
+
+    assertThat(rig.commands(Command.StageFailed.class)).singleElement().matches(failed -> failed.code() == ErrorCode.DISK_FULL);
+  }
+}

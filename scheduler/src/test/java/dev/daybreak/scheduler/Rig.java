@@ -1,0 +1,264 @@
+package dev.daybreak.scheduler;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import dev.daybreak.plan.ErrorCode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import static dev.daybreak.scheduler.Micros.MILLI;
+import java.util.Map;
+import dev.daybreak.plan.Node;
+import java.util.Optional;
+import dev.daybreak.protocol.Peer;
+import java.util.function.Predicate;
+import dev.daybreak.plan.stage.Program;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import static dev.daybreak.scheduler.Micros.SECOND;
+import java.util.Set;
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Split;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.plan.stage.StageSummary;
+import java.util.stream.Stream;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import java.util.TreeMap;
+
+/** A scheduler with workers that do only what a test tells them, but answer pings and summaries. */
+final class Rig {
+  static final long SPLIT_MICROS = SECOND;
+  private static final Node NOTHING = new Node.Values(List.of(), List.of());
+
+  /** A task that a worker holds. */
+  record Held(String worker, ToWorker.RunTask order) {
+    int stage() {
+      return order.run().stage().stage();
+    }
+
+    String job() {
+      return order.run().stage().job();
+    }
+
+    Range range() {
+      return order.run().range();
+    }
+  }
+
+  final List<Held> tasks = new ArrayList<>();
+  final List<Held> finished = new ArrayList<>();
+  final List<Command> commands = new ArrayList<>();
+  final Map<String, List<ToWorker>> received = new TreeMap<>();
+  final Map<String, Set<RunId>> disks = new TreeMap<>();
+  final Set<String> silent = new HashSet<>();
+  final Set<Long> started = new HashSet<>();
+  Scheduler scheduler;
+  long now;
+
+  private final Policy policy;
+  private final int slots;
+  private final Map<String, Long> incarnations = new HashMap<>();
+  private long term = 1;
+  private int poolSize;
+
+  Rig(int workers, int slots) {
+    this(workers, slots, Policy.DEFAULT.withProtection(Policy.Protection.NONE));
+  }
+
+  Rig(int workers, int slots, Policy policy) {
+    this.policy = policy;
+    this.slots = slots;
+    scheduler = new Scheduler(term, policy, now);
+    IntStream.range(0, workers).forEach(i -> start("w" + i));
+    pass(SECOND);
+  }
+
+  static Stage scan(int id, int splits) {
+    return stage(id, splits, _ -> List.of());
+  }
+
+  /** A stage in which split i reads bucket i of all of another. */
+  static Stage shuffle(int id, int splits, Stage input) {
+    int producers = input.splits().size();
+    return stage(id, splits, i -> List.of(new Slice(0, input.id(), i, i + 1, 0, producers, false, 1)));
+  }
+
+  static Stage stage(int id, int splits, IntFunction<List<Slice>> slices) {
+    List<Split> work =
+        IntStream.range(0, splits)
+            .mapToObj(i -> new Split(List.of(), slices.apply(i), 1, SPLIT_MICROS, null))
+            .toList();
+    return withSplits(id, work, 1);
+  }
+
+  static Stage withSplits(int id, List<Split> splits, int maxRange) {
+    return new Stage(id, "", new Program(NOTHING, new Sink.Hash(List.of(), 64), Map.of()), splits, maxRange, 0);
+  }
+
+  /** Adds stages, of which only the last is wanted. */
+  static Event.StagesAdded stages(String job, Stage... stages) {
+    return new Event.StagesAdded(
+        job,
+        Stream.of(stages).map(stage -> new Event.LoggedStage(stage, "digest")).toList(),
+        List.of(stages[stages.length - 1].id()),
+        0);
+  }
+
+  void submit(String job, Stage first) {
+    tell(new Event.JobAdded(job, "team", null, false), stages(job, first));
+  }
+
+  void start(String worker) {
+    incarnations.merge(worker, 1L, Long::sum);
+    disks.putIfAbsent(worker, new LinkedHashSet<>());
+    tell(new Event.WorkerConnected(worker));
+  }
+
+  /** Kills a worker's process, and leaves its disk. */
+  void kill(String worker) {
+    tasks.removeIf(task -> task.worker.equals(worker));
+    tell(new Event.WorkerDisconnected(worker));
+  }
+
+  void replaceLeader(Event... jobs) {
+    scheduler = new Scheduler(++term, policy, now);
+    tell(jobs);
+  }
+
+  void pass(long micros) {
+    for (long end = now + micros; now < end; ) {
+      now += 100 * MILLI;
+      tell();
+    }
+  }
+
+  void say(String worker, ToLeader message) {
+    tell(new Event.Received(worker, message));
+  }
+
+  void begin(Held task) {
+    started.add(task.order.task());
+    say(task.worker, new ToLeader.TaskStarted(task.order.task()));
+  }
+
+  void finish(Held task) {
+    tasks.remove(task);
+    finished.add(task);
+    disks.get(task.worker).add(task.order.run());
+    long micros = task.order.splits().stream().mapToLong(Split::costMicros).sum();
+    say(task.worker, new ToLeader.TaskFinished(task.order.task(), micros, 0, 1000));
+  }
+
+  void fail(Held task, ErrorCode code) {
+    tasks.remove(task);
+    say(task.worker, new ToLeader.TaskFailed(task.order.task(), code, "the cause", 1));
+  }
+
+  void complain(Held task, int stage, Range lacked, String... unreachable) {
+    StageId id = new StageId(task.job(), stage, "digest");
+    say(task.worker, new ToLeader.InputsMissing(task.order.task(), id, List.of(lacked), List.of(unreachable)));
+  }
+
+  /** Finishes tasks, oldest first, for as long as there is one that passes the test. */
+  void finishWhile(Predicate<Held> wanted) {
+    for (Optional<Held> next; (next = tasks.stream().filter(wanted).findFirst()).isPresent(); ) {
+      finish(next.get());
+    }
+  }
+
+  void finishAll() {
+    finishWhile(_ -> true);
+  }
+
+  List<Held> on(String worker) {
+    return tasks.stream().filter(task -> task.worker.equals(worker)).toList();
+  }
+
+  <T> List<T> commands(Class<T> type) {
+    return commands.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  <T> List<T> sent(String worker, Class<T> type) {
+    return received.getOrDefault(worker, List.of()).stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  PoolView.State stateOf(String worker) {
+    return scheduler.pool().workers().stream()
+        .filter(view -> view.peer().name().equals(worker))
+        .findAny()
+        .orElseThrow()
+        .state();
+  }
+
+  void tell(Event... events) {
+    List<Event> next = List.of(events);
+    do {
+      List<Event> answers = new ArrayList<>();
+      for (Command command : scheduler.step(now, next)) {
+        commands.add(command);
+        if (command instanceof Command.Send(String worker, List<ToWorker> messages) && !silent.contains(worker)) {
+          received.computeIfAbsent(worker, _ -> new ArrayList<>()).addAll(messages);
+          messages.forEach(m -> obey(worker, m, answer -> answers.add(new Event.Received(worker, answer))));
+        }
+      }
+      next = answers;
+    } while (!next.isEmpty());
+  }
+
+  private void obey(String worker, ToWorker message, Consumer<ToLeader> answer) {
+    switch (message) {
+      case ToWorker.Lead _ -> answer.accept(inventory(worker));
+      case ToWorker.Ping ping -> {
+        poolSize = ping.poolSize();
+        answer.accept(new ToLeader.Heartbeat(ping.number(), new ToLeader.Disk(0, 1L << 40)));
+      }
+      case ToWorker.RunTask order -> tasks.add(new Held(worker, order));
+      case ToWorker.TakeBack(long task) when !started.contains(task) -> giveBack(task, answer);
+      case ToWorker.CancelTask(long task) -> giveBack(task, answer);
+      case ToWorker.Summarize order -> {
+        long splits = order.ranges().stream().mapToLong(Range::size).sum();
+        answer.accept(new ToLeader.Summarized(order.request(), StageSummary.of(new long[] {splits}, new long[1])));
+      }
+      case ToWorker.CopyRuns order -> {
+        disks.get(worker).addAll(order.runs());
+        answer.accept(new ToLeader.RunsCopied(order.request(), order.runs()));
+      }
+      case ToWorker.DropRuns(List<RunId> runs) -> runs.forEach(disks.get(worker)::remove);
+      case ToWorker.DropJob(String job) -> {
+        disks.get(worker).removeIf(run -> run.stage().job().equals(job));
+        tasks.removeIf(task -> task.worker.equals(worker) && task.job().equals(job));
+      }
+      default -> {}
+    }
+  }
+
+  private void giveBack(long id, Consumer<ToLeader> answer) {
+    if (tasks.removeIf(task -> task.order.task() == id)) {
+      answer.accept(new ToLeader.TaskReturned(id, 0));
+    }
+  }
+
+  ToLeader.Register inventory(String worker) {
+    Set<RunId> runs = disks.get(worker);
+    return new ToLeader.Register(
+        new Peer(worker, worker, 1),
+        incarnations.get(worker),
+        slots,
+        1L << 30,
+        new ToLeader.Disk(0, 1L << 40),
+        poolSize,
+        runs.stream().map(run -> run.stage().job()).distinct().toList(),
+        runs.stream()
+            .map(run -> new ToLeader.HeldRuns(run.stage(), List.of(new ToLeader.HeldRun(run.range(), 1000))))
+            .toList(),
+        on(worker).stream()
+            .map(t -> new ToLeader.HeldTask(t.order.task(), t.order.run(), started.contains(t.order.task())))
+            .toList());
+  }
+}

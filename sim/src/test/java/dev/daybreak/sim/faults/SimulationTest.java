@@ -1,0 +1,25 @@
+package dev.daybreak.sim.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  @Test
+  void aThousandSeedsKeepThePromises() {
+    for (long seed = 1; seed <= 1000; seed++) {
+      long chosen = seed;
+      assertThatCode(() -> Simulation.run(chosen, null))
+          .as("scripts/simulate faults %d 1", seed)
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 1; seed <= 100; seed++) {
+      assertThat(Simulation.run(seed, null)).isEqualTo(Simulation.run(seed, _ -> {}));
+    }
+  }
+}

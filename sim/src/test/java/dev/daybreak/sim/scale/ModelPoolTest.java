@@ -1,0 +1,45 @@
+package dev.daybreak.sim.scale;
+
+import static dev.daybreak.sim.Timeline.MINUTE;
+import static dev.daybreak.sim.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The scheduler's goals, in simulated time, at sizes that run in seconds. */
+class ModelPoolTest {
+  @Test
+  void aNightWithLossesAndAFailoverPacksWellAndIsForecast() {
+    Scenario clean = Scenario.of(1, 30, 8, Workloads.night(1, 0.01, MINUTE)).losing(0.3);
+    Night night = Night.run(clean.withFaults(clean.losses(), List.of(5 * MINUTE)));
+
+    assertThat(night.tally().jobsTouched).isNotEmpty();
+    assertThat(night.overPacked()).isLessThan(1.15);
+    assertThat(night.percentOfSlotTime(night.tally().starvedMicros)).isLessThan(3);
+    assertThat(night.halfWayForecastErrorPercent()).isLessThan(15);
+    assertThat(night.tally().failoverMicros).singleElement().matches(micros -> micros < 3 * SECOND);
+  }
+
+  @Test
+  void aFloodCannotTakeAnotherTeamsShare() {
+    assertThat(Sharing.shareUnderFlood(1, false)).isGreaterThan(0.47);
+    assertThat(Sharing.shareUnderFlood(1, true)).isGreaterThan(0.47);
+  }
+
+  @Test
+  void deadlinesThatCanBeMetAre() {
+    assertThat(Night.run(Sharing.deadlines(1)).deadlinesMissed()).isZero();
+  }
+
+  @Test
+  void messagesGrowWithProducersPlusConsumers() {
+    assertThat((double) messages(10) / messages(1)).isLessThan(12);
+  }
+
+  private static long messages(int size) {
+    var stage = new JobSpec.StageSpec(800 * size, SECOND, 1 << 20, 1);
+    var job = new JobSpec("job", "team", 0, null, 1, List.of(stage, stage, stage));
+    return ModelPool.run(Scenario.of(1, 10 * size, 8, List.of(job))).messages;
+  }
+}
