@@ -50,7 +50,7 @@ final class BenchCommands {
             case NIGHT -> Night.create(folder, Night.Jobs.ALL, scale, seed, duckDb);
             case DEMO -> Night.create(folder, Night.Jobs.DEMO, scale, seed, duckDb);
             case WARM_UP -> Night.create(folder, Night.Jobs.WARM_UP, scale, seed, duckDb);
-            case TPCH -> Tpch.create(folder, scale, duckDb);
+            case TPCH -> Tpch.create(folder, scale);
           };
       Oracle.answer(workload, workload.expected(), false, DUCKDB_JOBS_AT_ONCE, duckDb);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.HashCode;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.testkit.DuckDb;
@@ -25,7 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Seeded random queries give DuckDB's answer, and the same bytes in every shape of pool. {@code
- * -Drandom.count}, {@code -Drandom.seed} and {@code -Drandom.threads} size a longer run.
+ * -Drandom.count}, {@code -Drandom.seed} and {@code -Drandom.threads} size a longer run. See also
+ * {@link ClusterRun}.
  */
 class RandomQueriesTest {
   private static final int COUNT = Integer.getInteger("random.count", 250);
@@ -50,12 +52,18 @@ class RandomQueriesTest {
     WRONG
   }
 
-  private record Outcome(Verdict verdict, String detail) {}
+  /** The digest is null unless every shape gave an output that agrees. */
+  private record Outcome(Verdict verdict, String detail, HashCode digest) {
+    Outcome(Verdict verdict, String detail) {
+      this(verdict, detail, null);
+    }
+  }
 
   @Test
   void agreeWithDuckDb(@TempDir Path tables, @TempDir Path scratch) throws Exception {
     Warehouse.writeSampleTables(tables, SEED);
     Multiset<Verdict> verdicts = ConcurrentHashMultiset.create();
+    ClusterRun cluster = new ClusterRun(tables, scratch);
     AtomicInteger next = new AtomicInteger();
     Callable<Void> worker =
         () -> {
@@ -66,6 +74,9 @@ class RandomQueriesTest {
               String sql = RandomQueries.generate(SEED * 1_000_000 + number);
               Outcome outcome = judge(warehouse, sql);
               verdicts.add(outcome.verdict);
+              if (outcome.digest != null) {
+                cluster.add("q" + number, sql, outcome.digest);
+              }
               if (outcome.verdict == Verdict.WRONG
                   || (Boolean.getBoolean("random.verbose") && outcome.verdict != Verdict.AGREE)) {
                 System.out.printf(
@@ -86,6 +97,9 @@ class RandomQueriesTest {
     assertThat(verdicts.count(Verdict.AGREE_BUT_FOR_TYPES)).isLessThanOrEqualTo(COUNT / 100);
     assertThat(verdicts.count(Verdict.AGREE)).isGreaterThan(COUNT * 3 / 4);
     assertThat(verdicts.count(Verdict.ONLY_DAYBREAK_FAILS)).isLessThanOrEqualTo(COUNT / 25);
+    if (ClusterRun.isWanted()) {
+      cluster.check();
+    }
   }
 
   private static Outcome judge(Warehouse warehouse, String sql) throws IOException {
@@ -137,7 +151,9 @@ class RandomQueriesTest {
               : Verdict.WRONG,
           difference.get());
     }
-    return new Outcome(ourError.isEmpty() ? Verdict.AGREE : Verdict.ONLY_DAYBREAK_FAILS, ourError);
+    return ourError.isEmpty()
+        ? new Outcome(Verdict.AGREE, "", outputs.getFirst().digest())
+        : new Outcome(Verdict.ONLY_DAYBREAK_FAILS, ourError);
   }
 
   private static boolean agreesWithoutOptimizer(DuckDb db, String sql, Answer actual) {

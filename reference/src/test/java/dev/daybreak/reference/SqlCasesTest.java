@@ -71,7 +71,7 @@ class SqlCasesTest {
     Matcher directive = DIRECTIVE.matcher(sql);
     switch (directive.find() ? directive.group(1) : "") {
       case "names" ->
-          assertThat(warehouse.check(sql, Warehouse.SHAPES).names())
+          assertThat(warehouse.check(sql, Warehouse.SHAPES).answer().names())
               .isEqualTo(Answer.expected(warehouse.db, sql).names());
       case "same as" ->
           assertThat(

@@ -40,17 +40,38 @@ final class Warehouse implements AutoCloseable {
   private final ObjectStores stores = ObjectStores.fromEnvironment();
   private final Map<String, TableSpec> tables = new TreeMap<>();
 
+  /** DuckDB gets a copy of the tables, so that its Parquet reader plays no part. */
   Warehouse(Path folder, Path scratch, int threads) throws IOException {
+    this(folder, scratch, threads, "TABLE");
+  }
+
+  private Warehouse(Path folder, Path scratch, int threads, String tableOrView) throws IOException {
     this.scratch = scratch;
     this.db = DuckDb.open(threads);
-    try (Stream<Path> children = Files.list(folder)) {
-      for (Path table : children.filter(Files::isDirectory).toList()) {
-        tables.put(table.getFileName().toString(), TableSpec.of(table.toString()));
-        db.execute(
-            "CREATE TABLE \"%s\" AS FROM read_parquet(%s)"
-                .formatted(table.getFileName(), DuckDb.quote(table.resolve("*.parquet"))));
-      }
+    for (String name : tableNames(folder)) {
+      tables.put(name, TableSpec.of(folder.resolve(name).toString()));
+      db.execute(
+          "CREATE %s \"%s\" AS FROM read_parquet(%s)"
+              .formatted(tableOrView, name, DuckDb.quote(folder.resolve(name, "*.parquet"))));
     }
+  }
+
+  /** For tables that may be too large to copy. */
+  static Warehouse overFiles(Path folder, Path scratch) throws IOException {
+    return new Warehouse(folder, scratch, 2, "VIEW");
+  }
+
+  static List<String> tableNames(Path folder) throws IOException {
+    try (Stream<Path> children = Files.list(folder)) {
+      return children
+          .filter(Files::isDirectory)
+          .map(child -> child.getFileName().toString())
+          .toList();
+    }
+  }
+
+  static HashCode digest(Path file) throws IOException {
+    return MoreFiles.asByteSource(file).hash(Hashing.sha256());
   }
 
   /** What Daybreak wrote. */
@@ -68,14 +89,14 @@ final class Warehouse implements AutoCloseable {
               options
                   .onStage()
                   .andThen(stage -> assertThat(stage.id()).as("stages").isLessThan(MAX_STAGES))));
-      return new Output(Answer.read(db, file), MoreFiles.asByteSource(file).hash(Hashing.sha256()));
+      return new Output(Answer.read(db, file), digest(file));
     } finally {
       Files.deleteIfExists(file);
     }
   }
 
   /** Asserts that the query gives DuckDB's answer, with the same bytes in every shape. */
-  Answer check(String sql, List<Reference.Options> shapes) throws IOException {
+  Output check(String sql, List<Reference.Options> shapes) throws IOException {
     Answer expected = Answer.expected(db, sql);
     Output first = null;
     for (Reference.Options shape : shapes) {
@@ -88,7 +109,7 @@ final class Warehouse implements AutoCloseable {
           .as("%s\nthe bytes on %d workers", sql, shape.workers())
           .isEqualTo(first.digest);
     }
-    return first.answer;
+    return first;
   }
 
   /** Creates the tables of {@code tables.sql}, with values that depend on the seed. */

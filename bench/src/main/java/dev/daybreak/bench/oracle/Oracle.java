@@ -66,7 +66,7 @@ public final class Oracle {
   }
 
   /** Runs a statement on a connection of its own, beside others, and returns how long it took. */
-  public static Duration executeAside(String sql, DuckDb duckDb) throws SQLException {
+  private static Duration executeAside(String sql, DuckDb duckDb) throws SQLException {
     long beganNanos = System.nanoTime();
     try (Connection own = duckDb.connection().unwrap(DuckDBConnection.class).duplicate();
         Statement statement = own.createStatement()) {
@@ -76,7 +76,7 @@ public final class Oracle {
   }
 
   /** The tasks' results, in the tasks' order. */
-  public static <T> List<T> inParallel(List<Callable<T>> tasks, int threads) {
+  private static <T> List<T> inParallel(List<Callable<T>> tasks, int threads) {
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       List<Future<T>> results = tasks.stream().map(pool::submit).toList();
       return results.stream().map(Futures::getUnchecked).toList();
