@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Where an aggregation finds its keys and arguments in its input, and what it writes. */
 final class AggregateShape {
@@ -18,6 +19,7 @@ final class AggregateShape {
   final int[] keyPositions;
   final int[][] argPositions;
   private final boolean inputIsStates;
+  private @Nullable AggregateShape spilled;
 
   AggregateShape(Node.Aggregate node) {
     List<Symbol> layout = node.input().outputs();
@@ -43,7 +45,10 @@ final class AggregateShape {
 
   /** The same aggregation, reading spilled rows: the keys, and then each call's state. */
   AggregateShape ofSpilledRows() {
-    return new AggregateShape(this);
+    if (spilled == null) {
+      spilled = inputIsStates ? this : new AggregateShape(this);
+    }
+    return spilled;
   }
 
   List<Type> spilledTypes() {

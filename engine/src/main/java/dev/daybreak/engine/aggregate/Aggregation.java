@@ -10,7 +10,7 @@ public final class Aggregation {
 
   /** The node's output. The input is not read until the first batch is asked for. */
   public static BatchStream open(Node.Aggregate node, BatchStream input, TaskContext task) {
-    AggregateShape shape = new AggregateShape(node);
+    AggregateShape shape = task.once(node, AggregateShape.class, () -> new AggregateShape(node));
     boolean mayRepeatKeys =
         node.partial() && node.calls().stream().allMatch(call -> call.step().writesStates());
     return mayRepeatKeys

@@ -95,7 +95,7 @@ final class Bypass {
     for (int keyRows : counts) {
       coldRepeats += keyRows < threshold ? keyRows - 1 : 0;
     }
-    clustered = coldRepeats > PartialAggregation.MIN_HIT_RATE * count;
+    clustered = coldRepeats > count / 2;
     if (hotKeys > 0) {
       hotGroups.addKeys(hotKeyGatherer.gather(keys, hotRows, hotKeys).columns(), hotKeys);
       finder = hotGroups.newFinder();

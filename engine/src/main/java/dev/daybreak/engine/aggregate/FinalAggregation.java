@@ -23,7 +23,7 @@ final class FinalAggregation implements BatchStream {
   private final TaskContext task;
   private final int depth;
   private final Reservation memory;
-  private GroupTable table;
+  private @Nullable GroupTable table;
   private @Nullable HashSpill spill;
   private @Nullable BatchStream partitions;
   private boolean consumed;
@@ -34,7 +34,6 @@ final class FinalAggregation implements BatchStream {
     this.task = task;
     this.depth = depth;
     this.memory = task.newReservation();
-    this.table = new GroupTable(shape);
   }
 
   @Override
@@ -43,29 +42,32 @@ final class FinalAggregation implements BatchStream {
     if (!consumed) {
       consume();
     }
-    Batch batch = partitions == null ? table.nextOutput() : partitions.next();
+    Batch batch =
+        partitions != null ? partitions.next() : table != null ? table.nextOutput() : null;
     if (batch == null) {
-      dropTable();
+      close();
     }
     return batch;
   }
 
   private void consume() {
+    GroupTable groups = task.takeSpare(shape, GroupTable.class, () -> new GroupTable(shape));
     for (Batch batch = input.next(); batch != null; batch = input.next()) {
-      table.add(batch);
-      if (!memory.tryResize(table.peakBytesOfNextBatch())) {
-        if (table.size() > MIN_SPILLED_GROUPS
-            || (table.size() > 1 && table.retainedBytes() > MIN_SPILLED_BYTES)) {
-          spillTable();
-        } else {
-          memory.resize(table.retainedBytes());
-        }
+      groups.add(batch);
+      if (memory.tryResize(groups.peakBytesOfNextBatch())) {
+        continue;
       }
+      if (groups.size() > MIN_SPILLED_GROUPS
+          || (groups.size() > 1 && groups.retainedBytes() > MIN_SPILLED_BYTES)) {
+        spill(groups);
+        groups = new GroupTable(shape);
+      }
+      memory.resize(groups.retainedBytes());
     }
     input.close();
     consumed = true;
     if (spill != null) {
-      HashSpill spilled = spillTable();
+      HashSpill spilled = spill(groups);
       spilled.finish();
       AggregateShape merging = shape.ofSpilledRows();
       partitions =
@@ -73,29 +75,25 @@ final class FinalAggregation implements BatchStream {
               HashSpill.PARTITIONS,
               partition -> new FinalAggregation(merging, spilled.read(partition), task, depth + 1),
               spilled::close);
-    } else if (shape.keyTypes.isEmpty()) {
-      table.addOnlyGroup();
+      return;
     }
-    memory.resize(table.retainedBytes());
+    if (shape.keyTypes.isEmpty()) {
+      groups.addOnlyGroup();
+    }
+    memory.resize(groups.retainedBytes());
+    table = groups;
   }
 
-  private HashSpill spillTable() {
+  private HashSpill spill(GroupTable groups) {
     if (spill == null) {
       spill = new HashSpill(task, shape.spilledTypes(), shape.ofSpilledRows().keyPositions, depth);
     }
-    memory.resize(Math.min(memory.bytes(), table.retainedBytes()));
-    for (Batch states = table.nextStates(); states != null; states = table.nextStates()) {
+    memory.resize(Math.min(memory.bytes(), groups.retainedBytes()));
+    for (Batch states = groups.nextStates(); states != null; states = groups.nextStates()) {
       spill.write(states);
     }
-    dropTable();
-    return spill;
-  }
-
-  private void dropTable() {
-    if (table.size() > 0) {
-      table = new GroupTable(shape);
-    }
     memory.close();
+    return spill;
   }
 
   @Override
@@ -106,10 +104,17 @@ final class FinalAggregation implements BatchStream {
     }
     if (partitions != null) {
       partitions.close();
+      partitions = null;
     }
     if (spill != null) {
       spill.close();
+      spill = null;
     }
-    dropTable();
+    memory.close();
+    if (table != null) {
+      table.clear();
+      task.keepSpare(shape, table, table.retainedBytes());
+      table = null;
+    }
   }
 }

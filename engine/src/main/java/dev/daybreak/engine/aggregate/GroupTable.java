@@ -40,13 +40,24 @@ final class GroupTable {
     return retainedBytes() * (keys.size() + Batch.MAX_ROWS > keys.capacity() ? GROWING_FACTOR : 1);
   }
 
-  void add(Batch batch) {
+  /** Returns each row's group, in an array that the next call reuses. */
+  int[] add(Batch batch) {
     if (shape.keyPositions.length > 0) {
       addKeys(Columns.pick(batch.columns(), shape.keyPositions), batch.rows());
     } else if (keys.size() == 0) {
       addOnlyGroup();
     }
     addToGroups(batch, groups);
+    return groups;
+  }
+
+  /** Forgets all groups, but keeps the arrays. */
+  void clear() {
+    for (Accumulator accumulator : accumulators) {
+      accumulator.clear(0, keys.size());
+    }
+    keys.clear();
+    emitted = 0;
   }
 
   /** Makes the one group of an aggregation without keys. */

@@ -7,28 +7,38 @@ import dev.daybreak.engine.memory.TaskContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Combines rows before an exchange, for as long as that pays. It never spills: a table that is full
- * is passed on. When few rows find their group, it hands over to a {@link Bypass}, and tries again
- * later.
+ * Combines rows before an exchange, for as long as that pays. It never spills.
+ *
+ * <p>It starts with a table, and keeps it while the groups fit the cache. After that, rows go
+ * through a {@link Bypass}, which keeps only hot keys. If the other keys look likely to repeat,
+ * what it passes is {@linkplain DeferredRows deferred} and combined later. After some millions of
+ * rows it starts again with a table.
  */
 final class PartialAggregation implements BatchStream {
   /** A table this small is cheap, and has seen too little to be judged. */
-  private static final int TRIAL_GROUPS = 1 << 16;
+  private static final int TRIAL_GROUPS = 1 << 14;
 
-  private static final int MAX_GROUPS = 1 << 20;
+  /** A larger table is kept while at least this share of rows find their group. */
+  private static final double MIN_HIT_RATE = 0.7;
 
-  /** The share of rows that find their group is measured over this many. */
-  private static final int WINDOW_ROWS = 1 << 14;
+  private static final int MAX_GROUPS = 1 << 17;
+  private static final int WINDOW_ROWS = 1 << 12;
 
-  /** The share keeps rising as the table fills, so a low one is enough. */
-  static final double MIN_HIT_RATE = 0.25;
+  /** Deferring pays if a key is expected this often in a million rows, about a task's worth. */
+  private static final double MIN_REPEATS_PER_MILLION_ROWS = 2;
+
+  /** Deferring is given up if it did not shrink the rows by this much. */
+  private static final double MIN_REDUCTION = 1.4;
 
   private final AggregateShape shape;
   private final BatchStream input;
   private final TaskContext task;
   private final Reservation memory;
+  private final RepeatEstimate repeats = new RepeatEstimate();
   private GroupTable table;
   private @Nullable Bypass bypass;
+  private @Nullable DeferredRows deferred;
+  private boolean deferringFailed;
   private boolean draining;
   private boolean bypassNext;
   private boolean ended;
@@ -55,48 +65,76 @@ final class PartialAggregation implements BatchStream {
     return null;
   }
 
-  private @Nullable Batch drain() {
-    Batch output = table.nextOutput();
-    if (output == null) {
-      table = new GroupTable(shape);
-      bypass = bypassNext && !ended ? new Bypass(shape, table) : null;
-      memory.close();
-      draining = false;
-      windowRows = 0;
-      groupsBeforeWindow = 0;
-    }
-    return output;
-  }
-
   private @Nullable Batch consume() {
     Batch batch = input.next();
     if (batch == null) {
       ended = true;
       draining = true;
-      return null;
-    }
-    if (bypass != null) {
+    } else if (bypass == null) {
+      combine(batch);
+    } else {
       Batch passed = bypass.pass(batch);
-      bypassNext = false;
       draining = bypass.shouldEnd() || !memory.tryResize(table.retainedBytes());
-      return passed;
+      if (deferred == null || passed == null) {
+        return passed;
+      }
+      draining |= !deferred.add(passed);
     }
-    table.add(batch);
+    return null;
+  }
+
+  private void combine(Batch batch) {
+    repeats.observe(table.add(batch), batch.rows());
     windowRows += batch.rows();
     boolean full = table.size() >= MAX_GROUPS || !memory.tryResize(table.peakBytesOfNextBatch());
     if (full || windowRows >= WINDOW_ROWS) {
       double hitRate = 1 - (table.size() - groupsBeforeWindow) / (double) windowRows;
-      bypassNext = hitRate < MIN_HIT_RATE && (full || table.size() >= TRIAL_GROUPS);
-      draining = full || bypassNext;
+      draining = full || (table.size() >= TRIAL_GROUPS && hitRate < MIN_HIT_RATE);
+      bypassNext =
+          draining && !shape.keyTypes.isEmpty() && (hitRate < MIN_HIT_RATE || !deferringFailed);
+      if (bypassNext
+          && !deferringFailed
+          && repeats.perMillionRows() >= MIN_REPEATS_PER_MILLION_ROWS) {
+        deferred = new DeferredRows(shape, task);
+      }
       windowRows = 0;
       groupsBeforeWindow = table.size();
     }
-    return null;
+  }
+
+  /** Empties the table, and then the deferred rows unless they have only just begun. */
+  private @Nullable Batch drain() {
+    Batch output = table.nextOutput();
+    if (output != null && deferred != null) {
+      deferred.add(output);
+      return null;
+    }
+    if (output == null && deferred != null && !bypassNext) {
+      output = deferred.next();
+      if (output == null) {
+        deferringFailed = deferred.reduction() < MIN_REDUCTION;
+        deferred.close();
+        deferred = null;
+      }
+    }
+    if (output == null) {
+      table = new GroupTable(shape);
+      bypass = bypassNext ? new Bypass(shape, table) : null;
+      memory.close();
+      repeats.clear();
+      bypassNext = false;
+      draining = false;
+      groupsBeforeWindow = 0;
+    }
+    return output;
   }
 
   @Override
   public void close() {
     input.close();
     memory.close();
+    if (deferred != null) {
+      deferred.close();
+    }
   }
 }

@@ -5,9 +5,11 @@ import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Dictionary;
 import dev.daybreak.engine.column.DictionaryColumn;
-import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.StringColumn;
-import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.pack.FieldRanges;
+import dev.daybreak.engine.pack.Fields;
+import dev.daybreak.engine.pack.Packing;
+import dev.daybreak.engine.pack.Unpacker;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.nio.ByteBuffer;
@@ -16,25 +18,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns blocks into batches. A batch lasts until the next call, and as long as its block does. */
 public final class BlockDecoder {
-  private final Scratch[] scratch;
-  private long[] words = {};
+  private final Unpacker[] unpackers;
+  private final int[] forms;
+  private final int[][] starts;
+  private final @Nullable Dictionary[] dictionaries;
+  private byte[] shape = {};
+  private Packing packing;
+  private long[][] words = {};
   private byte[] bytes = {};
   private int at;
 
-  /** The arrays of one column, made when first needed. */
-  private static final class Scratch {
-    long[] low = {};
-    long[] high = {};
-    int[] starts = {};
-    int[] lengths = {};
-    boolean[] nulls = {};
-    byte[] encodedDictionary = {};
-    @Nullable Dictionary dictionary;
-  }
-
   public BlockDecoder(int columns) {
-    scratch = new Scratch[columns];
-    Arrays.setAll(scratch, _ -> new Scratch());
+    unpackers = new Unpacker[columns];
+    Arrays.setAll(unpackers, Unpacker::new);
+    forms = new int[columns];
+    starts = new int[columns][0];
+    dictionaries = new Dictionary[columns];
+    packing = Packing.exact(new FieldRanges(columns));
   }
 
   /** Decodes a block whose checksum has been verified. */
@@ -44,12 +44,22 @@ public final class BlockDecoder {
     int end = at + block.remaining() - BlockFormat.PADDING;
     int version = unsigned(1);
     int rows = unsigned(2);
-    if (version != BlockFormat.VERSION || unsigned(2) != scratch.length || rows > Batch.MAX_ROWS) {
-      throw corrupt("has version %d, or the wrong shape".formatted(version));
+    if (version != BlockFormat.VERSION) {
+      throw corrupt("has version %d, not %d".formatted(version, BlockFormat.VERSION));
     }
-    Column[] columns = new Column[scratch.length];
+    readShape(unsigned(Integer.BYTES));
+    words = packing.roomIn(words);
+    for (int word = 0; word < packing.words(); word++) {
+      int width = BlockFormat.bytesOf(packing, word);
+      loadWords(bytes, at, width, rows, words[word]);
+      at += width * rows;
+    }
+    Column[] columns = new Column[forms.length];
     for (int i = 0; i < columns.length; i++) {
-      columns[i] = column(scratch[i], rows);
+      columns[i] =
+          forms[i] == BlockFormat.NUMBERS
+              ? unpackers[i].numbers(packing, words, rows)
+              : strings(i, rows);
     }
     if (at != end) {
       throw corrupt("does not end where its last column does");
@@ -57,105 +67,104 @@ public final class BlockDecoder {
     return new Batch(rows, columns);
   }
 
-  private Column column(Scratch own, int rows) {
-    int form = unsigned(1);
-    boolean[] nulls = (form & BlockFormat.HAS_NULLS) == 0 ? null : nulls(own, rows);
-    return switch (form & ~BlockFormat.HAS_NULLS) {
-      case BlockFormat.NARROW -> {
-        own.low = longs(own.low, rows);
-        yield new LongColumn(own.low, nulls);
-      }
-      case BlockFormat.WIDE -> {
-        own.low = longs(own.low, rows);
-        own.high = longs(own.high, rows);
-        yield new WideColumn(own.high, own.low, nulls);
-      }
-      case BlockFormat.TEXT -> {
-        own.lengths = ints(own.lengths, rows);
-        own.starts = own.starts.length < rows ? new int[own.lengths.length] : own.starts;
-        at = layOut(own.lengths, rows, at, own.starts);
-        yield new StringColumn(bytes, own.starts, own.lengths, nulls);
-      }
-      case BlockFormat.DICTIONARY -> {
-        Dictionary dictionary = dictionary(own);
-        own.lengths = ints(own.lengths, rows);
-        yield new DictionaryColumn(dictionary, own.lengths, nulls);
-      }
-      default -> throw corrupt("has a column of unknown form " + form);
-    };
+  /** Loads cells as words. Their upper bytes are those of the next cell, which no field reads. */
+  static void loadWords(byte[] source, int start, int width, int count, long[] words) {
+    for (int row = 0; width > 0 && row < count; row++) {
+      words[row] = Bytes.getLong(source, start + row * width);
+    }
   }
 
-  /** Gives the same object again while blocks repeat a dictionary, as one writer's do. */
-  private Dictionary dictionary(Scratch own) {
-    int entries = unsigned(2);
-    int encodedBytes = unsigned(4);
+  private void readShape(int length) {
     int start = at;
-    int end = start + encodedBytes;
-    byte[] known = own.encodedDictionary;
-    if (own.dictionary == null
-        || own.dictionary.size() != entries
-        || !Arrays.equals(known, 0, known.length, bytes, start, end)) {
-      own.encodedDictionary = Arrays.copyOfRange(bytes, start, end);
-      int[] lengths = ints(new int[entries], entries);
-      int[] starts = new int[entries];
-      layOut(lengths, entries, at - start, starts);
-      own.dictionary =
-          new Dictionary(new StringColumn(own.encodedDictionary, starts, lengths, null), entries);
+    if (isNext(shape, length)) {
+      at += length;
+      return;
     }
-    at = end;
-    return own.dictionary;
-  }
-
-  private static int layOut(int[] lengths, int count, int first, int[] starts) {
-    int start = first;
-    for (int i = 0; i < count; i++) {
-      starts[i] = start;
-      start += lengths[i];
-    }
-    return start;
-  }
-
-  private boolean[] nulls(Scratch own, int rows) {
-    boolean[] nulls = own.nulls.length < rows ? new boolean[Batch.MAX_ROWS] : own.nulls;
-    Arrays.fill(nulls, 0, rows, false);
-    for (int done = 0; done < rows; done += Integer.SIZE) {
-      int word = unsigned(Math.min(Integer.BYTES, Math.ceilDiv(rows - done, Byte.SIZE)));
-      for (; word != 0; word &= word - 1) {
-        nulls[done + Integer.numberOfTrailingZeros(word)] = true;
+    long[] bases = new long[forms.length * Fields.PER_COLUMN];
+    int[] widths = new int[bases.length];
+    for (int field = 0; field < bases.length; field++) {
+      if (field % Fields.PER_COLUMN == 0) {
+        forms[field / Fields.PER_COLUMN] = unsigned(1);
+      }
+      int tag = unsigned(1);
+      widths[field] = Math.min(Long.SIZE, tag & ~BlockFormat.HAS_BASE);
+      if ((tag & BlockFormat.HAS_BASE) != 0) {
+        bases[field] = Bytes.getLong(bytes, at);
+        at += Long.BYTES;
       }
     }
-    own.nulls = nulls;
-    return nulls;
-  }
-
-  private int[] ints(int[] reused, int count) {
-    int[] target = reused.length < count ? new int[Batch.MAX_ROWS] : reused;
-    words = longs(words, count);
-    for (int i = 0; i < count; i++) {
-      target[i] = (int) words[i];
+    if (at != start + length) {
+      throw corrupt("does not have the %d columns that its reader expects".formatted(forms.length));
     }
-    return target;
+    packing = new Packing(bases, widths);
+    shape = Arrays.copyOfRange(bytes, start, at);
   }
 
-  private long[] longs(long[] reused, int count) {
-    long[] target = reused.length < count ? new long[Batch.MAX_ROWS] : reused;
-    int bits = unsigned(1);
-    long least = Bytes.getLong(bytes, at);
-    at += Long.BYTES;
-    if (bits == 0) {
-      Arrays.fill(target, 0, count, least);
-    } else {
-      unpack(bytes, at, bits, least, target, count);
+  private Column strings(int column, int rows) {
+    boolean[] nulls = unpackers[column].nulls(packing, words, rows);
+    int[] values = unpackers[column].ints(packing, words, rows);
+    if (forms[column] == BlockFormat.DICTIONARY) {
+      return new DictionaryColumn(dictionary(column), values, nulls);
     }
-    at += Math.ceilDiv(count * bits, Byte.SIZE);
-    return target;
+    starts[column] = starts[column].length < rows ? new int[Batch.MAX_ROWS] : starts[column];
+    int[] own = starts[column];
+    int start = at;
+    for (int row = 0; row < rows; row++) {
+      own[row] = start;
+      start += values[row];
+    }
+    at = start;
+    return new StringColumn(bytes, own, values, nulls);
   }
 
-  private static void unpack(
-      byte[] source, int start, int bits, long least, long[] target, int count) {
-    long mask = -1L >>> (Long.SIZE - bits);
-    for (int i = 0, bit = 0; i < count; i++, bit += bits) {
-      target[i] = least + ((Bytes.getLong(source, start + (bit >>> 3)) >>> (bit & 7)) & mask);
+  /**
+   * Gives the same object again while blocks repeat a dictionary, as one writer's do. Entries that
+   * the block left out repeat the first that it has.
+   */
+  private Dictionary dictionary(int column) {
+    int length = unsigned(Integer.BYTES);
+    int start = at;
+    Dictionary known = dictionaries[column];
+    if (known != null && isNext(known.values().bytes(), length)) {
+      at += length;
+      return known;
+    }
+    int entries = unsigned(2);
+    int presentAt = at;
+    at += Math.ceilDiv(entries, Byte.SIZE);
+    int[] entryStarts = new int[entries];
+    int[] lengths = new int[entries];
+    for (int entry = 0; entry < entries; entry++) {
+      if ((bytes[presentAt + entry / Byte.SIZE] & (1 << entry % Byte.SIZE)) != 0) {
+        boolean isFirst = entryStarts[0] == 0;
+        lengths[entry] = varint();
+        entryStarts[entry] = at - start;
+        at += lengths[entry];
+        if (isFirst) {
+          Arrays.fill(entryStarts, entryStarts[entry]);
+          Arrays.fill(lengths, lengths[entry]);
+        }
+      }
+    }
+    byte[] encoded = Arrays.copyOfRange(bytes, start, at);
+    Dictionary read =
+        new Dictionary(new StringColumn(encoded, entryStarts, lengths, null), entries);
+    dictionaries[column] = read;
+    return read;
+  }
+
+  private boolean isNext(byte[] known, int length) {
+    return Arrays.equals(known, 0, known.length, bytes, at, at + length);
+  }
+
+  private int varint() {
+    int value = 0;
+    for (int shift = 0; ; shift += 7) {
+      int next = unsigned(1);
+      value |= (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
     }
   }
 

@@ -1,32 +1,43 @@
 package dev.daybreak.engine.block;
 
+import dev.daybreak.engine.pack.Packing;
+
 /**
  * The layout of a block. All of it is little-endian.
  *
  * <pre>
- * block      = version:u8 rows:u16 columns:u16 column* padding:7
- * column     = form:u8 [nulls: a bit a row, if form has HAS_NULLS] values
- * NARROW     = integers
- * WIDE       = integers(low words) integers(high words)
- * TEXT       = integers(lengths) bytes
- * DICTIONARY = entries:u16 encodedBytes:u32 integers(lengths) bytes integers(codes)
- * integers   = bits:u8 least:i64 (value - least, in that many bits)*
+ * block      = version:u8 rows:u16 shapeBytes:u32 shape word* strings* padding:8
+ * shape      = (form:u8 field field field)*    one for each column
+ * field      = width:u8 [base:i64, if width has HAS_BASE]
+ * word       = each row's word of the {@link Packing}, in as few whole bytes as its bits take
+ * strings    = for a TEXT column, the rows' bytes; for a DICTIONARY column, dictionary
+ * dictionary = bytes:u32 entries:u16 present:(a bit an entry) (length:varint text)*
  * </pre>
  *
- * A constant column takes zero bits a row. The padding lets a reader load whole words.
+ * The value field of a TEXT column is a string's length, and of a DICTIONARY column its code. A
+ * constant column takes no bits. The padding lets a reader load whole words.
  */
 final class BlockFormat {
-  static final int VERSION = 1;
-  static final int PADDING = 7;
+  static final int VERSION = 2;
+  static final int PADDING = 8;
 
-  static final int NARROW = 0;
-  static final int WIDE = 1;
-  static final int TEXT = 2;
-  static final int DICTIONARY = 3;
-  static final int HAS_NULLS = 0x80;
+  static final int NUMBERS = 0;
+  static final int TEXT = 1;
+  static final int DICTIONARY = 2;
 
-  /** Wider values could straddle nine bytes, so they take all 64 bits. */
-  static final int MAX_PACKED_BITS = 56;
+  static final int HAS_BASE = 0x80;
 
   private BlockFormat() {}
+
+  static int bytesOf(Packing packing, int word) {
+    return Math.ceilDiv(packing.bits(word), Byte.SIZE);
+  }
+
+  static int rowBytes(Packing packing) {
+    int bytes = 0;
+    for (int word = 0; word < packing.words(); word++) {
+      bytes += bytesOf(packing, word);
+    }
+    return bytes;
+  }
 }

@@ -3,79 +3,95 @@ package dev.daybreak.engine.block;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.pack.FieldRanges;
+import dev.daybreak.engine.pack.Fields;
+import dev.daybreak.engine.pack.Packing;
+import dev.daybreak.engine.pack.Unpacker;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.StageSummary;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Sorts rows into buckets and encodes them as blocks. Rows keep their order within a bucket.
  *
- * <p>Each row is copied once, straight to its bucket's stretch of each column's {@link Lane}. A
- * bucket becomes a block when its stretch is full, so a hot bucket does not shorten the others'
- * blocks. Stretches start short, grow with the input, and shrink when the pool wants memory back.
+ * <p>A batch is first packed into a word or two a row, and only those words are scattered, straight
+ * into the form that a block has. A bucket becomes a block when its stretch is full, so a hot
+ * bucket does not shorten the others' blocks. Stretches start short, grow with the input, and
+ * shrink when the pool wants memory back.
  */
 public final class BlockWriter implements AutoCloseable {
   private static final int MIN_BLOCK_ROWS = 8;
-  private static final int FIRST_CELLS = 1 << 12;
-  private static final int GROWTH = 4;
+  private static final int FIRST_ROWS_IN_ALL = 1 << 13;
+  private static final int GROWTH = 8;
 
-  /** Blocks are as long as this many cells in all allow, but no shorter than the next figure. */
-  private static final int WANTED_CELLS = 1 << 19;
+  /** Blocks are as long as this many waiting rows allow, but no shorter than the next figure. */
+  private static final int WANTED_ROWS_IN_ALL = 1 << 16;
 
   private static final int WANTED_BLOCK_ROWS = 512;
   private static final int MAX_TEXT_BYTES_PER_BUCKET = 1 << 18;
 
-  private final Lane[] lanes;
+  private final List<Type> types;
+  private final int buckets;
   private final BlockSink sink;
   private final Reservation memory;
-  private final boolean hasText;
+  private final int[] stringColumns;
+  private final WaitingStrings[] strings;
+  private final Unpacker[] codeReaders;
+  private final Fields fields;
+  private final PackingChooser chooser;
+  private final BlockOutput shape = new BlockOutput();
   private final BlockOutput out = new BlockOutput();
-  private final int[] fills;
-  private final int[] cellOfRow = new int[Batch.MAX_ROWS];
-  private int blockRows;
+  private WaitingRows waiting;
+  private long[][] words = {};
+  private long[][] wordsOfBlock = {};
   private int maxBlockRows;
-  private int stride;
   private long rowsWritten;
 
   public BlockWriter(List<Type> types, int buckets, BlockSink sink, TaskContext task) {
-    this.lanes = new Lane[types.size()];
-    Arrays.setAll(lanes, i -> types.get(i).bytes() ? new StringLane(buckets) : new NumberLane());
+    this.types = types;
+    this.buckets = buckets;
     this.sink = sink;
-    this.memory = task.newReservation();
-    this.hasText = types.stream().anyMatch(Type::bytes);
-    this.fills = new int[buckets];
-    this.maxBlockRows =
-        Math.clamp(
-            WANTED_CELLS / buckets / Math.max(1, lanes.length), WANTED_BLOCK_ROWS, Batch.MAX_ROWS);
-    setBlockRows(Math.clamp(FIRST_CELLS / buckets, MIN_BLOCK_ROWS, maxBlockRows));
+    memory = task.newReservation();
+    stringColumns = IntStream.range(0, types.size()).filter(i -> types.get(i).bytes()).toArray();
+    strings = new WaitingStrings[stringColumns.length];
+    codeReaders = new Unpacker[stringColumns.length];
+    Arrays.setAll(strings, i -> new WaitingStrings(stringColumns[i], buckets));
+    Arrays.setAll(codeReaders, i -> new Unpacker(stringColumns[i]));
+    fields = new Fields(types.size());
+    chooser = new PackingChooser(types.size(), buckets);
+    maxBlockRows = Math.clamp(WANTED_ROWS_IN_ALL / buckets, WANTED_BLOCK_ROWS, Batch.MAX_ROWS);
+    int blockRows = Math.clamp(FIRST_ROWS_IN_ALL / buckets, MIN_BLOCK_ROWS, maxBlockRows);
+    waiting = new WaitingRows(Packing.exact(chooser.overall), buckets, blockRows, null);
   }
 
-  /** Adds each row to the bucket that {@code buckets} gives for it. */
-  public void write(Batch batch, int[] buckets) {
+  /** Adds each row to the bucket that {@code bucketOfRow} gives for it. */
+  @SuppressWarnings("ReferenceEquality")
+  public void write(Batch batch, int[] bucketOfRow) {
     int rows = batch.rows();
+    loadFields(batch);
+    Packing packing = chooser.choose(fields, rows);
+    if (packing != waiting.packing) {
+      flush();
+      waiting = new WaitingRows(packing, buckets, waiting.blockRows, waiting);
+      describeShape();
+    }
     rowsWritten += rows;
     growIfDue();
-    for (int i = 0; i < lanes.length; i++) {
-      if (!lanes[i].accept(batch.column(i), rows)) {
-        flush();
-        lanes[i].changeForm();
-        lanes[i].accept(batch.column(i), rows);
-      }
-    }
+    words = packing.roomIn(words);
+    packing.pack(fields, rows, words);
     for (int from = 0; from < rows; ) {
-      int to = assignCells(buckets, from, rows);
-      for (Lane lane : lanes) {
-        lane.scatter(from, to, buckets, cellOfRow);
+      int to = waiting.add(words, bucketOfRow, from, rows);
+      for (WaitingStrings column : strings) {
+        column.add(bucketOfRow, from, to, waiting.blockRows);
       }
-      if (fills[buckets[to - 1]] == blockRows) {
-        flush(buckets[to - 1]);
+      if (waiting.rows(bucketOfRow[to - 1]) == waiting.blockRows) {
+        flush(bucketOfRow[to - 1]);
       }
       from = to;
     }
-    if (hasText) {
-      flushLongText(buckets, rows);
-    }
+    flushLongText(bucketOfRow, rows);
     if (!memory.tryResize(retainedBytes())) {
       shrink();
     }
@@ -83,16 +99,26 @@ public final class BlockWriter implements AutoCloseable {
 
   /** Encodes every waiting row. */
   public void flush() {
-    for (int bucket = 0; bucket < fills.length; bucket++) {
-      if (fills[bucket] > 0) {
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      if (waiting.rows(bucket) > 0) {
         flush(bucket);
       }
     }
   }
 
-  /** No encoded value of a column that is held in a long lies outside these. */
+  /** No value written to a column lies outside these. Nulls count as zero. */
   public StageSummary.Bounds bounds(int column) {
-    return lanes[column] instanceof NumberLane lane ? lane.bounds() : StageSummary.Bounds.UNKNOWN;
+    int first = column * Fields.PER_COLUMN;
+    FieldRanges ranges = chooser.overall;
+    if (types.get(column).bytes()
+        || types.get(column).floating()
+        || (ranges.least(first + Fields.EXCESS) | ranges.greatest(first + Fields.EXCESS)) != 0) {
+      return StageSummary.Bounds.UNKNOWN;
+    }
+    return rowsWritten == 0
+        ? StageSummary.Bounds.NO_VALUES
+        : new StageSummary.Bounds(
+            ranges.least(first + Fields.VALUE), ranges.greatest(first + Fields.VALUE));
   }
 
   /** Frees the memory. Rows that were not flushed are dropped. */
@@ -101,78 +127,101 @@ public final class BlockWriter implements AutoCloseable {
     memory.close();
   }
 
-  /** Gives cells to rows up to the first that fills its bucket, and returns the row after it. */
-  private int assignCells(int[] buckets, int from, int rows) {
-    int last = blockRows - 1;
-    for (int row = from; row < rows; row++) {
-      int bucket = buckets[row];
-      int fill = fills[bucket]++;
-      cellOfRow[row] = bucket * stride + fill;
-      if (fill == last) {
-        return row + 1;
+  private void loadFields(Batch batch) {
+    for (int column = 0, string = 0; column < types.size(); column++) {
+      if (!types.get(column).bytes()) {
+        fields.setNumbers(column, batch.column(column), batch.rows());
+        continue;
+      }
+      WaitingStrings own = strings[string++];
+      if (!own.accept(batch.column(column), batch.rows(), fields)) {
+        flush();
+        own.stopCoding();
+        own.accept(batch.column(column), batch.rows(), fields);
+        describeShape();
       }
     }
-    return rows;
+  }
+
+  private void describeShape() {
+    shape.clear();
+    for (int column = 0, string = 0; column < types.size(); column++) {
+      int form = BlockFormat.NUMBERS;
+      if (types.get(column).bytes()) {
+        form = strings[string++].coded() ? BlockFormat.DICTIONARY : BlockFormat.TEXT;
+      }
+      shape.putUnsigned(form, 1);
+      for (int i = 0; i < Fields.PER_COLUMN; i++) {
+        int field = column * Fields.PER_COLUMN + i;
+        long base = waiting.packing.base(field);
+        shape.putUnsigned(waiting.packing.width(field) | (base == 0 ? 0 : BlockFormat.HAS_BASE), 1);
+        shape.putUnsigned(base, base == 0 ? 0 : Long.BYTES);
+      }
+    }
   }
 
   private void flush(int bucket) {
-    int rows = fills[bucket];
-    out.begin(rows, lanes.length);
-    for (Lane lane : lanes) {
-      lane.encode(bucket, bucket * stride, rows, out);
+    int rows = waiting.rows(bucket);
+    for (WaitingStrings column : strings) {
+      if (column.needsCodesOf(rows)) {
+        wordsOfBlock = waiting.packing.roomIn(wordsOfBlock);
+        waiting.load(bucket, wordsOfBlock);
+        break;
+      }
     }
-    fills[bucket] = 0;
-    out.end(bucket, rows, sink);
+    out.clear();
+    out.putUnsigned(BlockFormat.VERSION, 1);
+    out.putUnsigned(rows, 2);
+    out.putCounted(shape);
+    waiting.drainTo(bucket, out);
+    for (int i = 0; i < strings.length; i++) {
+      int[] codes =
+          strings[i].needsCodesOf(rows)
+              ? codeReaders[i].ints(waiting.packing, wordsOfBlock, rows)
+              : null;
+      strings[i].drainTo(bucket, codes, rows, out);
+    }
+    out.putUnsigned(0, BlockFormat.PADDING);
+    sink.append(bucket, rows, out.bytes(), 0, out.size());
   }
 
   /** Looks at a few rows' buckets only: one that grows fast is soon among them. */
-  private void flushLongText(int[] buckets, int rows) {
-    for (int row = 0; row < Math.min(rows, 16); row++) {
-      for (Lane lane : lanes) {
-        if (lane.textBytes(buckets[row]) > MAX_TEXT_BYTES_PER_BUCKET) {
-          flush(buckets[row]);
+  private void flushLongText(int[] bucketOfRow, int rows) {
+    for (WaitingStrings column : strings) {
+      for (int row = 0; row < Math.min(rows, 16); row++) {
+        if (column.textBytes(bucketOfRow[row]) > MAX_TEXT_BYTES_PER_BUCKET) {
+          flush(bucketOfRow[row]);
         }
       }
     }
   }
 
   private void growIfDue() {
-    if (blockRows < maxBlockRows && 2 * rowsWritten >= (long) fills.length * blockRows) {
-      int grown = Math.min(maxBlockRows, blockRows * GROWTH);
-      if (memory.tryResize(retainedBytes() + 8L * lanes.length * fills.length * grown)) {
-        setBlockRows(grown);
-      } else {
-        maxBlockRows = blockRows;
+    int blockRows = waiting.blockRows;
+    if (blockRows < maxBlockRows && 2 * rowsWritten >= (long) buckets * blockRows) {
+      int longer = Math.min(maxBlockRows, blockRows * GROWTH);
+      while (longer > blockRows && !memory.tryResize(retainedBytes() / blockRows * longer)) {
+        longer /= 2;
+        maxBlockRows = Math.max(blockRows, longer);
       }
+      waiting = longer > blockRows ? waiting.lengthened(longer) : waiting;
     }
   }
 
   private void shrink() {
     flush();
-    for (Lane lane : lanes) {
-      lane.trim();
+    for (WaitingStrings column : strings) {
+      column.trim();
     }
-    if (blockRows > MIN_BLOCK_ROWS && !memory.tryResize(retainedBytes())) {
-      maxBlockRows = Math.max(MIN_BLOCK_ROWS, blockRows / 2);
-      setBlockRows(maxBlockRows);
-    }
+    maxBlockRows = Math.max(MIN_BLOCK_ROWS, waiting.blockRows / 2);
+    waiting = new WaitingRows(waiting.packing, buckets, maxBlockRows, null);
     memory.resize(retainedBytes());
   }
 
-  private void setBlockRows(int rows) {
-    // An extra cache line keeps the buckets' cursors from falling in the same cache sets.
-    int newStride = rows >= 64 ? rows + 8 : rows;
-    for (Lane lane : lanes) {
-      lane.restride(fills, stride, newStride);
-    }
-    blockRows = rows;
-    stride = newStride;
-  }
-
   private long retainedBytes() {
-    long bytes = out.retainedBytes();
-    for (Lane lane : lanes) {
-      bytes += lane.retainedBytes();
+    long bytes = waiting.retainedBytes() + out.bytes().length;
+    for (WaitingStrings column : strings) {
+      bytes += column.retainedBytes();
     }
     return bytes;
   }

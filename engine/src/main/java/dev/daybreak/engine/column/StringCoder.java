@@ -43,6 +43,11 @@ public final class StringCoder {
     }
   }
 
+  /** Must follow the clearing of the table. */
+  public void forgetIds() {
+    remembered = null;
+  }
+
   /** A large dictionary earns a translation table only when it comes twice running. */
   @SuppressWarnings("ReferenceEquality")
   private boolean remember(Dictionary dictionary, int count) {

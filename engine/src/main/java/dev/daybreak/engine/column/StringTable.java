@@ -66,6 +66,19 @@ public final class StringTable {
     return dictionary;
   }
 
+  /** Forgets all strings. Earlier views are spoilt, but no dictionary is. */
+  public void clear() {
+    if (dictionary != null) {
+      entries = entries.clone();
+      starts = starts.clone();
+      lengths = lengths.clone();
+      dictionary = null;
+    }
+    Arrays.fill(slots, 0);
+    usedBytes = ENTRY_BYTES;
+    size = 0;
+  }
+
   /** Makes room for this many short strings in all. */
   public void reserve(int wanted) {
     if (wanted <= starts.length) {

@@ -53,13 +53,7 @@ public final class ExchangeWriter {
       }
       writer.flush();
       List<StageSummary.Bounds> bounds =
-          IntStream.range(0, layout.size())
-              .mapToObj(
-                  i ->
-                      layout.get(i).type().floating()
-                          ? StageSummary.Bounds.UNKNOWN
-                          : writer.bounds(i))
-              .toList();
+          IntStream.range(0, layout.size()).mapToObj(writer::bounds).toList();
       return new StageSummary(
           bucketRows, bucketBytes, bounds, sampler.samples(), hotKeys.hottest(), List.of());
     }

@@ -2,14 +2,18 @@ package dev.daybreak.engine.hash;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Dictionary;
 import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.LongColumn;
-import dev.daybreak.engine.column.StringCoder;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.StringTable;
 import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.pack.FieldRanges;
+import dev.daybreak.engine.pack.Fields;
+import dev.daybreak.engine.pack.Packing;
+import dev.daybreak.engine.pack.Unpacker;
 import dev.daybreak.plan.Type;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,39 +28,37 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyTable {
   private final @Nullable StringTable[] strings;
-  private final KeyFields fields;
-  private final KeyColumns reader;
+  private final KeyFields incoming;
+  private final Unpacker[] unpackers;
+  private final Gatherer[] gatherers;
+  private final int[] scratch = new int[Batch.MAX_ROWS];
 
   // While the key is one string, and none has been null, its id in this table is the key's id.
   private @Nullable StringTable soleStrings;
-  private KeyLayout layout;
+  private Packing packing;
   private PackedKeyIndex index;
-  private long[] packed = {};
-  private final int[] scratch = new int[Batch.MAX_ROWS];
+  private long[][] words = {};
 
   public KeyTable(List<Type> types) {
     strings = new StringTable[types.size()];
-    @Nullable StringCoder[] coders = new StringCoder[types.size()];
+    unpackers = new Unpacker[types.size()];
+    gatherers = new Gatherer[types.size()];
     for (int column = 0; column < strings.length; column++) {
-      if (types.get(column).bytes()) {
-        StringTable table = new StringTable();
-        strings[column] = table;
-        coders[column] = StringCoder.inserting(table);
-      }
+      strings[column] = types.get(column).bytes() ? new StringTable() : null;
+      unpackers[column] = new Unpacker(column);
+      gatherers[column] = new Gatherer();
     }
-    fields = new KeyFields(coders);
-    reader = new KeyColumns(strings);
+    incoming = new KeyFields(strings, true);
     soleStrings = strings.length == 1 ? strings[0] : null;
-    layout = KeyLayout.exact(noRanges());
-    index = new PackedKeyIndex(layout);
-    index.reserve(1);
+    packing = Packing.exact(new FieldRanges(strings.length));
+    index = new PackedKeyIndex(packing, 1);
   }
 
   public int size() {
     return soleStrings != null ? soleStrings.size() : index.size();
   }
 
-  /** How many keys fit before the table grows. An insert makes room for all its rows. */
+  /** How many keys fit before the table grows. An insert may make room for all its rows. */
   public int capacity() {
     return soleStrings != null ? soleStrings.capacity() : index.capacity();
   }
@@ -69,11 +71,24 @@ public final class KeyTable {
     return bytes;
   }
 
+  /** Forgets all keys, but keeps the arrays and the ranges for more keys of the same kind. */
+  public void clear() {
+    index.clear();
+    for (int column = 0; column < strings.length; column++) {
+      StringTable table = strings[column];
+      // A few strings are kept, so that their dictionary stays the same object.
+      if (table != null && (soleStrings != null || !table.fitsDictionary())) {
+        table.clear();
+        incoming.coder(column).forgetIds();
+      }
+    }
+  }
+
   /** Sizes an empty table for exactly these rows, which spares it all growing and repacking. */
   public void prepareFor(Column[] keys, int rows) {
-    FieldRanges ranges = noRanges();
+    FieldRanges ranges = new FieldRanges(strings.length);
     for (int column = 0; column < keys.length && rows > 0; column++) {
-      int value = column * KeyFields.PER_COLUMN + KeyFields.VALUE;
+      int value = column * Fields.PER_COLUMN + Fields.VALUE;
       switch (keys[column]) {
         case LongColumn numbers -> ranges.include(value, numbers.values(), rows);
         case WideColumn wide -> ranges.include(value, wide.low(), rows);
@@ -84,63 +99,44 @@ public final class KeyTable {
         }
       }
       ranges.include(
-          column * KeyFields.PER_COLUMN + KeyFields.IS_NULL,
-          0,
-          keys[column].nulls() == null ? 0 : 1);
+          column * Fields.PER_COLUMN + Fields.IS_NULL, 0, keys[column].nulls() == null ? 0 : 1);
     }
-    if (soleStrings != null && keys[0].nulls() == null) {
-      return;
+    if (soleStrings == null || keys[0].nulls() != null) {
+      soleStrings = null;
+      packing = Packing.exact(ranges);
+      index = new PackedKeyIndex(packing, Math.max(1, rows));
     }
-    soleStrings = null;
-    layout = KeyLayout.exact(ranges);
-    index = new PackedKeyIndex(layout);
-    long possible = layout.bits() < Integer.SIZE ? (1L << layout.bits()) + Batch.MAX_ROWS : rows;
-    index.reserve(Math.clamp(possible, 1, Math.max(1, rows)));
   }
 
   /** Gives each row's id, adding the keys that are new. */
   public void insert(Column[] keys, int count, int[] ids) {
     if (soleStrings != null && keys[0].nulls() == null) {
-      fields.code(0, keys[0], count, ids);
+      incoming.coder(0).code(keys[0], count, ids);
       return;
     }
     if (soleStrings != null) {
       indexStrings(soleStrings.size());
     }
-    fields.load(keys, count);
-    insertLoaded(count, ids);
-  }
-
-  /** Gives the strings so far their places in the index, to which a null is about to be added. */
-  private void indexStrings(int size) {
-    soleStrings = null;
-    long[] stringIds = new long[Batch.MAX_ROWS];
-    int[] ids = new int[Batch.MAX_ROWS];
-    for (int from = 0; from < size; from += Batch.MAX_ROWS) {
-      long first = from;
-      int count = Math.min(Batch.MAX_ROWS, size - from);
-      Arrays.setAll(stringIds, row -> first + row);
-      fields.load(new Column[] {new LongColumn(stringIds, null)}, count);
-      insertLoaded(count, ids);
-    }
-  }
-
-  private void insertLoaded(int count, int[] ids) {
-    if (!pack(count)) {
-      widen(count);
-      if (!pack(count)) {
-        throw new IllegalStateException("A widened layout must cover the batch");
-      }
-    }
-    index.insert(packed, count, ids, scratch);
+    insert(incoming.load(keys, count), count, ids);
   }
 
   /** The keys with ids {@code from} to {@code from + count}. They last until the next call. */
   public Column[] keys(int from, int count) {
     if (soleStrings != null) {
-      return new Column[] {reader.range(from, count)};
+      return new Column[] {strings(0, consecutive(from, count), null, count)};
     }
-    return reader.read(layout, index.keys(), from + 1, count);
+    words = packing.roomIn(words);
+    index.load(from, count, words);
+    Column[] columns = new Column[strings.length];
+    for (int column = 0; column < columns.length; column++) {
+      Unpacker own = unpackers[column];
+      columns[column] =
+          strings[column] == null
+              ? own.numbers(packing, words, count)
+              : strings(
+                  column, own.ints(packing, words, count), own.nulls(packing, words, count), count);
+    }
+    return columns;
   }
 
   /** A searcher for one thread. It must not be used after the next insert. */
@@ -150,81 +146,95 @@ public final class KeyTable {
 
   /** Looks keys up without adding them. */
   public final class Finder {
-    private final KeyFields probe;
-    private final long[] probePacked = new long[Batch.MAX_ROWS * layout.words()];
+    private final KeyFields probe = new KeyFields(strings, false);
+    private final long[][] probeWords = new long[packing.words()][Batch.MAX_ROWS];
     private final int[] probeScratch = new int[Batch.MAX_ROWS];
 
-    private Finder() {
-      @Nullable StringCoder[] coders = new StringCoder[strings.length];
-      for (int column = 0; column < coders.length; column++) {
-        StringTable table = strings[column];
-        coders[column] = table == null ? null : StringCoder.finding(table);
-      }
-      probe = new KeyFields(coders);
-    }
+    private Finder() {}
 
     /** Gives each row's id, or -1 if its key is not in the table. */
     public void find(Column[] keys, int count, int[] ids) {
       if (soleStrings != null) {
-        probe.code(0, keys[0], count, ids);
+        probe.coder(0).code(keys[0], count, ids);
         boolean[] nulls = keys[0].nulls();
         for (int row = 0; nulls != null && row < count; row++) {
           ids[row] = nulls[row] ? -1 : ids[row];
         }
         return;
       }
-      probe.load(keys, count);
-      boolean allInside = layout.pack(probe, count, probePacked);
-      index.find(probePacked, count, ids, probeScratch);
+      boolean allInside = packing.pack(probe.load(keys, count), count, probeWords);
+      index.find(probeWords, count, ids, probeScratch);
       if (!allInside) {
-        layout.markOutside(probe, count, ids);
+        packing.markOutside(probe.fields, count, ids);
       }
     }
   }
 
-  private boolean pack(int count) {
-    if (packed.length < count * layout.words()) {
-      packed = new long[Batch.MAX_ROWS * layout.words()];
+  private Column strings(int column, int[] ids, boolean @Nullable [] nulls, int count) {
+    StringTable table = Objects.requireNonNull(strings[column]);
+    if (table.fitsDictionary()) {
+      return new DictionaryColumn(table.dictionary(), ids, nulls);
     }
-    return layout.pack(fields, count, packed);
+    Dictionary borrowed = new Dictionary(table.strings(), table.size());
+    return gatherers[column].flatten(new DictionaryColumn(borrowed, ids, nulls), count);
+  }
+
+  private int[] consecutive(int from, int count) {
+    for (int row = 0; row < count; row++) {
+      scratch[row] = from + row;
+    }
+    return scratch;
+  }
+
+  /** Gives the strings so far their places in the index, to which a null is about to be added. */
+  private void indexStrings(int size) {
+    soleStrings = null;
+    int[] ids = new int[Batch.MAX_ROWS];
+    for (int from = 0; from < size; from += Batch.MAX_ROWS) {
+      int count = Math.min(Batch.MAX_ROWS, size - from);
+      incoming.fields.setInts(0, consecutive(from, count), null, count);
+      insert(incoming.fields, count, ids);
+    }
+  }
+
+  private void insert(Fields fields, int count, int[] ids) {
+    words = packing.roomIn(words);
+    if (!packing.pack(fields, count, words)) {
+      widen(fields, count);
+      packing.pack(fields, count, words);
+    }
+    index.insert(words, count, ids, scratch);
   }
 
   /** Repacks the stored keys, in order so that they keep their ids, to make room for the batch. */
-  private void widen(int count) {
-    FieldRanges ranges = noRanges();
+  private void widen(Fields batch, int count) {
     int size = index.size();
-    long[] values = new long[Math.min(size, Batch.MAX_ROWS)];
-    for (int field = 0; field < ranges.fields(); field++) {
-      int distinct = layout.alwaysZero(field) ? Math.min(size, 1) : size;
-      for (int from = 0; from < distinct; from += Batch.MAX_ROWS) {
-        int rows = Math.min(Batch.MAX_ROWS, distinct - from);
-        layout.unpack(field, index.keys(), from + 1, rows, values);
-        ranges.include(field, values, rows);
-      }
-      ranges.include(field, fields.field(field), count);
-    }
-    KeyLayout wider = layout.widened(ranges);
-    PackedKeyIndex repacked = new PackedKeyIndex(wider);
-    repacked.reserve(size + count);
-    long[] words = new long[values.length * wider.words()];
-    int[] ids = new int[values.length];
+    Fields stored = new Fields(strings.length);
+    FieldRanges ranges = new FieldRanges(strings.length);
+    ranges.include(batch, count);
     for (int from = 0; from < size; from += Batch.MAX_ROWS) {
-      int rows = Math.min(Batch.MAX_ROWS, size - from);
-      Arrays.fill(words, 0);
-      for (int field = 0; field < ranges.fields(); field++) {
-        boolean zero = layout.alwaysZero(field);
-        if (!zero) {
-          layout.unpack(field, index.keys(), from + 1, rows, values);
-        }
-        wider.packField(field, zero ? null : values, rows, words);
-      }
+      ranges.include(stored, loadStored(from, stored));
+    }
+    Packing wider = packing.widened(ranges);
+    PackedKeyIndex repacked = new PackedKeyIndex(wider, Math.max(index.capacity(), size + count));
+    words = wider.roomIn(words);
+    int[] ids = new int[Math.min(size, Batch.MAX_ROWS)];
+    for (int from = 0; from < size; from += Batch.MAX_ROWS) {
+      int rows = loadStored(from, stored);
+      wider.pack(stored, rows, words);
       repacked.insert(words, rows, ids, scratch);
     }
-    layout = wider;
+    packing = wider;
     index = repacked;
   }
 
-  private FieldRanges noRanges() {
-    return new FieldRanges(strings.length * KeyFields.PER_COLUMN);
+  /** Unpacks a batch of the stored keys, and returns its number of rows. */
+  private int loadStored(int from, Fields target) {
+    int rows = Math.min(Batch.MAX_ROWS, index.size() - from);
+    index.load(from, rows, words);
+    for (int column = 0; column < unpackers.length; column++) {
+      target.setNumbers(column, unpackers[column].numbers(packing, words, rows), rows);
+    }
+    return rows;
   }
 }

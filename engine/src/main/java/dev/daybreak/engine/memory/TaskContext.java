@@ -4,24 +4,35 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * What one running task lends its operators: memory, a folder to spill to, and word that it has
  * been cancelled. Closing it frees whatever the operators left behind. Thread-safe.
  */
 public final class TaskContext implements AutoCloseable {
+  /** Larger arrays have left the cache anyway, and their owner ran long enough to pay for them. */
+  private static final long MAX_SPARE_BYTES = 12 << 20;
+
   private final MemoryPool pool;
   private final Path spillFolder;
   private final Set<Reservation> reservations = ConcurrentHashMap.newKeySet();
   private final Set<Closeable> openFiles = ConcurrentHashMap.newKeySet();
   private final AtomicLong reservedBytes = new AtomicLong();
   private final AtomicLong spilledBytes = new AtomicLong();
+  private final Map<Object, Object> prepared = Collections.synchronizedMap(new IdentityHashMap<>());
+  private final Map<Object, Spare> spares = Collections.synchronizedMap(new IdentityHashMap<>());
   private volatile boolean cancelled;
+
+  private record Spare(Object value, Reservation memory) {}
 
   TaskContext(MemoryPool pool, Path spillFolder) {
     this.pool = pool;
@@ -35,6 +46,35 @@ public final class TaskContext implements AutoCloseable {
   /** An empty reservation, for one operator. */
   public Reservation newReservation() {
     return new Reservation(pool, this);
+  }
+
+  /** What all of the task's pipelines share for one plan node. It is made on the first call. */
+  public <T> T once(Object node, Class<T> type, Supplier<T> maker) {
+    return type.cast(prepared.computeIfAbsent(node, _ -> maker.get()));
+  }
+
+  /**
+   * Keeps an emptied structure for the next pipeline's operator, if it is small and the pool can
+   * spare it. A task runs the same operators on bucket after bucket, and arrays that are reused are
+   * already sized and in the cache.
+   */
+  public void keepSpare(Object owner, Object value, long bytes) {
+    takeSpare(owner, Object.class, () -> value);
+    Reservation memory = newReservation();
+    if (!cancelled && bytes <= Math.min(MAX_SPARE_BYTES, pool.slotGuaranteeBytes() / 2)) {
+      memory.resize(bytes);
+      spares.put(owner, new Spare(value, memory));
+    }
+  }
+
+  /** What was kept for this very owner, or else a new one. The caller reserves its memory. */
+  public <T> T takeSpare(Object owner, Class<T> type, Supplier<T> maker) {
+    Spare spare = spares.remove(owner);
+    if (spare == null) {
+      return maker.get();
+    }
+    spare.memory().close();
+    return type.cast(spare.value());
   }
 
   /** May be shared with other tasks, and is made when the first file is spilled. */
@@ -82,6 +122,7 @@ public final class TaskContext implements AutoCloseable {
 
   @Override
   public void close() {
+    spares.clear();
     List.copyOf(reservations).forEach(Reservation::close);
     try {
       for (Closeable file : List.copyOf(openFiles)) {

@@ -134,7 +134,7 @@ class AggregationTest {
               AggregateCall.Step.STATES_TO_STATE,
               AggregateCall.Step.STATES_TO_RESULT);
       RandomRows.assertSameRows(expected, RandomRows.collect(types, inSteps));
-      assertEquals(0, task.reservedBytes());
+      assertTrue(task.reservedBytes() <= task.pool().slotGuaranteeBytes(), "only spares are left");
     }
   }
 

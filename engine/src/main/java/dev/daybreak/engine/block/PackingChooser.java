@@ -1,0 +1,60 @@
+package dev.daybreak.engine.block;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.pack.FieldRanges;
+import dev.daybreak.engine.pack.Fields;
+import dev.daybreak.engine.pack.Packing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses how a stream's rows are packed. Each change cuts every bucket's block short, so it widens
+ * only when it must, and narrows only for a clear gain, ever more rarely.
+ */
+final class PackingChooser {
+  private static final double WORTH_NARROWING = 0.87;
+
+  /** Over all rows so far. */
+  final FieldRanges overall;
+
+  private final FieldRanges ofBatch;
+  private final FieldRanges sinceNarrowed;
+  private final FieldRanges ofEpoch;
+  private @Nullable Packing packing;
+  private long epochRows;
+  private long rowsInEpoch;
+
+  PackingChooser(int columns, int buckets) {
+    overall = new FieldRanges(columns);
+    ofBatch = new FieldRanges(columns);
+    sinceNarrowed = new FieldRanges(columns);
+    ofEpoch = new FieldRanges(columns);
+    epochRows = Math.max(4 * Batch.MAX_ROWS, 32L * buckets);
+  }
+
+  /** A packing that covers the next batch: usually the same object as before. */
+  Packing choose(Fields fields, int rows) {
+    ofBatch.clear();
+    ofBatch.include(fields, rows);
+    overall.include(ofBatch);
+    sinceNarrowed.include(ofBatch);
+    ofEpoch.include(ofBatch);
+    if (packing == null) {
+      packing = Packing.exact(ofBatch);
+    } else if (!packing.covers(ofBatch)) {
+      packing = packing.widened(sinceNarrowed);
+    }
+    rowsInEpoch += rows;
+    if (rowsInEpoch >= epochRows) {
+      Packing narrower = Packing.exact(ofEpoch);
+      if (BlockFormat.rowBytes(narrower) < WORTH_NARROWING * BlockFormat.rowBytes(packing)) {
+        packing = narrower;
+        sinceNarrowed.clear();
+        sinceNarrowed.include(ofEpoch);
+        epochRows *= 2;
+      }
+      ofEpoch.clear();
+      rowsInEpoch = 0;
+    }
+    return packing;
+  }
+}

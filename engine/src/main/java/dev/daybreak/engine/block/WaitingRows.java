@@ -1,0 +1,120 @@
+package dev.daybreak.engine.block;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.pack.Packing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packed rows that wait to become blocks. Each word has an array, in which each bucket owns a
+ * stretch of cells that are already in the form that a block holds.
+ */
+final class WaitingRows {
+  /** A word is written as eight bytes, however short its cell, so a stretch ends in spare cells. */
+  private static final int SPARE_CELLS = Long.BYTES;
+
+  final Packing packing;
+  final int blockRows;
+
+  private final int stride;
+  private final int[] cellBytes;
+  private final byte[][] cells;
+  private final int[] fills;
+  private final int[] cellOfRow = new int[Batch.MAX_ROWS];
+
+  /** {@code old} is the empty forerunner, whose arrays are reused where they are large enough. */
+  WaitingRows(Packing packing, int buckets, int blockRows, @Nullable WaitingRows old) {
+    this.packing = packing;
+    this.blockRows = blockRows;
+    this.stride = blockRows + SPARE_CELLS;
+    this.fills = new int[buckets];
+    this.cellBytes = new int[packing.words()];
+    this.cells = new byte[packing.words()][];
+    for (int word = 0; word < cells.length; word++) {
+      cellBytes[word] = BlockFormat.bytesOf(packing, word);
+      int bytes = buckets * stride * cellBytes[word];
+      boolean reused = old != null && word < old.cells.length && old.cells[word].length >= bytes;
+      cells[word] = old != null && reused ? old.cells[word] : new byte[bytes];
+    }
+  }
+
+  /** The same rows, with room for longer blocks. */
+  WaitingRows lengthened(int newBlockRows) {
+    WaitingRows longer = new WaitingRows(packing, fills.length, newBlockRows, null);
+    for (int bucket = 0; bucket < fills.length; bucket++) {
+      longer.fills[bucket] = fills[bucket];
+      for (int word = 0; word < cells.length; word++) {
+        System.arraycopy(
+            cells[word],
+            start(bucket, word),
+            longer.cells[word],
+            longer.start(bucket, word),
+            fills[bucket] * cellBytes[word]);
+      }
+    }
+    return longer;
+  }
+
+  int rows(int bucket) {
+    return fills[bucket];
+  }
+
+  long retainedBytes() {
+    long bytes = 0;
+    for (byte[] ofWord : cells) {
+      bytes += ofWord.length;
+    }
+    return bytes;
+  }
+
+  /** Adds rows up to the first that fills its bucket, and returns the row after it. */
+  int add(long[][] words, int[] buckets, int from, int rows) {
+    int to = assignCells(buckets, from, rows);
+    for (int word = 0; word < cells.length; word++) {
+      if (cellBytes[word] > 0) {
+        scatter(words[word], from, to, cellOfRow, cells[word], cellBytes[word]);
+      }
+    }
+    return to;
+  }
+
+  /** Reads back the words of a bucket's rows. */
+  void load(int bucket, long[][] words) {
+    for (int word = 0; word < cells.length; word++) {
+      BlockDecoder.loadWords(
+          cells[word], start(bucket, word), cellBytes[word], fills[bucket], words[word]);
+    }
+  }
+
+  /** Writes and forgets a bucket's rows. */
+  void drainTo(int bucket, BlockOutput out) {
+    for (int word = 0; word < cells.length; word++) {
+      out.putBytes(cells[word], start(bucket, word), fills[bucket] * cellBytes[word]);
+    }
+    fills[bucket] = 0;
+  }
+
+  private int start(int bucket, int word) {
+    return bucket * stride * cellBytes[word];
+  }
+
+  private int assignCells(int[] buckets, int from, int rows) {
+    int last = blockRows - 1;
+    for (int row = from; row < rows; row++) {
+      int bucket = buckets[row];
+      int fill = fills[bucket]++;
+      cellOfRow[row] = bucket * stride + fill;
+      if (fill == last) {
+        return row + 1;
+      }
+    }
+    return rows;
+  }
+
+  private static void scatter(
+      long[] values, int from, int to, int[] cellOfRow, byte[] target, int width) {
+    for (int row = from; row < to; row++) {
+      Bytes.putLong(target, cellOfRow[row] * width, values[row]);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.daybreak.engine.block;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.StringCoder;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.column.StringTable;
+import dev.daybreak.engine.pack.Fields;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The text of one column's waiting rows. While strings come with small dictionaries, the packed
+ * rows hold codes into one merged dictionary. After that they hold lengths, and each bucket
+ * collects its own text.
+ */
+final class WaitingStrings {
+  private static final byte[] NO_TEXT = {};
+
+  /** Room for a whole block is made at once, but no more than this for each row. */
+  private static final int TYPICAL_BYTES = 24;
+
+  private final int column;
+  private final StringTable merged = new StringTable();
+  private final Gatherer gatherer = new Gatherer();
+  private final BlockOutput dictionary = new BlockOutput();
+  private final byte[][] text;
+  private final int[] textBytes;
+  private @Nullable StringCoder coder = StringCoder.inserting(merged);
+  private @Nullable StringColumn source;
+  private int[] codes = {};
+  private boolean[] used = {};
+  private int wholeDictionaryEntries;
+  private long retainedTextBytes;
+
+  WaitingStrings(int column, int buckets) {
+    this.column = column;
+    text = new byte[buckets][];
+    textBytes = new int[buckets];
+    Arrays.fill(text, NO_TEXT);
+  }
+
+  boolean coded() {
+    return coder != null;
+  }
+
+  /** Sets the column's fields. Returns false if it cannot until {@link #stopCoding} is called. */
+  boolean accept(Column strings, int rows, Fields fields) {
+    if (coder == null) {
+      source = gatherer.flatten(strings, rows);
+      fields.setInts(column, source.lengths(), strings.nulls(), rows);
+      return true;
+    }
+    if (!(strings instanceof DictionaryColumn) && merged.size() == 0) {
+      return false;
+    }
+    codes = codes.length < rows ? new int[Batch.MAX_ROWS] : codes;
+    coder.code(strings, rows, codes);
+    fields.setInts(column, codes, strings.nulls(), rows);
+    return merged.fitsDictionary();
+  }
+
+  /** No rows are waiting. */
+  void stopCoding() {
+    coder = null;
+  }
+
+  /** Copies the text of rows {@code from..to} of the accepted column to their buckets. */
+  void add(int[] buckets, int from, int to, int blockRows) {
+    if (source == null) {
+      return;
+    }
+    byte[] bytes = source.bytes();
+    int[] starts = source.starts();
+    int[] lengths = source.lengths();
+    for (int row = from; row < to; row++) {
+      int bucket = buckets[row];
+      int length = lengths[row];
+      int held = textBytes[bucket];
+      byte[] own = text[bucket];
+      if (length > own.length - Bytes.COPY_SLACK - held) {
+        long wholeBlock = (long) blockRows * Math.min(length, TYPICAL_BYTES);
+        own = grow(bucket, Math.max((long) held + length, wholeBlock));
+      }
+      Bytes.copy(bytes, starts[row], own, held, length);
+      textBytes[bucket] = held + length;
+    }
+  }
+
+  private byte[] grow(int bucket, long bytes) {
+    byte[] grown = Bytes.withRoom(text[bucket], bytes);
+    retainedTextBytes += grown.length - text[bucket].length;
+    text[bucket] = grown;
+    return grown;
+  }
+
+  /** Whether a block of this many rows should carry only the entries that it uses. */
+  boolean needsCodesOf(int rows) {
+    return coded() && 16 * merged.size() > rows;
+  }
+
+  /**
+   * Writes and forgets a bucket's text.
+   *
+   * @param blockCodes the rows' codes, if {@link #needsCodesOf} asked for them
+   */
+  void drainTo(int bucket, int @Nullable [] blockCodes, int rows, BlockOutput out) {
+    if (!coded()) {
+      out.putBytes(text[bucket], 0, textBytes[bucket]);
+      textBytes[bucket] = 0;
+      return;
+    }
+    int entries = merged.size();
+    if (blockCodes != null || wholeDictionaryEntries != entries) {
+      used = used.length < entries ? new boolean[2 * entries] : used;
+      Arrays.fill(used, 0, entries, blockCodes == null);
+      for (int row = 0; blockCodes != null && row < rows; row++) {
+        used[blockCodes[row]] = true;
+      }
+      encodeDictionary(entries);
+      wholeDictionaryEntries = blockCodes == null ? entries : 0;
+    }
+    out.putCounted(dictionary);
+  }
+
+  private void encodeDictionary(int entries) {
+    dictionary.clear();
+    dictionary.putUnsigned(entries, 2);
+    for (int first = 0; first < entries; first += Byte.SIZE) {
+      int present = 0;
+      for (int bit = 0; bit < Math.min(Byte.SIZE, entries - first); bit++) {
+        present |= (used[first + bit] ? 1 : 0) << bit;
+      }
+      dictionary.putUnsigned(present, 1);
+    }
+    StringColumn strings = merged.strings();
+    for (int entry = 0; entry < entries; entry++) {
+      if (used[entry]) {
+        dictionary.putVarint(strings.lengths()[entry]);
+        dictionary.putBytes(strings.bytes(), strings.starts()[entry], strings.lengths()[entry]);
+      }
+    }
+  }
+
+  int textBytes(int bucket) {
+    return textBytes[bucket];
+  }
+
+  long retainedBytes() {
+    return retainedTextBytes + merged.retainedBytes();
+  }
+
+  /** Lets go of the buckets' arrays. No rows are waiting. */
+  void trim() {
+    Arrays.fill(text, NO_TEXT);
+    retainedTextBytes = 0;
+  }
+}
