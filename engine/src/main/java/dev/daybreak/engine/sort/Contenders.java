@@ -168,9 +168,7 @@ public final class Contenders {
   }
 
   private int[] bestOfEachGroup(int[] rows) {
-    if (rows.length == groupCount) {
-      return rows;
-    }
+    // Some groups may have no row, so as many rows as groups does not mean one each.
     Column[] columns = held.columns();
     long[] groups = heldLongs(width);
     int[] slots = new int[groupCount];

@@ -3,15 +3,20 @@ package dev.daybreak.reference.kernels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.sort.Contenders;
 import dev.daybreak.engine.sort.RangeFinder;
+import dev.daybreak.engine.sort.RowOrder;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -118,6 +123,21 @@ class OrderedOperatorsTest {
       assertThat(ranges[row])
           .isEqualTo(bounds.stream().filter(b -> comparator.compare(b, value) <= 0).count());
     }
+  }
+
+  @Test
+  void tiedContendersAreCutEvenWhenAnEmptyGroupEvensTheCount() {
+    List<Symbol> layout =
+        List.of(new Symbol(0, "key", Type.BIGINT), new Symbol(1, "id", Type.BIGINT));
+    RowOrder order = RowOrder.total(List.of(SortKey.ascending(layout.getFirst())), layout);
+    Contenders contenders = new Contenders(Columns.types(layout), order, 1);
+    Column[] rows = {
+      new LongColumn(new long[] {5, 5}, null), new LongColumn(new long[] {9, 8}, null)
+    };
+    contenders.offer(new Batch(2, rows), new int[] {0, 1}, 2, new int[] {1, 1}, 2);
+    Batch first = contenders.finish().next();
+    assertThat(first.rows()).isOne();
+    assertThat(((LongColumn) first.column(1)).values()[0]).isEqualTo(8);
   }
 
   @Test

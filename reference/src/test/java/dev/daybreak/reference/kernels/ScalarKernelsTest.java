@@ -1,6 +1,5 @@
 package dev.daybreak.reference.kernels;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -90,9 +90,36 @@ class ScalarKernelsTest {
   @Test
   void randomPatternsMeanWhatTheyDoInRe2() {
     String[] atoms = {
-      "a", "B", "é", ".", "\\s", "\\S", "\\w", "\\W", "\\d", "[^\\s]", "[a&&b]", "[]a]", "[^]a]", "[a[]", "[[:upper:]]",
-      "[^[:alpha:]1]", "[[:^digit:]]", "\\p{Latin}", "\\pL", "\\x{61}", "\\n", "\\v", "{", "\\Q.\\E", "(a|b1)", "(?P<n_1>b)",
-      "(?i:b)", "(?s:.)", "(?m:a$)", "(?m:^a)"
+      "a",
+      "B",
+      "é",
+      ".",
+      "\\s",
+      "\\S",
+      "\\w",
+      "\\W",
+      "\\d",
+      "[^\\s]",
+      "[a&&b]",
+      "[]a]",
+      "[^]a]",
+      "[a[]",
+      "[[:upper:]]",
+      "[^[:alpha:]1]",
+      "[[:^digit:]]",
+      "\\p{Latin}",
+      "\\pL",
+      "\\x{61}",
+      "\\n",
+      "\\v",
+      "{",
+      "\\Q.\\E",
+      "(a|b1)",
+      "(?P<n_1>b)",
+      "(?i:b)",
+      "(?s:.)",
+      "(?m:a$)",
+      "(?m:^a)"
     };
     String[] repeats = {"", "", "", "*", "+", "?", "+?", "{1,2}"};
     String[] joints = {"", "", "", "", "", "", "", "|", "^", "$", "\\b", "(?i)"};
@@ -101,16 +128,24 @@ class ScalarKernelsTest {
     for (int id = 0; id < 4000; id++) {
       StringBuilder pattern = new StringBuilder();
       for (int i = random.nextInt(3); i >= 0; i--) {
-        pattern.append(pick(random, joints)).append(pick(random, atoms)).append(pick(random, repeats));
+        pattern
+            .append(pick(random, joints))
+            .append(pick(random, atoms))
+            .append(pick(random, repeats));
       }
       pattern.append(pick(random, joints));
-      String text = random.ints(random.nextInt(7), 0, 14).mapToObj(i -> "aabB1éÉ \n\r\013&[{".substring(i, i + 1)).collect(Collectors.joining());
+      String text =
+          random
+              .ints(random.nextInt(7), 0, 14)
+              .mapToObj(i -> "aabB1éÉ \n\r\013&[{".substring(i, i + 1))
+              .collect(Collectors.joining());
       rows.add("(%d, %s, %s)".formatted(id, DuckDb.quote(text), DuckDb.quote(pattern)));
     }
     try (DuckDb duck = DuckDb.open(1)) {
       duck.execute("CREATE TABLE t AS FROM (VALUES " + String.join(",", rows) + ") v(id, s, p)");
       MemoryTable patterns = MemoryTable.copyOf(duck);
-      String sql = "SELECT s, p, regexp_matches(s, p), regexp_full_match(s, p), regexp_replace(s, p, '<\\0>', 'g') FROM t";
+      String sql =
+          "SELECT s, p, regexp_matches(s, p), regexp_full_match(s, p), regexp_replace(s, p, '<\\0>', 'g') FROM t";
       List<List<String>> actual = new ArrayList<>(patterns.run(patterns.compile(sql), null));
       actual.removeAll(duck.rows(sql));
       assertThat(actual).isEmpty();
