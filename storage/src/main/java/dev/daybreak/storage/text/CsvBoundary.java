@@ -25,7 +25,7 @@ final class CsvBoundary {
   CsvBoundary(TextFile file, CsvHeader header) {
     this.file = file;
     this.header = header;
-    this.tokens = new CsvTokenizer(header.delimiter());
+    this.tokens = header.tokenizer();
   }
 
   /**

@@ -15,10 +15,11 @@ import java.util.Set;
 /**
  * The first record of a CSV file that is not blank.
  *
+ * @param padded whether a space follows each of its delimiters, and so those of the records too
  * @param names none if the file has only blank lines
  * @param end the offset of the record after it
  */
-record CsvHeader(char delimiter, List<String> names, long end) {
+record CsvHeader(char delimiter, boolean padded, List<String> names, long end) {
   private static final String DELIMITERS = ",;\t|";
   private static final int RECORDS_COMPARED = 8;
   private static final String TITLE =
@@ -28,17 +29,32 @@ record CsvHeader(char delimiter, List<String> names, long end) {
   static CsvHeader read(TextWindow text) {
     text.begin();
     if (!skipToFirstLine(text)) {
-      return new CsvHeader(',', List.of(), text.offset());
+      return new CsvHeader(',', false, List.of(), text.offset());
     }
     char delimiter = chooseDelimiter(text);
-    CsvTokenizer tokens = new CsvTokenizer(delimiter);
+    CsvTokenizer tokens = new CsvTokenizer(delimiter, false);
     int end;
     while ((end = tokens.read(text, text.position(), false)) == INCOMPLETE) {
       text.fill(MAX_RECORD_BYTES);
     }
+    boolean padded = isPadded(tokens, text.bytes());
     List<String> names = namesOf(tokens, text.bytes());
     text.moveTo(end);
-    return new CsvHeader(delimiter, names, text.offset());
+    return new CsvHeader(delimiter, padded, names, text.offset());
+  }
+
+  CsvTokenizer tokenizer() {
+    return new CsvTokenizer(delimiter, padded);
+  }
+
+  private static boolean isPadded(CsvTokenizer tokens, byte[] bytes) {
+    boolean padded = tokens.fields() > 1;
+    for (int field = 1; field < tokens.fields(); field++) {
+      int start = tokens.start(field);
+      boolean quoted = bytes[start - 1] == '"';
+      padded &= start < bytes.length && bytes[quoted ? start - 2 : start] == ' ';
+    }
+    return padded;
   }
 
   /** Skips blank lines, and brings the whole of the next line into the window. */
@@ -85,7 +101,7 @@ record CsvHeader(char delimiter, List<String> names, long end) {
 
   /** The number of fields in each of the first records, with 0 for one that is malformed. */
   private static List<Integer> fieldCounts(TextWindow text, char delimiter) {
-    CsvTokenizer tokens = new CsvTokenizer(delimiter);
+    CsvTokenizer tokens = new CsvTokenizer(delimiter, false);
     List<Integer> counts = new ArrayList<>();
     try {
       for (int at = text.position(); at < text.limit() && counts.size() < RECORDS_COMPARED; ) {

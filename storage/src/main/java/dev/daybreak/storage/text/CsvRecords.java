@@ -32,7 +32,7 @@ final class CsvRecords implements Records {
     } catch (MalformedException e) {
       throw file.located(e, top.offset(), "");
     }
-    tokens = new CsvTokenizer(header.delimiter());
+    tokens = header.tokenizer();
     columnOfField = header.names().stream().mapToInt(columns::columnOf).toArray();
     wantedFields =
         IntStream.range(0, columnOfField.length).filter(i -> columnOfField[i] >= 0).toArray();

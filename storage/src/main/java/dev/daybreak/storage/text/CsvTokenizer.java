@@ -16,13 +16,16 @@ final class CsvTokenizer {
   private static final byte QUOTE = '"';
 
   private final byte delimiter;
+  private final boolean padded;
   private int[] starts = new int[16];
   private int[] lengths = new int[16];
   private boolean[] escaped = new boolean[16];
   private int fields;
   private boolean blank;
 
-  CsvTokenizer(char delimiter) {
+  /** If {@code padded}, spaces before an unquoted value are no part of it. */
+  CsvTokenizer(char delimiter, boolean padded) {
+    this.padded = padded;
     this.delimiter = (byte) delimiter;
   }
 
@@ -78,6 +81,7 @@ final class CsvTokenizer {
           at++;
         }
         blank = fields == 0 && at == first;
+        start = padded ? first : start;
         add(start, at == start ? Cells.NULL : at - start, false);
       }
       TextWindow.requireWithin(at - from, MAX_RECORD_BYTES);

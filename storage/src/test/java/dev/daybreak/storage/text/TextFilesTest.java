@@ -76,6 +76,7 @@ class TextFilesTest {
         "id,name\r1,a b\r2,\r",
         "\n \nid;name\n\n1;a b\n  \n2;\n\n",
         "id\tname\n1\ta b\n2\t\n",
+        "id, name\n1, a b\n2, \n",
         "id|name\n1|a b\n2|\n",
         "\"id\", \"name\" \n\"1\", \"a b\"\n 2 ,\n"
       })

@@ -4,7 +4,7 @@ import static dev.daybreak.storage.source.MalformedException.require;
 
 import dev.daybreak.storage.source.LittleEndian;
 
-/** Parquet's DELTA_BINARY_PACKED, a value at a time. */
+/** Parquet's DELTA_BINARY_PACKED. */
 final class DeltaDecoder {
   private static final String DAMAGED = "a delta-encoded page is damaged";
 
@@ -19,9 +19,8 @@ final class DeltaDecoder {
   private int widthsLeft;
   private int leftInMiniblock;
   private int width;
-  private long mask;
   private long bit;
-  private boolean started;
+  private int delivered;
 
   DeltaDecoder(Bytes encoded, int mostValues) {
     input = new ByteCursor(encoded);
@@ -49,24 +48,45 @@ final class DeltaDecoder {
     return input.rest();
   }
 
-  long next() {
-    if (leftInMiniblock == 0) {
-      if (!started) {
-        started = true;
-        return value;
+  /** Decodes the next values, as many as fit or are left, and returns how many. */
+  int read(long[] out) {
+    int wanted = Math.min(out.length, count - delivered);
+    int done = 0;
+    if (delivered == 0 && wanted > 0) {
+      out[done++] = value;
+    }
+    while (done < wanted) {
+      if (leftInMiniblock == 0) {
+        startMiniblock();
       }
-      startMiniblock();
+      int step = Math.min(wanted - done, leftInMiniblock);
+      unpack(out, done, done + step);
+      leftInMiniblock -= step;
+      done += step;
     }
-    leftInMiniblock--;
-    int at = (int) (bit >>> 3);
-    int shift = (int) bit & 7;
-    long delta = LittleEndian.getLong(array, at) >>> shift;
-    if (shift + width > Long.SIZE) {
-      delta |= (long) array[at + Long.BYTES] << (Long.SIZE - shift);
+    delivered += wanted;
+    return wanted;
+  }
+
+  private void unpack(long[] out, int from, int to) {
+    byte[] bytes = array;
+    int bits = width;
+    long mask = bits == Long.SIZE ? -1 : (1L << bits) - 1;
+    long least = leastDelta;
+    long position = bit;
+    long sum = value;
+    for (int i = from; i < to; i++, position += bits) {
+      int at = (int) (position >>> 3);
+      int shift = (int) position & 7;
+      long delta = LittleEndian.getLong(bytes, at) >>> shift;
+      if (bits > Long.SIZE - Byte.SIZE) {
+        delta |= (long) bytes[at + Long.BYTES] << 1 << (Long.SIZE - 1 - shift);
+      }
+      sum += least + (delta & mask);
+      out[i] = sum;
     }
-    bit += width;
-    value += leastDelta + (delta & mask);
-    return value;
+    bit = position;
+    value = sum;
   }
 
   private void startMiniblock() {
@@ -78,7 +98,6 @@ final class DeltaDecoder {
     widthsLeft--;
     width = array[widthsAt++];
     require(width >= 0 && width <= Long.SIZE, DAMAGED);
-    mask = width == Long.SIZE ? -1 : (1L << width) - 1;
     bit = (long) input.take((long) miniblockValues / Byte.SIZE * width) * Byte.SIZE;
     leftInMiniblock = miniblockValues;
   }

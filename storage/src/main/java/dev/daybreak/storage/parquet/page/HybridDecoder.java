@@ -24,8 +24,15 @@ final class HybridDecoder {
     this.width = width;
   }
 
-  boolean hasNext() {
-    return leftInRun > 0 || input.remaining() > 0;
+  /** Reads up to {@code most} values of one run, and returns how many: 0 if there are no more. */
+  int readRun(int[] out, int most) {
+    if (most == 0 || (leftInRun == 0 && input.remaining() == 0)) {
+      return 0;
+    }
+    startRun();
+    int count = (int) Math.min(Math.min(most, out.length), leftInRun);
+    read(out, count);
+    return count;
   }
 
   /** Steps over the next values if they are all this one, as far as one run shows. */

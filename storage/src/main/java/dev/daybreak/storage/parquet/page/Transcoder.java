@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class Transcoder {
   private static final String DAMAGED = "a page's lengths are damaged";
 
+  private static final int STEP = 1024;
+
   private Transcoder() {}
 
   static Bytes toPlain(Encoding encoding, Bytes values, int rows, FileColumn column, Buffer out) {
@@ -34,12 +36,15 @@ final class Transcoder {
     require(column.storage() == Storage.BOOLEAN, "only booleans can have the encoding RLE");
     byte[] plain = out.ensure(rows / Byte.SIZE + 1);
     HybridDecoder decoder = new HybridDecoder(runs, 1);
-    int[] value = new int[1];
+    int[] values = new int[STEP];
     int count = 0;
-    for (; count < rows && decoder.hasNext(); count++) {
-      decoder.read(value, 1);
-      int earlier = count % Byte.SIZE == 0 ? 0 : plain[count / Byte.SIZE];
-      plain[count / Byte.SIZE] = (byte) (earlier | (value[0] & 1) << count % Byte.SIZE);
+    for (int step = decoder.readRun(values, rows);
+        step > 0;
+        step = decoder.readRun(values, rows - count)) {
+      for (int i = 0; i < step; i++, count++) {
+        int earlier = plain[count >>> 3] & ((1 << (count & 7)) - 1);
+        plain[count >>> 3] = (byte) (earlier | (values[i] & 1) << (count & 7));
+      }
     }
     return new Bytes(plain, 0, Math.ceilDiv(count, Byte.SIZE));
   }
@@ -47,11 +52,19 @@ final class Transcoder {
   private static Bytes fromDeltas(DeltaDecoder deltas, int width, Buffer out) {
     require(width == Integer.BYTES || width == Long.BYTES, "only integers can be delta-encoded");
     byte[] plain = out.ensure((long) deltas.count() * width);
-    int end = deltas.count() * width;
-    for (int at = 0; at < end; at += width) {
-      LittleEndian.putLong(plain, at, deltas.next());
+    long[] values = new long[STEP];
+    int at = 0;
+    for (int count = deltas.read(values); count > 0; count = deltas.read(values)) {
+      store(values, count, width, plain, at);
+      at += count * width;
     }
-    return new Bytes(plain, 0, end);
+    return new Bytes(plain, 0, at);
+  }
+
+  private static void store(long[] values, int count, int width, byte[] plain, int start) {
+    for (int i = 0; i < count; i++) {
+      LittleEndian.putLong(plain, start + i * width, values[i]);
+    }
   }
 
   private static Bytes fromStreams(Bytes streams, int width, Buffer out) {
@@ -67,44 +80,70 @@ final class Transcoder {
     return new Bytes(plain, 0, streams.length());
   }
 
-  /** Each value is a prefix of the one before, if there are prefixes, and then a suffix. */
   private static Bytes fromLengths(
       @Nullable Bytes prefixes, Bytes suffixes, int rows, int width, Buffer out) {
     DeltaDecoder suffixLengths = new DeltaDecoder(suffixes, rows);
     DeltaDecoder prefixLengths = prefixes == null ? null : new DeltaDecoder(prefixes, rows);
     int count = suffixLengths.count();
     require(prefixLengths == null || prefixLengths.count() == count, DAMAGED);
-    ByteCursor text = new ByteCursor(new DeltaDecoder(suffixes, rows).skipAll());
-    int header = width == FileColumn.VARIABLE ? Integer.BYTES : 0;
-    long size = (long) count * Math.max(header, width);
-    require(size <= Buffer.MAX_BYTES, DAMAGED);
-    size = (long) count * header + sumOf(suffixes, rows);
-    byte[] plain = out.ensure(prefixes == null ? size : size + sumOf(prefixes, rows));
-    int at = 0;
-    int previousLength = 0;
-    for (int i = 0; i < count; i++) {
-      int prefix = prefixLengths == null ? 0 : (int) prefixLengths.next();
-      int suffix = (int) suffixLengths.next();
-      require(prefix <= previousLength && (header > 0 || prefix + suffix == width), DAMAGED);
-      System.arraycopy(plain, at - previousLength, plain, at + header, prefix);
-      System.arraycopy(text.array(), text.take(suffix), plain, at + header + prefix, suffix);
-      previousLength = prefix + suffix;
-      if (header > 0) {
-        LittleEndian.putInt(plain, at, previousLength);
+    require((long) count * Math.max(Integer.BYTES, width) <= Buffer.MAX_BYTES, DAMAGED);
+    Bytes text = new DeltaDecoder(suffixes, rows).skipAll();
+    long size = (long) count * Integer.BYTES + text.length();
+    Joiner joiner =
+        new Joiner(text, width, out.ensure(prefixes == null ? size : size + sumOf(prefixes, rows)));
+    long[] prefix = new long[STEP];
+    long[] suffix = new long[STEP];
+    for (int step = suffixLengths.read(suffix); step > 0; step = suffixLengths.read(suffix)) {
+      if (prefixLengths != null) {
+        prefixLengths.read(prefix);
       }
-      at += header + previousLength;
+      joiner.append(prefix, suffix, step);
     }
-    return new Bytes(plain, 0, at);
+    return new Bytes(joiner.plain, 0, joiner.at);
   }
 
   private static long sumOf(Bytes encodedLengths, int rows) {
     DeltaDecoder lengths = new DeltaDecoder(encodedLengths, rows);
+    long[] values = new long[STEP];
     long sum = 0;
-    for (int i = 0; i < lengths.count(); i++) {
-      int length = (int) lengths.next();
-      require(length >= 0, DAMAGED);
-      sum += length;
+    for (int count = lengths.read(values); count > 0; count = lengths.read(values)) {
+      for (int i = 0; i < count; i++) {
+        require((int) values[i] >= 0, DAMAGED);
+        sum += (int) values[i];
+      }
     }
     return sum;
+  }
+
+  /** Makes each value from a prefix of the one before, and a suffix from the page's text. */
+  private static final class Joiner {
+    private final ByteCursor text;
+    private final int width;
+    private final byte[] plain;
+    private int at;
+    private int previousLength;
+
+    Joiner(Bytes text, int width, byte[] plain) {
+      this.text = new ByteCursor(text);
+      this.width = width;
+      this.plain = plain;
+    }
+
+    void append(long[] prefixes, long[] suffixes, int count) {
+      int header = width == FileColumn.VARIABLE ? Integer.BYTES : 0;
+      for (int i = 0; i < count; i++) {
+        int prefix = (int) prefixes[i];
+        int suffix = (int) suffixes[i];
+        int from = text.take(suffix);
+        require(prefix <= previousLength && (header > 0 || prefix + suffix == width), DAMAGED);
+        LittleEndian.putInt(plain, at, prefix + suffix);
+        if (prefix > 0) {
+          System.arraycopy(plain, at - previousLength, plain, at + header, prefix);
+        }
+        System.arraycopy(text.array(), from, plain, at + header + prefix, suffix);
+        previousLength = prefix + suffix;
+        at += header + previousLength;
+      }
+    }
   }
 }
