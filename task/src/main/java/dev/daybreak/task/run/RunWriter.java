@@ -17,6 +17,7 @@ import java.util.List;
 /** Writes one run file, on one thread. Closing it before it is sealed deletes the file. */
 public final class RunWriter implements BlockSink, AutoCloseable {
   private static final int BUFFER_BYTES = 256 << 10;
+  private static final int BUFFERS_PER_WRITE = 64;
 
   private final Path path;
   private final FileChannel channel;
@@ -68,13 +69,33 @@ public final class RunWriter implements BlockSink, AutoCloseable {
     }
   }
 
+  /** Writes a whole run whose blocks are already laid out as the index says, without a copy. */
+  public static RunFile write(Path path, RunIndex index, ByteBuffer[] blocks, byte[] label) {
+    try (RunWriter writer = new RunWriter(path)) {
+      try {
+        for (int done = 0; done < blocks.length; ) {
+          writer.channel.write(blocks, done, Math.min(BUFFERS_PER_WRITE, blocks.length - done));
+          while (done < blocks.length && !blocks[done].hasRemaining()) {
+            done++;
+          }
+        }
+      } catch (IOException e) {
+        throw writer.diskFault("write", e);
+      }
+      return writer.seal(index, label);
+    }
+  }
+
   /**
    * Ends the run.
    *
    * @param label stored with it, for {@link RunFile#load}: workers put its name and summary here
    */
   public RunFile seal(byte[] label) {
-    RunIndex built = index.build();
+    return seal(index.build(), label);
+  }
+
+  private RunFile seal(RunIndex built, byte[] label) {
     byte[] tail = RunFile.tail(built, label);
     try {
       write(tail, 0, tail.length);

@@ -39,7 +39,7 @@ import tools.jackson.core.JacksonException;
  */
 public final class FileStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileStore.class);
-  private static final int WRITE_AFTER_SECONDS = 5;
+  private static final int WRITE_AFTER_SECONDS = 10;
   private static final String RUN = ".run";
   private static final String FETCHED = ".fetched";
 

@@ -5,6 +5,7 @@ import static dev.daybreak.worker.store.PagePool.PAGE_BYTES;
 import dev.daybreak.task.run.RunBytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A file in memory. One thread writes it, and afterwards any may read. */
@@ -51,6 +52,14 @@ final class Pages implements RunBytes {
       into.position(into.position() + count);
       next += count;
     }
+  }
+
+  /** Views of all its bytes, in order. */
+  ByteBuffer[] views() {
+    ByteBuffer[] views = new ByteBuffer[pages.size()];
+    Arrays.setAll(
+        views, i -> pages.get(i).slice(0, Math.clamp(size - (long) i * PAGE_BYTES, 0, PAGE_BYTES)));
+    return views;
   }
 
   /** Gives the memory back, and leaves this empty. */

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -92,10 +93,8 @@ public final class StoredFile {
       return this;
     }
     Range range = unwrittenLabel.run().range();
-    try (RunWriter writer = new RunWriter(path)) {
-      runs.values().forEach(run -> writer.appendSorted(run.index, pages));
-      return of(store, range, writer.seal(unwrittenLabel.encode()));
-    }
+    RunIndex index = Objects.requireNonNull(runs.get(range)).index;
+    return of(store, range, RunWriter.write(path, index, pages.views(), unwrittenLabel.encode()));
   }
 
   public Reader reader() {
