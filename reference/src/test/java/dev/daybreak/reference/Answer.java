@@ -83,7 +83,11 @@ record Answer(List<String> columns, List<List<String>> rows) {
             .toList();
     return new Answer(
         IntStream.range(0, columns.size())
-            .mapToObj(i -> isFloating(i) ? columns.get(i) : "a value")
+            .mapToObj(
+                i ->
+                    isFloating(i) && rows.stream().anyMatch(row -> row.get(i) != null)
+                        ? columns.get(i)
+                        : "a value")
             .toList(),
         values);
   }

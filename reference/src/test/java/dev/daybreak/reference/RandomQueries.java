@@ -5,6 +5,8 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
+import dev.daybreak.plan.Field;
+import dev.daybreak.sql.SqlCompiler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -25,8 +27,8 @@ import java.util.stream.Stream;
  */
 final class RandomQueries {
   private static final Map<String, Integer> TABLE_ROWS =
-      ImmutableMap.of("big", 3000, "mid", 120, "few", 9, "zero", 1);
-  private static final int MAX_ROWS = 40_000;
+      ImmutableMap.of("big", 3000 * Warehouse.SCALE, "mid", 120, "few", 9, "zero", 1);
+  private static final int MAX_ROWS = 40_000 * Warehouse.SCALE;
   private static final Pattern HOLE = Pattern.compile("<([a-z]+)>");
   private static final List<String> KINDS =
       List.of("int", "int", "int", "dec", "dec", "real", "text", "text", "date", "stamp", "bool");
@@ -54,10 +56,28 @@ final class RandomQueries {
     return new RandomQueries(seed).statement();
   }
 
+  /** The columns of a sample table, with one type for each kind. */
+  static List<Field> fields() {
+    Map<String, String> types = Map.of("dec", "DECIMAL", "real", "DOUBLE", "stamp", "TIMESTAMP");
+    return tableColumns().stream()
+        .map(
+            column ->
+                new Field(
+                    column.name, SqlCompiler.type(types.getOrDefault(column.kind, column.kind))))
+        .toList();
+  }
+
+  private static List<Column> tableColumns() {
+    return KINDS.stream()
+        .distinct()
+        .flatMap(kind -> GRAMMAR.get("column " + kind).stream().map(name -> new Column(name, kind)))
+        .toList();
+  }
+
   private String statement() {
     String with = "";
     if (chance(15)) {
-      Rows named = query(1, 3000, kinds(), List.of(), false);
+      Rows named = query(1, TABLE_ROWS.get("big"), kinds(), List.of(), false);
       with = "WITH shared AS (" + named.sql + ")\n";
       withQueries.add(new Rows("shared", named.columns, named.count));
     }
@@ -243,17 +263,7 @@ final class RandomQueries {
                   Stream.of("big", "mid", "few")
                       .filter(name -> TABLE_ROWS.get(name) <= Math.max(9, maxRows))
                       .toList());
-      rows =
-          new Rows(
-              table,
-              KINDS.stream()
-                  .distinct()
-                  .flatMap(
-                      kind ->
-                          GRAMMAR.get("column " + kind).stream()
-                              .map(name -> new Column(name, kind)))
-                  .toList(),
-              TABLE_ROWS.get(table));
+      rows = new Rows(table, tableColumns(), TABLE_ROWS.get(table));
     }
     String alias = "t" + names++;
     return new Rows(

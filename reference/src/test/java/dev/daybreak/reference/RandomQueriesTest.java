@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.SqlException;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -100,6 +106,32 @@ class RandomQueriesTest {
     if (ClusterRun.isWanted()) {
       cluster.check();
     }
+  }
+
+  @Test
+  void damagedQueriesAreCompiledOrRefusedWithAPosition() {
+    TableSchema schema = new TableSchema(RandomQueries.fields(), 0);
+    Map<String, TableSchema> schemas =
+        Maps.toMap(List.of("big", "mid", "few", "zero"), _ -> schema);
+    Random random = new Random(SEED);
+    int refused = 0;
+    for (int number = 0; number < COUNT * 8; number++) {
+      List<String> words =
+          new ArrayList<>(
+              List.of(RandomQueries.generate(number).split("(?<=[ (,\\n])|(?=[),])", -1)));
+      String other = random.nextBoolean() ? "" : words.get(random.nextInt(words.size())) + " ";
+      words.set(random.nextInt(words.size()), other);
+      String sql = String.join("", words);
+      try {
+        SqlCompiler.compile(sql, schemas, Warehouse.PLAIN.environment());
+      } catch (SqlException e) {
+        assertThat(e.line()).as(sql).isBetween(1, (int) sql.lines().count() + 1);
+        refused++;
+      } catch (RuntimeException e) {
+        throw new AssertionError(sql, e);
+      }
+    }
+    assertThat(refused).isGreaterThan(COUNT);
   }
 
   private static Outcome judge(Warehouse warehouse, String sql) throws IOException {

@@ -22,6 +22,11 @@ import java.util.stream.Stream;
 
 /** A folder of Parquet tables, one folder each, which both Daybreak and DuckDB can query. */
 final class Warehouse implements AutoCloseable {
+  /**
+   * {@code -Dsample.scale} multiplies the big sample table, until it spills and fills many batches.
+   */
+  static final int SCALE = Integer.getInteger("sample.scale", 1);
+
   /** One process with plenty of memory: the fewest stages. */
   static final Reference.Options PLAIN = Reference.Options.defaults().withPool(1, 2, 1L << 30);
 
@@ -29,8 +34,8 @@ final class Warehouse implements AutoCloseable {
   static final List<Reference.Options> SHAPES =
       List.of(
           PLAIN,
-          PLAIN.withPool(3, 2, 4L << 20).withSizing(new Sizing(16)),
-          PLAIN.withPool(8, 1, 64L << 20).withSizing(new Sizing(300)));
+          PLAIN.withPool(3, 2, 4L << 20).withSizing(new Sizing(16L * SCALE)),
+          PLAIN.withPool(8, 1, 64L << 20).withSizing(new Sizing(300L * SCALE)));
 
   /** More than any query here needs: a plan that gets this far would never end. */
   private static final int MAX_STAGES = 500;
@@ -121,6 +126,7 @@ final class Warehouse implements AutoCloseable {
       db.execute(
           resource("dev/daybreak/reference/tables.sql")
               .replace("{folder}", folder.toString())
+              .replace("{more}", Integer.toString(3000 * (SCALE - 1)))
               .replace("{seed}", Long.toString(seed)));
     }
   }

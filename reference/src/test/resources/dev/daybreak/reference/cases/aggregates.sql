@@ -24,3 +24,6 @@ SELECT id, stddev(i), var_pop(i) FROM few GROUP BY id;
 SELECT g, string_agg(s, '|' ORDER BY id DESC), string_agg(DISTINCT s ORDER BY s), string_agg(i, '' ORDER BY b NULLS FIRST, id) FILTER (WHERE i > 0) FROM mid GROUP BY g;
 -- same as SELECT string_agg(s, ';' ORDER BY s), string_agg(code, ',' ORDER BY id) FROM mid
 SELECT string_agg(s, ';'), listagg(code, ',') WITHIN GROUP (ORDER BY id) FROM mid;
+SELECT g, first(s ORDER BY i DESC, id), last(s ORDER BY id), any_value(s ORDER BY id), first(k ORDER BY id) FILTER (WHERE b), sum(i ORDER BY id) FROM mid GROUP BY g;
+-- same as SELECT count(DISTINCT code) FROM big
+SELECT approx_count_distinct(code) FROM big;

@@ -26,3 +26,4 @@ SELECT id, (SELECT count(*) FROM few b WHERE b.i < a.i) FROM (SELECT * FROM mid 
 WITH totals AS (SELECT k, sum(d) AS total FROM big GROUP BY k) SELECT * FROM totals WHERE total > (SELECT avg(total) FROM totals);
 -- A subquery's result is a plain column to the queries around it.
 SELECT id, (SELECT count(*) FROM mid c WHERE c.i < t.low) FROM (SELECT id, (SELECT min(i) FROM mid b WHERE b.k = a.k) AS low FROM few a) t;
+SELECT DISTINCT (SELECT min(i) FROM mid b WHERE b.k = a.k) AS low FROM few a ORDER BY low;

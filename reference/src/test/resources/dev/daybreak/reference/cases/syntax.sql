@@ -28,3 +28,5 @@ FROM mid m GROUP BY id, k, i, s, b;
 SELECT * FROM (SELECT i, i, k AS i FROM few);
 -- same as SELECT i AS "a b" FROM few
 SELECT `i` AS `a b` FROM few;
+SELECT DISTINCT ON (g, b) g, id, s FROM big ORDER BY g DESC, i, id;
+SELECT * FROM ((SELECT k FROM few) UNION (SELECT g FROM few) ORDER BY 1 LIMIT 3);

@@ -260,7 +260,7 @@ final class ExprBinder {
                   call,
                   ((SqlQuantifyOperator) call.getOperator()).comparisonKind.negateNullSafe()));
       case ROW -> throw text.unsupported(call, "A row of values outside IN");
-      case WITHIN_GROUP -> withinGroup(call);
+
       default -> invoke(call, Invocation.of(call));
     };
   }
@@ -268,6 +268,9 @@ final class ExprBinder {
   private Expr invoke(SqlCall call, Invocation invocation) {
     String name = invocation.name();
     List<SqlNode> args = invocation.args();
+    if (invocation.ignoreNulls() && !WindowBinder.FUNCTIONS.contains(name)) {
+      throw text.unsupported(call, "IGNORE NULLS outside a window function");
+    }
     if (invocation.window() != null) {
       return windowBinder.bind(invocation, invocation.window());
     }
@@ -277,9 +280,9 @@ final class ExprBinder {
     if (WindowBinder.FUNCTIONS.contains(name)) {
       throw text.error(ErrorCode.SYNTAX_ERROR, call, name + " needs an OVER clause.");
     }
-    if (invocation.distinct() || invocation.filter() != null) {
+    if (invocation.distinct() || invocation.filter() != null || !invocation.order().isEmpty()) {
       throw text.error(
-          ErrorCode.SYNTAX_ERROR, call, "DISTINCT and FILTER are for aggregates only.");
+          ErrorCode.SYNTAX_ERROR, call, "DISTINCT, FILTER and ORDER BY are for aggregates only.");
     }
     if (name.equals("cast") || name.equals("try_cast")) {
       Expr value = bind(args.getFirst());
@@ -315,23 +318,18 @@ final class ExprBinder {
 
   private Expr aggregate(Invocation call) {
     aggregateDepth++;
-    List<Expr> args = new ArrayList<>();
-    List<Ordering> order = new ArrayList<>();
-    for (SqlNode arg : call.args()) {
-      if (arg instanceof SqlNodeList keys) {
-        Invocation.items(keys).stream()
+    List<Expr> args =
+        call.args().stream().map(arg -> bindPerRow(arg, "another aggregate")).toList();
+    List<Ordering> order =
+        call.order().stream()
             .map(OrderItem::of)
-            .forEach(
+            .map(
                 key ->
-                    order.add(
-                        new Ordering(
-                            bindPerRow(key.value(), "another aggregate"),
-                            key.descending(),
-                            key.nullsFirst())));
-      } else {
-        args.add(bindPerRow(arg, "another aggregate"));
-      }
-    }
+                    new Ordering(
+                        bindPerRow(key.value(), "another aggregate"),
+                        key.descending(),
+                        key.nullsFirst()))
+            .toList();
     Expr filter =
         call.filter() == null ? null : Coercion.condition(bindPerRow(call.filter(), "FILTER"));
     aggregateDepth--;
@@ -345,41 +343,11 @@ final class ExprBinder {
           ErrorCode.NOT_SUPPORTED,
           "An aggregate of an outer query's columns alone is not supported. Compute it in that query.");
     }
-    Accumulator group = aggregation.accumulator(call.distinct());
+    Accumulator group =
+        aggregation.accumulator(call.distinct() || call.name().equals("approx_count_distinct"));
     return order.isEmpty()
         ? Aggregates.call(call.name(), args, filter, group)
-        : Aggregates.joinInOrder(args, order, filter, group);
-  }
-
-  /** The standard's way to write a quantile. */
-  private Expr withinGroup(SqlCall call) {
-    Invocation inner = Invocation.of(call.<SqlCall>operand(0));
-    List<SqlNode> order = Invocation.items(call.operand(1));
-    OrderItem item = OrderItem.of(order.getFirst());
-    if (inner.name().equals("listagg") || inner.name().equals("string_agg")) {
-      return aggregate(
-          new Invocation(
-              inner.name(),
-              Nodes.concat(inner.args(), List.<SqlNode>of(call.operand(1))),
-              inner.distinct(),
-              false,
-              null,
-              null));
-    }
-    if (!Set.of("percentile_cont", "percentile_disc").contains(inner.name())
-        || order.size() > 1
-        || item.descending()) {
-      throw text.unsupported(call, "WITHIN GROUP, but for listagg and ascending percentiles,");
-    }
-    List<SqlNode> args = Nodes.concat(List.of(item.value()), inner.args());
-    return aggregate(
-        new Invocation(
-            inner.name().replace("percentile", "quantile"),
-            args,
-            inner.distinct(),
-            false,
-            null,
-            null));
+        : Aggregates.callInOrder(call.name(), args, order, filter, group);
   }
 
   private Expr in(SqlNode left, SqlNode right) {

@@ -7,6 +7,10 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.WindowFunction;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.Dialect;
@@ -56,7 +60,9 @@ final class SelectBinder {
   Table bind(SqlSelect select, @Nullable SqlOrderBy tail) {
     Invocation.items(select.getWindowList())
         .forEach(window -> exprs.windowBinder.declare((SqlWindow) window));
-    Invocation.items(select.getSelectList()).forEach(outputs::add);
+    List<SqlNode> items = Invocation.items(select.getSelectList());
+    List<SqlNode> distinctOn = Dialect.distinctOnKeys(items.getFirst());
+    items.subList(distinctOn.isEmpty() ? 0 : 1, items.size()).forEach(outputs::add);
     SqlNode where = select.getWhere();
     if (where != null) {
       rows.filter(exprs.requirePerRow(exprs.bindCondition(where), where, "WHERE"));
@@ -74,6 +80,8 @@ final class SelectBinder {
     List<Ordering> order =
         outputs.order(tail == null ? List.of() : Invocation.items(tail.orderList));
 
+    List<Expr> distinctKeys = outputs.order(distinctOn).stream().map(Ordering::value).toList();
+
     UnaryOperator<Expr> perGroup =
         exprs.aggregation.isNeeded() ? group(select) : UnaryOperator.identity();
     if (groupFilter != null) {
@@ -82,6 +90,16 @@ final class SelectBinder {
     exprs.windows.addTo(rows, List.of(), perGroup);
     if (qualify != null) {
       rows.filter(perGroup.apply(qualify));
+    }
+    if (!distinctKeys.isEmpty()) {
+      Windows first = new Windows(context);
+      Expr number =
+          first.add(
+              Windows.Request.of(WindowFunction.ROW_NUMBER),
+              new Windows.Spec(distinctKeys, order, Windows.UP_TO_PEERS),
+              Type.BIGINT);
+      first.addTo(rows, List.of(), perGroup);
+      rows.filter(Comparisons.equal(number, Build.bigint(1)));
     }
     return finish(order, perGroup, select.isDistinct(), tail);
   }

@@ -67,6 +67,9 @@ final class WindowBinder {
   }
 
   Expr bind(Invocation call, SqlNode window) {
+    if (!call.order().isEmpty() || call.name().equals("approx_count_distinct")) {
+      throw new JobException(ErrorCode.NOT_SUPPORTED, "This call is not supported over a window.");
+    }
     Windows.Spec spec = spec(window);
     List<Expr> args = call.args().stream().map(exprs::bindWindowInput).toList();
     if (Aggregates.names().contains(call.name())) {

@@ -36,10 +36,24 @@ public final class Aggregates {
   }
 
   static {
-    define("count", 0, 1, (args, group) -> group.aggregate(AggregateFunction.COUNT, args.all()));
+    define(
+        "count,approx_count_distinct",
+        0,
+        1,
+        (args, group) -> group.aggregate(AggregateFunction.COUNT, args.all()));
     define("sum,fsum", 1, 1, (args, group) -> sum(summable(args), group));
     define("avg,mean,favg", 1, 1, (args, group) -> average(summable(args), group));
-    define("min,any_value,arbitrary", 1, 1, (args, group) -> min(args.get(0), group));
+    define("min,any_value", 1, 1, (args, group) -> min(args.get(0), group));
+    define(
+        "first,last,percentile_cont,percentile_disc",
+        1,
+        1,
+        (args, _) -> {
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED,
+              args.function()
+                  + " needs an ORDER BY of its own, because a table's rows have no order.");
+        });
     define("max", 1, 1, (args, group) -> group.aggregate(AggregateFunction.MAX, args.all()));
     define("bool_and,every", 1, 1, (args, group) -> min(args.condition(0), group));
     define(
@@ -148,6 +162,44 @@ public final class Aggregates {
         .apply(new Arguments(name, filtered), group);
   }
 
+  /** Calls one of {@link #names} with an ORDER BY of its own, which most of them ignore. */
+  public static Expr callInOrder(
+      String name,
+      List<Expr> args,
+      List<Ordering> order,
+      @Nullable Expr filter,
+      Accumulator group) {
+    return switch (name) {
+      case "string_agg", "group_concat", "listagg" -> joinInOrder(args, order, filter, group);
+      case "first", "last", "any_value" -> {
+        new Arguments(name, args).expect(1, 1);
+        Expr rank = group.rank(order);
+        Expr counted = filter == null ? rank : Build.onlyIf(filter, rank);
+        // The kernel skips null values, and first and last do not.
+        AggregateFunction end =
+            name.equals("last") ? AggregateFunction.ARG_MAX : AggregateFunction.ARG_MIN;
+        Expr value = group.aggregate(end, List.of(args.getFirst(), counted));
+        yield name.equals("any_value")
+            ? value
+            : Build.onlyIf(
+                group.aggregate(end, List.of(Build.isNotNull(args.getFirst()), counted)), value);
+      }
+      case "percentile_cont", "percentile_disc" -> {
+        if (order.size() > 1 || order.getFirst().descending()) {
+          throw new JobException(ErrorCode.NOT_SUPPORTED, name + " takes one ascending key.");
+        }
+        yield call(
+            name.replace("percentile", "quantile"),
+            Nodes.concat(List.of(order.getFirst().value()), args),
+            filter,
+            group);
+      }
+      case "mode" ->
+          call(name, args.isEmpty() ? List.of(order.getFirst().value()) : args, filter, group);
+      default -> call(name, args, filter, group);
+    };
+  }
+
   private static void define(String names, int minArgs, int maxArgs, Definition definition) {
     for (String name : names.split(",", -1)) {
       DEFINITIONS.put(
@@ -191,7 +243,7 @@ public final class Aggregates {
   /**
    * STRING_AGG with an ORDER BY. Any order but one key with nulls last is first turned into a rank.
    */
-  public static Expr joinInOrder(
+  private static Expr joinInOrder(
       List<Expr> args, List<Ordering> order, @Nullable Expr filter, Accumulator group) {
     new Arguments("string_agg", args).expect(1, 2);
     Ordering key = order.getFirst();

@@ -62,7 +62,8 @@ public final class ColumnNames {
     }
     if (call.getOperator() instanceof SqlFunction
         || invocation.window() != null
-        || invocation.filter() != null) {
+        || invocation.filter() != null
+        || !invocation.order().isEmpty()) {
       return printFunction(invocation);
     }
     return switch (call.getKind()) {
@@ -93,6 +94,7 @@ public final class ColumnNames {
         + "("
         + (call.distinct() ? "DISTINCT " : "")
         + print(call.args(), ", ")
+        + (call.order().isEmpty() ? "" : " ORDER BY " + print(call.order(), ", "))
         + ")"
         + (call.filter() == null ? "" : " FILTER (WHERE " + print(call.filter()) + ")")
         + (call.window() == null ? "" : " OVER " + print(call.window()));

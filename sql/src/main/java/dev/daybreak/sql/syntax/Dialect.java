@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
@@ -31,6 +32,9 @@ public final class Dialect implements SqlBabelParserImplConstants {
 
   /** Stands for the ALL of GROUP BY ALL and ORDER BY ALL. */
   private static final String EVERY_COLUMN = "$all";
+
+  /** {@code DISTINCT ON (keys)} is parsed as a first output column that calls this function. */
+  private static final String DISTINCT_ON = "$distinct_on";
 
   /** The words that shape a query. Calcite's hundreds of other keywords are plain names here. */
   private static final Set<Integer> KEYWORDS =
@@ -111,20 +115,8 @@ public final class Dialect implements SqlBabelParserImplConstants {
   /** Keywords only before a parenthesis. */
   private static final Set<Integer> CALL_KEYWORDS =
       Set.of(
-          CAST,
-          TRY_CAST,
-          EXTRACT,
-          SUBSTRING,
-          POSITION,
-          FILTER,
-          ROLLUP,
-          CUBE,
-          STRING_AGG,
-          GROUP_CONCAT,
-          DECIMAL,
-          NUMERIC,
-          VARCHAR,
-          CHAR);
+          CAST, TRY_CAST, EXTRACT, SUBSTRING, POSITION, FILTER, ROLLUP, CUBE, DECIMAL, NUMERIC,
+          VARCHAR, CHAR);
 
   private static final Set<Integer> FRAME_WORDS = Set.of(PRECEDING, FOLLOWING, CURRENT);
 
@@ -158,6 +150,13 @@ public final class Dialect implements SqlBabelParserImplConstants {
     return isMarker(node, EVERY_COLUMN);
   }
 
+  /** The keys of DISTINCT ON, if that is what this first item of a select list is. */
+  public static List<SqlNode> distinctOnKeys(SqlNode item) {
+    return item instanceof SqlCall call && call.getOperator().getName().equals(DISTINCT_ON)
+        ? Parser.children(call)
+        : List.of();
+  }
+
   static boolean isMarker(SqlNode node, String marker) {
     return node instanceof SqlIdentifier name && name.names.equals(List.of(marker));
   }
@@ -180,6 +179,16 @@ public final class Dialect implements SqlBabelParserImplConstants {
       case COMMA -> keepUnless(following == FROM, token);
       case PRECISION -> keepUnless(kind(-2) == DOUBLE, token);
       case NOT -> keepUnless(kind(-2) == AS && isWord(0, "materialized"), token);
+      case DISTINCT -> {
+        if (following == ON && kind(1) == LPAREN) {
+          next++;
+          emit(token, IDENTIFIER, DISTINCT_ON);
+          rewriteNext();
+          emit(token, COMMA, ",");
+        } else {
+          keep(token);
+        }
+      }
       case CONCAT -> {
         emit(token, PLUS, "+");
         emit(token, IDENTIFIER, CONCATENATION);
@@ -242,8 +251,10 @@ public final class Dialect implements SqlBabelParserImplConstants {
     }
   }
 
-  /** Rewrites up to the closing parenthesis, and moves an IGNORE NULLS from before it to after. */
+  /** Rewrites up to the closing parenthesis. A call's IGNORE NULLS and ORDER BY move behind it. */
   private void parentheses(Token open) {
+    boolean isCall =
+        !out.isEmpty() && out.getLast().kind == IDENTIFIER && kind(0) != SELECT && kind(0) != WITH;
     out.add(open);
     if (kind(0) == LPAREN
         && Set.of(UNION, INTERSECT, EXCEPT).contains(kind(seek(1, Set.of()) + 1))) {
@@ -257,6 +268,12 @@ public final class Dialect implements SqlBabelParserImplConstants {
         out.addAll(List.of(peek(2), peek(0), peek(1)));
         next += 3;
         return;
+      }
+      if (isCall && kind(0) == ORDER) {
+        emit(peek(0), RPAREN, ")");
+        emit(peek(0), WITHIN, "WITHIN");
+        emit(peek(0), GROUP, "GROUP");
+        emit(peek(0), LPAREN, "(");
       }
       rewriteNext();
     }

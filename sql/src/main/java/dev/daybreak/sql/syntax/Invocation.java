@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * An operator or a function with its arguments, whichever special syntax it was written in.
  *
  * @param name in lower case; an operator's is its symbol or its words, such as "is not null"
+ * @param order an aggregate's own ORDER BY
  * @param window the window's name or definition, if there is an OVER
  */
 public record Invocation(
@@ -31,6 +32,7 @@ public record Invocation(
     List<SqlNode> args,
     boolean distinct,
     boolean ignoreNulls,
+    List<SqlNode> order,
     @Nullable SqlNode filter,
     @Nullable SqlNode window) {
 
@@ -39,6 +41,7 @@ public record Invocation(
     return switch (call.getKind()) {
       case OVER -> of(call.<SqlCall>operand(0)).over(args.get(1));
       case FILTER -> of(call.<SqlCall>operand(0)).filteredBy(args.get(1));
+      case WITHIN_GROUP -> of(call.<SqlCall>operand(0)).orderedBy(items(args.get(1)));
       case IGNORE_NULLS -> of(call.<SqlCall>operand(0)).ignoringNulls();
       case RESPECT_NULLS -> of(call.<SqlCall>operand(0));
       case ITEM -> plain("cast", List.of(args.getFirst(), call.<SqlCall>operand(1).operand(1)));
@@ -98,23 +101,28 @@ public record Invocation(
     }
     SqlLiteral quantifier = call.getFunctionQuantifier();
     boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
-    return new Invocation(name.replace(" asymmetric", ""), args, distinct, false, null, null);
+    return new Invocation(
+        name.replace(" asymmetric", ""), args, distinct, false, List.of(), null, null);
   }
 
   private static Invocation plain(String name, List<SqlNode> args) {
-    return new Invocation(name, args, false, false, null, null);
+    return new Invocation(name, args, false, false, List.of(), null, null);
   }
 
   private Invocation over(SqlNode definition) {
-    return new Invocation(name, args, distinct, ignoreNulls, filter, definition);
+    return new Invocation(name, args, distinct, ignoreNulls, order, filter, definition);
   }
 
   private Invocation filteredBy(SqlNode condition) {
-    return new Invocation(name, args, distinct, ignoreNulls, condition, window);
+    return new Invocation(name, args, distinct, ignoreNulls, order, condition, window);
+  }
+
+  private Invocation orderedBy(List<SqlNode> keys) {
+    return new Invocation(name, args, distinct, ignoreNulls, keys, filter, window);
   }
 
   private Invocation ignoringNulls() {
-    return new Invocation(name, args, distinct, true, filter, window);
+    return new Invocation(name, args, distinct, true, order, filter, window);
   }
 
   /** The operands of a chain of one operator, such as AND. Any other node is a chain of one. */
