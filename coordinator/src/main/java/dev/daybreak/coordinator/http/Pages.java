@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The web UI: the static files under {@code ui/} on the class path. */
+/** The web UI: the static files under {@code ui/} on the class path, and its libraries. */
 final class Pages {
   private static final Pattern FILE = Pattern.compile("(?:/[\\w-]+(?:\\.[\\w-]+)*)+\\.(\\w+)");
   private static final Map<String, String> TYPES =
@@ -28,7 +28,8 @@ final class Pages {
     if (type == null) {
       return null;
     }
-    try (InputStream in = Pages.class.getResourceAsStream("/ui" + file)) {
+    String folder = file.startsWith("/webjars/") ? "/META-INF/resources" : "/ui";
+    try (InputStream in = Pages.class.getResourceAsStream(folder + file)) {
       return in == null ? null : new Route.Raw(200, type, in.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

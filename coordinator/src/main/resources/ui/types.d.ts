@@ -1,0 +1,74 @@
+// The parts of the API's replies that the pages use. /openapi.json describes them in full.
+
+interface JobStatus {
+  id: string;
+  name: string | null;
+  team: string;
+  state: string;
+  reason: string | null;
+  output: string;
+  submitted_at: string;
+  finished_at: string | null;
+  deadline: string | null;
+  forecast: string | null;
+  progress: number;
+  slot_s: { useful: number; recomputed: number };
+}
+
+interface Stage {
+  id: number;
+  label: string;
+  plan: string;
+  inputs: number[];
+  splits: number;
+  splits_done: number;
+  tasks_running: number;
+  splits_redone: number;
+  waiting_for: string | null;
+  median_task_s: number;
+  max_task_s: number;
+  rows: number | null;
+  bytes: number | null;
+  hot_keys: { key: string; rows: number }[];
+}
+
+interface JobDetail {
+  status: JobStatus;
+  submission: { sql: string };
+  profile: { plan: string; stages: Stage[]; redone: { at: string; worker: string; text: string }[] };
+}
+
+interface PoolEvent {
+  at: string;
+  kind: string;
+  node: string;
+  text: string;
+}
+
+interface PoolStatus {
+  now: string;
+  leader: string;
+  workers: number;
+  slots: number;
+  tasks_running: number;
+  jobs_unfinished: number;
+  forecast: string | null;
+  teams: { team: string; weight: number; jobs_unfinished: number; tasks_running: number; slot_s: number }[];
+  events: PoolEvent[];
+}
+
+interface NodeStatus {
+  name: string;
+  role: string;
+  state: string;
+  leader: boolean;
+  address: string;
+  slots: number;
+  tasks_running: number;
+  stored_bytes: number;
+}
+
+type Element3 = d3.Selection<any, any, any, any>;
+
+/** Draws a page's frame once, and gives the function that fetches its data and fills it in. */
+type Page = (main: Element3, argument: string) => () => Promise<void>;
