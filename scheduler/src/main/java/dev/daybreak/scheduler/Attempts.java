@@ -1,5 +1,8 @@
 package dev.daybreak.scheduler;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Attempts {
   private final State state;
   private final Map<Long, Attempt> byId = new LinkedHashMap<>();
-  private int recalls;
+  private final Set<Attempt> blocked = new LinkedHashSet<>();
+ private int recalls;
 
   Attempts(State state) {
     this.state = state;
@@ -31,7 +35,9 @@ final class Attempts {
     return byId.values();
   }
 
-  /** How many have been asked back for their splits to be placed again, and have yet to answer. */
+  Set<Attempt> blocked() { return blocked; }
+
+ /** How many have been asked back for their splits to be placed again, and have yet to answer. */
   int recalls() {
     return recalls;
   }
@@ -106,9 +112,7 @@ final class Attempts {
     count(attempt, 1);
   }
 
-  void setBlocked(Attempt attempt, boolean blocked) {
-    count(attempt, -1);
-    attempt.blocked = blocked;
+  void setBlocked(Attempt attempt, boolean waits) { count(attempt, -1); attempt.blocked = waits;
     attempt.sinceMicros = state.now;
     count(attempt, 1);
   }
@@ -167,6 +171,7 @@ final class Attempts {
 
   private void count(Attempt attempt, int change) {
     Worker worker = attempt.worker;
+    if (attempt.blocked && change > 0) { blocked.add(attempt); } else if (attempt.blocked) { blocked.remove(attempt); }
     if (attempt.started) {
       worker.running += change;
       attempt.stage.running += change;

@@ -17,6 +17,11 @@ import java.util.stream.Stream;
 public final class Scheduler {
   private static final long TICK_MICROS = 100 * Micros.MILLI;
 
+  /** Looking at every task is the costliest part of a tick, so a large pool does it less often. */
+  private static final long REVIEW_MICROS_PER_TASK = 500;
+
+  private static final long MAX_REVIEW_MICROS = 2 * Micros.SECOND;
+
   private final State state;
   private final Runs runs;
   private final Attempts attempts;
@@ -37,6 +42,7 @@ public final class Scheduler {
   private final Sessions sessions;
   private final Views views;
   private long nextTick;
+ private long nextReview;
 
   /**
    * @param term the leader's, which workers use to turn away those before it
@@ -61,7 +67,7 @@ public final class Scheduler {
     draining = new Draining(state, attempts, copies);
     sessions = new Sessions(state, term, runs, attempts, accounts, blame, protection);
     views = new Views(state, accounts, adoption);
-    nextTick = nowMicros;
+    nextTick = nowMicros; nextReview = nowMicros;
   }
 
   /**
@@ -273,16 +279,16 @@ public final class Scheduler {
     }
     bench.releaseDue();
     blame.judgeDue();
-    stragglers.duplicateLate();
- stealing.recallOvertaken();
- Preemption.makeRoomForDeadlines(state, attempts);
+    
     copies.forgetUnanswerable();
     draining.advance();
     summaries.forgetDroppedRounds();
-    for (Attempt attempt : attempts.all()) {
-      if (attempt.blocked) {
-        state.jobs.touch(attempt.job());
-      }
+    attempts.blocked().forEach(attempt -> state.jobs.touch(attempt.job()));
+    if (state.now >= nextReview) {
+      nextReview = state.now + Math.min(MAX_REVIEW_MICROS, attempts.all().size() * REVIEW_MICROS_PER_TASK);
+      stragglers.duplicateLate();
+      stealing.recallOvertaken();
+      Preemption.makeRoomForDeadlines(state, attempts);
     }
   }
 
