@@ -51,7 +51,7 @@ public final class BlockDecoder {
     words = packing.roomIn(words);
     for (int word = 0; word < packing.words(); word++) {
       int width = BlockFormat.bytesOf(packing, word);
-      loadWords(bytes, at, width, rows, words[word]);
+      loadWords(bytes, at, width, rows, words[word], 0);
       at += width * rows;
     }
     Column[] columns = new Column[forms.length];
@@ -68,9 +68,10 @@ public final class BlockDecoder {
   }
 
   /** Loads cells as words. Their upper bytes are those of the next cell, which no field reads. */
-  static void loadWords(byte[] source, int start, int width, int count, long[] words) {
+  static void loadWords(
+      byte[] source, int start, int width, int count, long[] words, int firstRow) {
     for (int row = 0; width > 0 && row < count; row++) {
-      words[row] = Bytes.getLong(source, start + row * width);
+      words[firstRow + row] = Bytes.getLong(source, start + row * width);
     }
   }
 

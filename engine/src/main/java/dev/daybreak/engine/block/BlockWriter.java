@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class BlockWriter implements AutoCloseable {
   private static final int MIN_BLOCK_ROWS = 8;
-  private static final int FIRST_ROWS_IN_ALL = 1 << 13;
+  private static final int FIRST_ROWS_IN_ALL = 1 << 15;
   private static final int GROWTH = 8;
 
   /** Blocks are as long as this many waiting rows allow, but no shorter than the next figure. */
@@ -36,6 +36,7 @@ public final class BlockWriter implements AutoCloseable {
   private final int buckets;
   private final BlockSink sink;
   private final Reservation memory;
+  private final long keptBytes;
   private final int[] stringColumns;
   private final WaitingStrings[] strings;
   private final Unpacker[] codeReaders;
@@ -54,6 +55,7 @@ public final class BlockWriter implements AutoCloseable {
     this.buckets = buckets;
     this.sink = sink;
     memory = task.newReservation();
+    keptBytes = Math.min(task.pool().slotGuaranteeBytes(), 16 << 20);
     stringColumns = IntStream.range(0, types.size()).filter(i -> types.get(i).bytes()).toArray();
     strings = new WaitingStrings[stringColumns.length];
     codeReaders = new Unpacker[stringColumns.length];
@@ -63,7 +65,7 @@ public final class BlockWriter implements AutoCloseable {
     chooser = new PackingChooser(types.size(), buckets);
     maxBlockRows = Math.clamp(WANTED_ROWS_IN_ALL / buckets, WANTED_BLOCK_ROWS, Batch.MAX_ROWS);
     int blockRows = Math.clamp(FIRST_ROWS_IN_ALL / buckets, MIN_BLOCK_ROWS, maxBlockRows);
-    waiting = new WaitingRows(Packing.exact(chooser.overall), buckets, blockRows, null);
+    waiting = new WaitingRows(Packing.exact(chooser.overall), buckets, blockRows);
   }
 
   /** Adds each row to the bucket that {@code bucketOfRow} gives for it. */
@@ -73,8 +75,10 @@ public final class BlockWriter implements AutoCloseable {
     loadFields(batch);
     Packing packing = chooser.choose(fields, rows);
     if (packing != waiting.packing) {
-      flush();
-      waiting = new WaitingRows(packing, buckets, waiting.blockRows, waiting);
+      if (chooser.narrowed()) {
+        flush();
+      }
+      waiting = waiting.repacked(packing, types.size());
       describeShape();
     }
     rowsWritten += rows;
@@ -92,7 +96,7 @@ public final class BlockWriter implements AutoCloseable {
       from = to;
     }
     flushLongText(bucketOfRow, rows);
-    if (!memory.tryResize(retainedBytes())) {
+    if (!tryHold(retainedBytes())) {
       shrink();
     }
   }
@@ -165,7 +169,7 @@ public final class BlockWriter implements AutoCloseable {
     for (WaitingStrings column : strings) {
       if (column.needsCodesOf(rows)) {
         wordsOfBlock = waiting.packing.roomIn(wordsOfBlock);
-        waiting.load(bucket, wordsOfBlock);
+        waiting.load(bucket, wordsOfBlock, 0);
         break;
       }
     }
@@ -200,12 +204,26 @@ public final class BlockWriter implements AutoCloseable {
     int blockRows = waiting.blockRows;
     if (blockRows < maxBlockRows && 2 * rowsWritten >= (long) buckets * blockRows) {
       int longer = Math.min(maxBlockRows, blockRows * GROWTH);
-      while (longer > blockRows && !memory.tryResize(retainedBytes() / blockRows * longer)) {
+      while (longer > blockRows && !tryHold(retainedBytes() / blockRows * longer)) {
         longer /= 2;
         maxBlockRows = Math.max(blockRows, longer);
       }
       waiting = longer > blockRows ? waiting.lengthened(longer) : waiting;
     }
+  }
+
+  /**
+   * Short blocks cost memory too, in the index of every copy of the run, so some is kept
+   * regardless.
+   */
+  private boolean tryHold(long bytes) {
+    if (memory.tryResize(bytes)) {
+      return true;
+    }
+    if (bytes <= keptBytes) {
+      memory.resize(bytes);
+    }
+    return bytes <= keptBytes;
   }
 
   private void shrink() {
@@ -214,7 +232,7 @@ public final class BlockWriter implements AutoCloseable {
       column.trim();
     }
     maxBlockRows = Math.max(MIN_BLOCK_ROWS, waiting.blockRows / 2);
-    waiting = new WaitingRows(waiting.packing, buckets, maxBlockRows, null);
+    waiting = new WaitingRows(waiting.packing, buckets, maxBlockRows);
     memory.resize(retainedBytes());
   }
 

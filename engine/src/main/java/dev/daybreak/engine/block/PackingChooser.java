@@ -7,8 +7,9 @@ import dev.daybreak.engine.pack.Packing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses how a stream's rows are packed. Each change cuts every bucket's block short, so it widens
- * only when it must, and narrows only for a clear gain, ever more rarely.
+ * Chooses how a stream's rows are packed. Widening repacks the waiting rows, so it is done only
+ * when it must be. Narrowing cuts every bucket's block short, so it is done only for a clear gain,
+ * ever more rarely.
  */
 final class PackingChooser {
   private static final double WORTH_NARROWING = 0.87;
@@ -22,17 +23,24 @@ final class PackingChooser {
   private @Nullable Packing packing;
   private long epochRows;
   private long rowsInEpoch;
+  private boolean narrowed;
 
   PackingChooser(int columns, int buckets) {
     overall = new FieldRanges(columns);
     ofBatch = new FieldRanges(columns);
     sinceNarrowed = new FieldRanges(columns);
     ofEpoch = new FieldRanges(columns);
-    epochRows = Math.max(4 * Batch.MAX_ROWS, 32L * buckets);
+    epochRows = Math.max(4 * Batch.MAX_ROWS, 128L * buckets);
+  }
+
+  /** Whether the last choice may not cover the earlier rows, as any other does. */
+  boolean narrowed() {
+    return narrowed;
   }
 
   /** A packing that covers the next batch: usually the same object as before. */
   Packing choose(Fields fields, int rows) {
+    narrowed = false;
     ofBatch.clear();
     ofBatch.include(fields, rows);
     overall.include(ofBatch);
@@ -48,6 +56,7 @@ final class PackingChooser {
       Packing narrower = Packing.exact(ofEpoch);
       if (BlockFormat.rowBytes(narrower) < WORTH_NARROWING * BlockFormat.rowBytes(packing)) {
         packing = narrower;
+        narrowed = true;
         sinceNarrowed.clear();
         sinceNarrowed.include(ofEpoch);
         epochRows *= 2;

@@ -2,8 +2,10 @@ package dev.daybreak.engine.block;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.pack.Fields;
 import dev.daybreak.engine.pack.Packing;
-import org.jspecify.annotations.Nullable;
+import dev.daybreak.engine.pack.Unpacker;
+import java.util.Arrays;
 
 /**
  * Packed rows that wait to become blocks. Each word has an array, in which each bucket owns a
@@ -22,8 +24,7 @@ final class WaitingRows {
   private final int[] fills;
   private final int[] cellOfRow = new int[Batch.MAX_ROWS];
 
-  /** {@code old} is the empty forerunner, whose arrays are reused where they are large enough. */
-  WaitingRows(Packing packing, int buckets, int blockRows, @Nullable WaitingRows old) {
+  WaitingRows(Packing packing, int buckets, int blockRows) {
     this.packing = packing;
     this.blockRows = blockRows;
     this.stride = blockRows + SPARE_CELLS;
@@ -32,15 +33,13 @@ final class WaitingRows {
     this.cells = new byte[packing.words()][];
     for (int word = 0; word < cells.length; word++) {
       cellBytes[word] = BlockFormat.bytesOf(packing, word);
-      int bytes = buckets * stride * cellBytes[word];
-      boolean reused = old != null && word < old.cells.length && old.cells[word].length >= bytes;
-      cells[word] = old != null && reused ? old.cells[word] : new byte[bytes];
+      cells[word] = new byte[buckets * stride * cellBytes[word]];
     }
   }
 
   /** The same rows, with room for longer blocks. */
   WaitingRows lengthened(int newBlockRows) {
-    WaitingRows longer = new WaitingRows(packing, fills.length, newBlockRows, null);
+    WaitingRows longer = new WaitingRows(packing, fills.length, newBlockRows);
     for (int bucket = 0; bucket < fills.length; bucket++) {
       longer.fills[bucket] = fills[bucket];
       for (int word = 0; word < cells.length; word++) {
@@ -53,6 +52,36 @@ final class WaitingRows {
       }
     }
     return longer;
+  }
+
+  /** The same rows in another packing, which must cover them. */
+  WaitingRows repacked(Packing other, int columns) {
+    WaitingRows moved = new WaitingRows(other, fills.length, blockRows);
+    Unpacker[] unpackers = new Unpacker[columns];
+    Arrays.setAll(unpackers, Unpacker::new);
+    Fields fields = new Fields(columns);
+    long[][] words = {};
+    int[] buckets = new int[Batch.MAX_ROWS];
+    for (int bucket = 0; bucket < fills.length; ) {
+      int rows = 0;
+      for (; bucket < fills.length && rows + fills[bucket] <= Batch.MAX_ROWS; bucket++) {
+        if (fills[bucket] > 0) {
+          words = other.roomIn(packing.roomIn(words));
+          load(bucket, words, rows);
+          Arrays.fill(buckets, rows, rows + fills[bucket], bucket);
+          rows += fills[bucket];
+        }
+      }
+      if (rows > 0) {
+        for (int column = 0; column < columns; column++) {
+          fields.setNumbers(column, unpackers[column].numbers(packing, words, rows), rows);
+        }
+        other.pack(fields, rows, words);
+        // No bucket is full, so one call adds them all.
+        moved.add(words, buckets, 0, rows);
+      }
+    }
+    return moved;
   }
 
   int rows(int bucket) {
@@ -78,11 +107,11 @@ final class WaitingRows {
     return to;
   }
 
-  /** Reads back the words of a bucket's rows. */
-  void load(int bucket, long[][] words) {
+  /** Reads back the words of a bucket's rows, as the rows from {@code firstRow} on. */
+  void load(int bucket, long[][] words, int firstRow) {
     for (int word = 0; word < cells.length; word++) {
       BlockDecoder.loadWords(
-          cells[word], start(bucket, word), cellBytes[word], fills[bucket], words[word]);
+          cells[word], start(bucket, word), cellBytes[word], fills[bucket], words[word], firstRow);
     }
   }
 

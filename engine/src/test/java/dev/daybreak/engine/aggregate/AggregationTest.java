@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +47,7 @@ class AggregationTest {
     final List<Symbol> keys;
     final List<Symbol> layout;
     final AggregateCall call;
-    final List<List<Object>> rows;
+    List<List<Object>> rows;
 
     Case(long seed, AggregateFunction function, int rowCount, int keyCount, int distinctKeys) {
       data = new RandomRows(seed);
@@ -83,7 +84,7 @@ class AggregationTest {
           };
       call = AggregateCall.of(data.symbol(result), function, data.symbols(args), false);
       layout = Nodes.concat(keys, call.args());
-      rows = data.rows(rowCount, columns);
+      rows = new ArrayList<>(data.rows(rowCount, columns));
     }
 
     List<List<Object>> expected() {
@@ -186,6 +187,50 @@ class AggregationTest {
               RandomRows.valueAt(results, row, test.call.output().type()));
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COUNT", "SUM", "MIN", "STRING_AGG"})
+  void groupsThatOutgrowTheCacheAreDeferredAndStillCombined(AggregateFunction function) {
+    Case test = new Case(7, function, 150_000, 2, 400);
+    List<Supplier<Object>> keys =
+        test.keys.stream().map(key -> test.data.values(key.type(), 60_000)).toList();
+    List<List<Object>> distinct = test.data.rows(60_000, keys);
+    test.rows.replaceAll(
+        row ->
+            Stream.concat(
+                    distinct.get(test.data.random.nextInt(distinct.size())).stream(),
+                    row.stream().skip(2))
+                .toList());
+    TaskContext task = new MemoryPool(1 << 29, 1).openTask(folder);
+    List<Type> types = Nodes.concat(Columns.types(test.keys), List.of(test.call.stateType()));
+
+    test.check(task);
+    assertEquals(
+        test.expected().size(),
+        RandomRows.collect(types, test.open(task, AggregateCall.Step.VALUES_TO_STATE)).size());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTasksNextBucketReusesTheTableAndSeesNothingOfTheLast(AggregateFunction function) {
+    for (int seed = 0; seed < 6; seed++) {
+      Case test =
+          new Case(100L * function.name().hashCode() + seed, function, 9000, seed % 3, 4000);
+      var node =
+          new Node.Aggregate(RandomRows.leaf(test.layout), test.keys, List.of(test.call), false);
+      TaskContext task = new MemoryPool(1 << 29, 1).openTask(folder);
+      List<List<Object>> all = test.rows;
+      for (int[] range : new int[][] {{0, 40}, {20, 8000}, {0, 0}, {7900, 9000}}) {
+        test.rows = all.subList(range[0], range[1]);
+        BatchStream output =
+            Aggregation.open(node, test.data.stream(Columns.types(test.layout), test.rows), task);
+        RandomRows.assertSameRows(
+            test.expected(), RandomRows.collect(Columns.types(node.outputs()), output));
+      }
+      task.close();
+      assertEquals(0, task.reservedBytes());
     }
   }
 
