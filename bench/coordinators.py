@@ -223,6 +223,9 @@ def measure(cluster: Cluster, jobs: int, rounds: int) -> None:
     times = [cluster.one_job() for _ in range(200)]
     print(f"one job at a time: median {statistics.median(times) * 1000:.1f} ms")
     print(f"burst of {jobs}: {burst(cluster, jobs):.0f} jobs/s", flush=True)
+    began = time.monotonic()
+    listed = len(cluster.call("GET", "/v1/jobs?limit=10000")["jobs"])
+    print(f"listing {listed} jobs: {(time.monotonic() - began) * 1000:.0f} ms")
     cluster.timeout_s = 1
     faults: dict[str, Callable[[], None]] = {
         "leader killed": lambda: restart(cluster, slice(1), wipe=False, down_s=4),

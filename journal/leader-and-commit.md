@@ -1,0 +1,57 @@
+# The leader acts on its log, and keeps the log off a job's path where it can
+
+## The problem
+
+A night lasts seconds, and each job passes the log several times: at submission, at each barrier, and
+three or four times to commit. Each of those moments is also a place to crash.
+
+## One path for live changes and recovery
+
+A job's driver has no notion of recovery. After any event it looks at the logged state and does what
+that calls for, so a new leader is just a leader whose log is not empty. Even a job that was planned a
+millisecond ago is loaded from its logged bytes. The test for the commit stops a leader after 0, 1,
+2, … effects, and for each count kills it, loses all that was not witnessed, or lets its unfinished
+store calls run later. It passed on its first run, as did 15,000 simulator seeds but for one leak: a
+paused leader can open an upload after its successor has cleaned up. The host now aborts any upload
+that it opened and could not log.
+
+The scheduler deletes runs that it has no stage for, so a new leader holds back everything that
+workers say until all plans are loaded: 0.15 to 0.2 s with 12 and 50 jobs.
+
+## What was taken off the path
+
+| Choice | Instead of | Why |
+|---|---|---|
+| The upload is opened when a job starts | When its layout is known | Saves a store call and a log write at the end, and an output that cannot be written fails the job before its work |
+| Work starts once Raft has committed | Once the witness has it | Only clients and the publishing call need the witness |
+| Success is reported once Raft has committed | Once the witness has it | If the record is lost, the next leader finds the object and logs success again. Failures and cancellations do wait |
+| One batch is in flight, and all that comes up meanwhile is the next | Pipelined appends | Ratis does not keep the order of requests that are submitted in-process. A burst of 5,201 jobs, at least seven records each, took about 1,590 entries |
+| Ratis does not log its commit index | Its default | That is a second sync for each entry |
+| Plans are opaque bytes in the log; over 64 KiB they go to the store | Parsed records | Followers do no planning work. A job over 300,000 files left 1.3 KB in the log and 1 MB in the store, and was acknowledged in 4.7 s |
+
+None of the alternatives was built, so these are reasons, not measured gains.
+
+## Measured
+
+With the leader killed twice during the full night (8 workers of 2 slots, local files, a machine at
+load 70), every worker had registered with the next leader 1.65 and 1.10 s after the kill, and all 80
+answers were right. The report showed no recomputed time, but that proves little: a new leader cannot
+tell a first run from a repeat. `CommitTest` counts the tasks at the worker instead.
+
+On small data at 20 jobs a second the leader used about two cores. The largest single part was the
+JIT compiler, with a quarter; the loop itself took 1.4 of 33 CPU-seconds. Nothing was worth tuning.
+
+## Wrong guesses
+
+- Setting Ratis's minimum wait between appends to zero looked like a free millisecond. The call ids in
+  its log then rose by 128,000 in 14 s towards a follower that was restarting, which looks like a
+  spin. The default is back.
+- Snapshots were first written on Ratis's applying thread, which would stop all commits for as long as
+  a month of history takes to encode. They are written aside, and Ratis is told on a later call.
+- A profile lived in the leader's memory until the job ended, so a failover blanked the early stages.
+  Each step now carries the figures of the stages that led to it.
+
+## Election timeouts
+
+500 to 1,000 ms, as the prototypes advised. Shorter ones would save about half a second of a
+failover, but a spurious election costs a whole one. None was seen in the runs above, at loads of 50 to 85.
