@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import dev.daybreak.plan.JobException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
@@ -29,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class SqlCasesTest {
   private static final Pattern DIRECTIVE = Pattern.compile("(?m)^-- (names|fails|same as) ?(.*)$");
+  private static final Pattern EXAMPLE =
+      Pattern.compile("(?s)```sql\\n(.*?)\\n```\\s*```(csv|text)\\n(.*?)\\n```");
   private static Warehouse warehouse;
 
   @BeforeAll
@@ -61,6 +66,30 @@ class SqlCasesTest {
       }
     }
     return tests;
+  }
+
+  /** Each query of the manual is followed by its output as CSV, or by its error. */
+  @TestFactory
+  Stream<DynamicTest> examplesOfTheManual(@TempDir Path outputs) throws IOException {
+    List<MatchResult> examples =
+        EXAMPLE.matcher(Files.readString(Path.of("../docs/sql.md"))).results().toList();
+    assertThat(examples).isNotEmpty();
+    return examples.stream()
+        .map(
+            example ->
+                DynamicTest.dynamicTest(
+                    example.group(1),
+                    () -> {
+                      Path output = outputs.resolve(example.start() + ".csv");
+                      if (example.group(2).equals("csv")) {
+                        warehouse.write(example.group(1), output, Warehouse.PLAIN);
+                        assertThat(output).hasContent(example.group(3));
+                      } else {
+                        assertThatThrownBy(
+                                () -> warehouse.write(example.group(1), output, Warehouse.PLAIN))
+                            .hasMessage(example.group(3));
+                      }
+                    }));
   }
 
   private static List<String> statements(String script) {

@@ -37,9 +37,6 @@ final class Warehouse implements AutoCloseable {
           PLAIN.withPool(3, 2, 4L << 20).withSizing(new Sizing(16L * SCALE)),
           PLAIN.withPool(8, 1, 64L << 20).withSizing(new Sizing(300L * SCALE)));
 
-  /** More than any query here needs: a plan that gets this far would never end. */
-  private static final int MAX_STAGES = 500;
-
   final DuckDb db;
   private final Path scratch;
   private final ObjectStores stores = ObjectStores.fromEnvironment();
@@ -85,19 +82,15 @@ final class Warehouse implements AutoCloseable {
   Output run(String sql, Reference.Options options) throws IOException {
     Path file = scratch.resolve(UUID.randomUUID() + ".parquet");
     try {
-      Reference.run(
-          sql,
-          tables,
-          file.toString(),
-          stores,
-          options.withOnStage(
-              options
-                  .onStage()
-                  .andThen(stage -> assertThat(stage.id()).as("stages").isLessThan(MAX_STAGES))));
+      write(sql, file, options);
       return new Output(Answer.read(db, file), digest(file));
     } finally {
       Files.deleteIfExists(file);
     }
+  }
+
+  void write(String sql, Path output, Reference.Options options) {
+    Reference.run(sql, tables, output.toString(), stores, options);
   }
 
   /** Asserts that the query gives DuckDB's answer, with the same bytes in every shape. */

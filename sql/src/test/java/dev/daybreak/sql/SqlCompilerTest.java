@@ -3,6 +3,7 @@ package dev.daybreak.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
@@ -13,12 +14,18 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.scalar.Aggregates;
+import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.syntax.Limits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -179,6 +186,16 @@ class SqlCompilerTest {
     assertThat(Nodes.find(compile(with + "SELECT 1 FROM q").root(), Node.Shared.class)).isEmpty();
     assertThat(Nodes.find(compile(with + "SELECT 1 FROM q a, q b").root(), Node.Shared.class))
         .hasSize(2);
+  }
+
+  @Test
+  void theManualListsEveryFunction() throws IOException {
+    String manual = Files.readString(Path.of("../docs/sql.md"));
+    assertThat(Sets.union(Functions.names(), Aggregates.names()))
+        .filteredOn(name -> name.matches("[a-z0-9_]+"))
+        .filteredOn(
+            name -> !Pattern.compile("(?i)`[^`]*\\b" + name + "\\b[^`]*`").matcher(manual).find())
+        .isEmpty();
   }
 
   @Test

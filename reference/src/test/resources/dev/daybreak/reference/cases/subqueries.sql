@@ -27,3 +27,4 @@ WITH totals AS (SELECT k, sum(d) AS total FROM big GROUP BY k) SELECT * FROM tot
 -- A subquery's result is a plain column to the queries around it.
 SELECT id, (SELECT count(*) FROM mid c WHERE c.i < t.low) FROM (SELECT id, (SELECT min(i) FROM mid b WHERE b.k = a.k) AS low FROM few a) t;
 SELECT DISTINCT (SELECT min(i) FROM mid b WHERE b.k = a.k) AS low FROM few a ORDER BY low;
+SELECT id, (k, g) IN ((7, 1), (7, NULL)), (k, g) NOT IN (SELECT k, g FROM few) FROM mid;

@@ -30,3 +30,7 @@ SELECT * FROM (SELECT i, i, k AS i FROM few);
 SELECT `i` AS `a b` FROM few;
 SELECT DISTINCT ON (g, b) g, id, s FROM big ORDER BY g DESC, i, id;
 SELECT * FROM ((SELECT k FROM few) UNION (SELECT g FROM few) ORDER BY 1 LIMIT 3);
+-- same as SELECT s FROM mid WHERE id IN (SELECT id FROM mid WHERE b ORDER BY id DESC LIMIT 3)
+SELECT s FROM (SELECT s, b FROM mid ORDER BY id DESC) WHERE b LIMIT 3;
+-- same as SELECT s FROM mid WHERE id >= 117
+WITH latest AS (SELECT s FROM mid ORDER BY id DESC) SELECT * FROM latest LIMIT 3;

@@ -360,6 +360,7 @@ final class ExprBinder {
     if (values.size() == 1) {
       return Comparisons.in(values.getFirst(), bindAll(Invocation.items(right)));
     }
+    // DuckDB compares written rows as values, in which null equals null.
     List<Expr> matches = new ArrayList<>();
     for (SqlNode item : Invocation.items(right)) {
       List<Expr> other = row(item);
@@ -372,7 +373,11 @@ final class ExprBinder {
       matches.add(
           Exprs.connect(
               Function.AND,
-              Streams.zip(values.stream(), other.stream(), Comparisons::equal).toList()));
+              Streams.zip(
+                      values.stream(),
+                      other.stream(),
+                      (a, b) -> Comparisons.compare(Function.NOT_DISTINCT, a, b))
+                  .toList()));
     }
     return Exprs.connect(Function.OR, matches);
   }

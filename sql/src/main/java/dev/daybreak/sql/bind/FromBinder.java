@@ -74,7 +74,8 @@ final class FromBinder {
                 names.stream(),
                 visible.stream(),
                 (name, column) -> new Column(alias, name, column.value(), false))
-            .toList());
+            .toList(),
+        table.order());
   }
 
   Table bind(SqlNode from, Scope scope) {

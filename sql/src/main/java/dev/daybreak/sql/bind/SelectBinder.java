@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class SelectBinder {
   private final Context context;
   private final List<Column> from;
+  private final List<SortKey> fromOrder;
   private final Relation rows;
   private final ExprBinder exprs;
   private final SelectList outputs;
@@ -44,6 +45,7 @@ final class SelectBinder {
   SelectBinder(Context context, Table source, Scope outer) {
     this.context = context;
     this.from = source.columns();
+    this.fromOrder = source.order();
     this.rows = new Relation(context, source.node());
     this.exprs = new ExprBinder(context, outer.nested(from));
     this.outputs = new SelectList(context.text, from, exprs);
@@ -180,17 +182,23 @@ final class SelectBinder {
     }
     List<SortKey> sortKeys = rows.computeOrder(keys);
 
+    boolean limited = tail != null && (tail.offset != null || tail.fetch != null);
+    // A bare LIMIT takes the first rows of an ordered subquery, as it does in DuckDB.
+    List<SortKey> limitKeys =
+        limited && keys.isEmpty() && !distinct && !exprs.aggregation.isNeeded()
+            ? fromOrder
+            : sortKeys;
     // The output columns come first, so that a LIMIT breaks ties as the output is ordered.
     Node node =
         Nodes.select(
             rows.node(),
-            Stream.concat(visible.stream(), sortKeys.stream().map(SortKey::symbol))
+            Stream.concat(visible.stream(), limitKeys.stream().map(SortKey::symbol))
                 .distinct()
                 .toList());
-    if (tail != null && (tail.offset != null || tail.fetch != null)) {
+    if (tail != null && limited) {
       node =
           new Node.Sort(
-              node, sortKeys, rowCount(tail.offset, 0), rowCount(tail.fetch, Node.Sort.NO_LIMIT));
+              node, limitKeys, rowCount(tail.offset, 0), rowCount(tail.fetch, Node.Sort.NO_LIMIT));
     }
     List<Column> columns =
         IntStream.range(0, values.size())

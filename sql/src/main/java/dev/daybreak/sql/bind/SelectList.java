@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -118,6 +119,10 @@ final class SelectList {
       if (node instanceof SqlIdentifier name && column.name().equalsIgnoreCase(name.toString())) {
         return column.value();
       }
+    }
+    if (node instanceof SqlCharStringLiteral) {
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR, node, "A string orders nothing. A name takes double quotes.");
     }
     return byPosition(node);
   }

@@ -2,8 +2,12 @@ package dev.daybreak.sql.bind;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
+import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.syntax.Invocation;
 import java.util.List;
 import org.apache.calcite.sql.SqlWithItem;
@@ -11,7 +15,10 @@ import org.apache.calcite.sql.SqlWithItem;
 /** A query that WITH names. All its uses share its rows. */
 final class WithQuery {
   private final Context context;
+
+  /** Its node gives the columns, and then the keys of the order, under symbols of its own. */
   private final Table table;
+
   private final int id;
 
   WithQuery(Context context, SqlWithItem item, Scope scope) {
@@ -23,20 +30,31 @@ final class WithQuery {
             "",
             Invocation.items(item.columnList),
             context.text);
+    List<Expr> values =
+        Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList());
     this.table =
-        Table.of(
-            new Node.Project(query.node(), context.symbolsLike(query.values()), query.values()),
-            query.names());
+        new Table(
+            new Node.Project(query.node(), context.symbolsLike(values), values),
+            query.columns(),
+            query.order());
   }
 
   Table use() {
     Node node = table.node();
     Trees.charge(node, context);
-    return Table.of(
+    Node rows =
         Trees.freeSymbols(node).isEmpty()
             ? new Node.Shared(id, node, context.symbolsLike(node.outputs()))
-            : Trees.copy(node, context),
-        table.names());
+            : Trees.copy(node, context);
+    List<Symbol> keys = rows.outputs().subList(table.columns().size(), rows.outputs().size());
+    return new Table(
+        rows,
+        Table.of(rows, table.names()).columns(),
+        Streams.zip(
+                keys.stream(),
+                table.order().stream(),
+                (symbol, key) -> new SortKey(symbol, key.descending(), key.nullsFirst()))
+            .toList());
   }
 
   /** The tree in which a query that is used only once stands in place of its use. */

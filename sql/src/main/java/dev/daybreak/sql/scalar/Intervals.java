@@ -8,6 +8,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.Names;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -43,6 +44,10 @@ public final class Intervals {
   public static Expr parse(String text) {
     Matcher terms = MONTHS_TERM.matcher(text);
     String rest = terms.replaceAll("").strip();
+    if (Names.fold(rest).endsWith("ago") && !rest.equals(text.strip())) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED, "Subtract the interval, and leave out \"ago\".");
+    }
     Expr interval =
         rest.isEmpty() && !text.isBlank() ? ZERO : Coercion.to(Type.INTERVAL, Literal.of(rest));
     for (terms.reset(); terms.find(); ) {
