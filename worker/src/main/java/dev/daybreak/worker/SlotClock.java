@@ -1,14 +1,17 @@
 package dev.daybreak.worker;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.lang.management.ThreadMXBean;
 
 /** Measures how long a task holds its slot, and for how much of that it is blocked. */
 final class SlotClock {
   // Its second field is how long the thread has been ready to run, but kept from a core.
-  private static final Path SCHEDULER_TIMES = Path.of("/proc/thread-self/schedstat");
+  private static final String SCHEDULER_TIMES = "/proc/thread-self/schedstat";
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final long startNanos = System.nanoTime();
   private final long startBusyNanos = busyNanos();
@@ -23,12 +26,13 @@ final class SlotClock {
   }
 
   private static long busyNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() + readyNanos();
+    return THREADS.getCurrentThreadCpuTime() + readyNanos();
   }
 
   private static long readyNanos() {
-    try {
-      return Long.parseLong(Files.readString(SCHEDULER_TIMES).split(" ", 3)[1]);
+    try (FileInputStream times = new FileInputStream(SCHEDULER_TIMES)) {
+      byte[] line = new byte[64];
+      return Long.parseLong(new String(line, 0, times.read(line), US_ASCII).split(" ", 3)[1]);
     } catch (IOException notLinux) {
       return 0;
     }

@@ -1,5 +1,7 @@
 package dev.daybreak.worker.store;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,6 +20,12 @@ final class PagePool {
 
   PagePool(long limitBytes) {
     slabsLeft = limitBytes / (PAGE_BYTES * PAGES_PER_SLAB);
+    // A process that takes its whole heap from the system at the start takes this too.
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    boolean eager = Boolean.parseBoolean(jvm.getVMOption("AlwaysPreTouch").getValue());
+    while (eager && slabsLeft > 0) {
+      addSlab();
+    }
   }
 
   /** Adds pages to a list, unless it would then have more than what is left. */
@@ -25,16 +33,21 @@ final class PagePool {
     if (pages.size() + 2 * count > free.size() + slabsLeft * PAGES_PER_SLAB) {
       return false;
     }
-    for (; free.size() < count; slabsLeft--) {
-      ByteBuffer slab = ByteBuffer.allocateDirect(PAGE_BYTES * PAGES_PER_SLAB);
-      for (int page = 0; page < PAGES_PER_SLAB; page++) {
-        free.addLast(slab.slice(page * PAGE_BYTES, PAGE_BYTES));
-      }
+    while (free.size() < count) {
+      addSlab();
     }
     for (int page = 0; page < count; page++) {
       pages.add(free.removeFirst());
     }
     return true;
+  }
+
+  private void addSlab() {
+    slabsLeft--;
+    ByteBuffer slab = ByteBuffer.allocateDirect(PAGE_BYTES * PAGES_PER_SLAB);
+    for (int page = 0; page < PAGES_PER_SLAB; page++) {
+      free.addLast(slab.slice(page * PAGE_BYTES, PAGE_BYTES));
+    }
   }
 
   synchronized void giveBack(List<ByteBuffer> pages) {
