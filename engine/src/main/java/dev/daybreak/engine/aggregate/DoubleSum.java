@@ -3,33 +3,31 @@ package dev.daybreak.engine.aggregate;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
+import java.util.Arrays;
 
 /** SUM of floating-point values: exact, and rounded once. */
 final class DoubleSum implements Accumulator {
-  /** Covers values from 2^-64 to 2^32 times a group's first. */
-  private static final int WINDOW_DIGITS = 6;
-
-  private final ExactSums sums = new ExactSums(WINDOW_DIGITS);
-  private final ExactValue incoming = new ExactValue();
+  private final ExactSums sums = new ExactSums(false);
   private final Scratch scratch = new Scratch();
   private final StateWriter writer = new StateWriter();
   private final Gatherer gatherer = new Gatherer();
+  private boolean[] seen = {};
 
   @Override
   public void ensureCapacity(int groups) {
     sums.ensureCapacity(groups);
+    seen = seen.length < groups ? Arrays.copyOf(seen, groups) : seen;
   }
 
   @Override
   public void addValues(int[] groups, Column[] args, int count) {
     long[] bits = ((LongColumn) args[0]).values();
-    boolean[] nulls = args[0].nulls();
     for (int row = 0; row < count; row++) {
-      if (nulls == null || !nulls[row]) {
-        sums.add(groups[row], Double.longBitsToDouble(bits[row]));
-      }
+      sums.add(groups[row], Reals.value(bits[row]));
     }
+    Scratch.markSeen(seen, groups, args[0].nulls(), count);
   }
 
   @Override
@@ -37,50 +35,49 @@ final class DoubleSum implements Accumulator {
     StringColumn column = gatherer.flatten(states, count);
     for (int row = 0; row < count; row++) {
       if (!column.isNull(row)) {
-        incoming.read(column.bytes(), column.starts()[row]);
-        sums.add(groups[row], incoming);
+        sums.addWritten(groups[row], column.bytes(), column.starts()[row]);
       }
     }
+    Scratch.markSeen(seen, groups, states.nulls(), count);
   }
 
   @Override
   public void combine(int[] targets, int[] sources, int count) {
     for (int i = 0; i < count; i++) {
-      sums.add(targets[i], sums.get(sources[i]));
+      sums.combine(targets[i], sources[i]);
+      seen[targets[i]] |= seen[sources[i]];
     }
   }
 
   @Override
   public void clear(int fromGroup, int toGroup) {
     sums.clear(fromGroup, toGroup);
+    Arrays.fill(seen, fromGroup, toGroup, false);
   }
 
   @Override
   public Column states(int fromGroup, int count) {
     writer.begin(count);
-    for (int i = 0; i < count; i++) {
-      sums.get(fromGroup + i).write(writer);
+    for (int group = fromGroup; group < fromGroup + count; group++) {
+      if (seen[group]) {
+        sums.write(group, writer);
+      }
       writer.endRow();
     }
-    return writer.column(null);
+    return writer.column(scratch.unseen(seen, fromGroup, count));
   }
 
   @Override
   public Column results(int fromGroup, int count) {
     long[] values = scratch.values(count);
-    boolean[] nulls = scratch.nulls(count);
-    boolean anyNull = false;
     for (int i = 0; i < count; i++) {
-      ExactValue sum = sums.get(fromGroup + i);
-      nulls[i] = !sum.seen();
-      anyNull |= nulls[i];
-      values[i] = Double.doubleToLongBits(sum.round());
+      values[i] = Reals.bits(sums.round(fromGroup + i));
     }
-    return new LongColumn(values, anyNull ? nulls : null);
+    return new LongColumn(values, scratch.unseen(seen, fromGroup, count));
   }
 
   @Override
   public long retainedBytes() {
-    return sums.retainedBytes();
+    return sums.retainedBytes() + seen.length;
   }
 }

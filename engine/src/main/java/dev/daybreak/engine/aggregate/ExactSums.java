@@ -1,174 +1,177 @@
 package dev.daybreak.engine.aggregate;
 
+import dev.daybreak.engine.column.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Many sums of doubles, each held exactly, as a fixed-point number in base 2^32.
+ * Many sums of doubles, each held exactly.
  *
- * <p>A digit is a long, so that carries can wait. A sum keeps a short window of digits, placed
- * around its first value. The few sums that get a value outside their window also get a full set.
+ * <p>A sum is two or three doubles, its terms. The rounding error of adding to one term is itself a
+ * double, which is added to the next. What the last term cannot hold, and whatever overflows, goes
+ * to an {@link ExactValue}, which few sums ever need. How a sum is spread over these depends on the
+ * order of its values, but what they add up to does not.
  */
 final class ExactSums {
-  /**
-   * Digit 2 starts at the least double, 2^-1074. The last ones take the carries of the greatest.
-   */
-  static final int DIGITS = 74;
+  private static final int HAS_REST = 4;
 
-  static final int LEAST_EXPONENT = -1074 - 2 * Integer.SIZE;
-
-  static final int SEEN = 1;
-  static final int POSITIVE_INFINITY = 2;
-  static final int NEGATIVE_INFINITY = 4;
-
-  /** NaN is what the two infinities add up to. */
-  static final int NOT_FINITE = POSITIVE_INFINITY | NEGATIVE_INFINITY;
-
-  private static final long DIGIT_MASK = 0xFFFFFFFFL;
-
-  /** Each addition changes a digit by less than 2^32, so this many cannot overflow it. */
-  private static final int ADDITIONS_BETWEEN_CARRIES = 1 << 30;
-
-  private final int window;
+  private final int termsPerSum;
   private final ExactValue loaded = new ExactValue();
+  private double[] terms = {};
+  private @Nullable ExactValue[] rests = new ExactValue[0];
+  private int restCount;
 
-  // Each sum is a header and then its window. A header is (first digit + 1) << 8 | flags.
-  private long[] cells = {};
-  private long[] @Nullable [] outliers = new long[0][];
-  private int outlierCount;
-  private int additions;
-
-  ExactSums(int window) {
-    this.window = window;
+  /** Products have twice the bits of their factors, so sums of them have a third term. */
+  ExactSums(boolean ofProducts) {
+    termsPerSum = ofProducts ? 3 : 2;
   }
 
   void ensureCapacity(int sums) {
-    if (cells.length < sums * (window + 1L)) {
-      cells = Arrays.copyOf(cells, Math.multiplyExact(sums, window + 1));
+    if (terms.length < (long) sums * termsPerSum) {
+      terms = Arrays.copyOf(terms, Math.multiplyExact(sums, termsPerSum));
     }
   }
 
   long retainedBytes() {
-    return 8L * cells.length + 8L * outliers.length + 8L * DIGITS * outlierCount;
+    return 8L * terms.length + 8L * rests.length + (long) ExactValue.BYTES * restCount;
   }
 
   void add(int sum, double value) {
-    long bits = Double.doubleToRawLongBits(value);
-    int header = sum * (window + 1);
-    int exponent = (int) (bits >>> 52) & 0x7FF;
-    if (exponent == 0x7FF || value == 0) {
-      cells[header] |= flagsOf(value);
-      return;
+    int at = sum * termsPerSum;
+    double first = terms[at] + value;
+    double carried = error(terms[at], value, first);
+    double second = terms[at + 1] + carried;
+    double lost = error(terms[at + 1], carried, second);
+    if (lost == 0 || keptInRest(sum, lost, 0, value, 0)) {
+      terms[at] = first;
+      terms[at + 1] = second;
     }
-    long mantissa = (bits & ((1L << 52) - 1)) | (exponent == 0 ? 0 : 1L << 52);
-    int position = Math.max(exponent, 1) - 1;
-    int digit = (position >>> 5) + 2;
-    int shift = position & 31;
-    long sign = bits >> 63;
-    long first = (((mantissa << shift) & DIGIT_MASK) ^ sign) - sign;
-    long second = (((mantissa >>> (32 - shift)) & DIGIT_MASK) ^ sign) - sign;
-    long third = ((mantissa >>> 1 >>> (63 - shift)) ^ sign) - sign;
-    int offset = digit - firstDigit(header, digit);
-    if (offset >= 0 && offset <= window - 3) {
-      cells[header + 1 + offset] += first;
-      cells[header + 2 + offset] += second;
-      cells[header + 3 + offset] += third;
-    } else {
-      addDigit(sum, digit, first);
-      addDigit(sum, digit + 1, second);
-      addDigit(sum, digit + 2, third);
-    }
-    countAddition();
   }
 
-  void add(int sum, ExactValue value) {
-    cells[sum * (window + 1)] |= value.flags;
-    if (value.from < value.to) {
-      // Placed by the top digits, as if they were one double's.
-      firstDigit(sum * (window + 1), Math.max(value.from, value.to - 3));
+  /** Exact unless the product is so small that its rounding error is not a double. */
+  void addProduct(int sum, double x, double y) {
+    double product = x * y;
+    addPair(sum, product, Math.fma(x, y, -product));
+  }
+
+  private void addPair(int sum, double large, double small) {
+    int at = sum * termsPerSum;
+    double first = terms[at] + large;
+    double carried = error(terms[at], large, first);
+    double second = terms[at + 1] + carried;
+    double fromCarried = error(terms[at + 1], carried, second);
+    double finalSecond = second + small;
+    double fromSmall = error(second, small, finalSecond);
+    double third = terms[at + 2] + fromCarried;
+    double lost = error(terms[at + 2], fromCarried, third);
+    double finalThird = third + fromSmall;
+    double alsoLost = error(third, fromSmall, finalThird);
+    if ((lost == 0 && alsoLost == 0) || keptInRest(sum, lost, alsoLost, large, small)) {
+      terms[at] = first;
+      terms[at + 1] = finalSecond;
+      terms[at + 2] = finalThird;
     }
-    for (int digit = value.from; digit < value.to; digit++) {
-      addDigit(sum, digit, value.digits[digit]);
+  }
+
+  /** What {@code sum}, the rounded {@code a + b}, lacks. It is not finite after any overflow. */
+  private static double error(double a, double b, double sum) {
+    double partOfB = sum - a;
+    return (a - (sum - partOfB)) + (b - partOfB);
+  }
+
+  /** Keeps what the new terms lost and returns true, or if they overflowed, keeps the addends. */
+  private boolean keptInRest(int sum, double lost, double alsoLost, double large, double small) {
+    boolean finite = Double.isFinite(lost) && Double.isFinite(alsoLost);
+    rest(sum).add(finite ? lost : large);
+    rest(sum).add(finite ? alsoLost : small);
+    return finite;
+  }
+
+  void combine(int target, int source) {
+    for (int term = 0; term < termsPerSum; term++) {
+      addTerm(target, term, terms[source * termsPerSum + term]);
     }
-    countAddition();
+    ExactValue rest = restIfAny(source);
+    if (rest != null) {
+      rest(target).add(rest);
+    }
+  }
+
+  private void addTerm(int sum, int term, double value) {
+    if (termsPerSum == 2) {
+      add(sum, value);
+    } else {
+      addPair(sum, term == 0 ? value : 0, term == 0 ? 0 : value);
+    }
+  }
+
+  /**
+   * Writes a byte that says what follows, the terms up to the last that is not zero, and the rest.
+   */
+  void write(int sum, StateWriter writer) {
+    int count = termsPerSum;
+    while (count > 0 && terms[sum * termsPerSum + count - 1] == 0) {
+      count--;
+    }
+    ExactValue rest = restIfAny(sum);
+    writer.put(count | (rest == null ? 0 : HAS_REST), 1);
+    for (int term = 0; term < count; term++) {
+      writer.put(Double.doubleToRawLongBits(terms[sum * termsPerSum + term]), Long.BYTES);
+    }
+    if (rest != null) {
+      rest.write(writer);
+    }
+  }
+
+  /** Adds what {@link #write} wrote, and returns where that ends. */
+  int addWritten(int sum, byte[] bytes, int start) {
+    int at = start + 1;
+    for (int term = 0; term < (bytes[start] & ~HAS_REST); term++, at += Long.BYTES) {
+      addTerm(sum, term, Double.longBitsToDouble(Bytes.getLong(bytes, at)));
+    }
+    return (bytes[start] & HAS_REST) == 0 ? at : rest(sum).addWritten(bytes, at);
+  }
+
+  /** The nearest double. */
+  double round(int sum) {
+    return termsPerSum == 2 && restIfAny(sum) == null
+        ? terms[2 * sum] + terms[2 * sum + 1]
+        : get(sum).round();
   }
 
   /** A sum, in an object that the next call reuses. */
   ExactValue get(int sum) {
-    return load(sum, loaded);
+    loaded.clear();
+    for (int term = 0; term < termsPerSum; term++) {
+      loaded.add(terms[sum * termsPerSum + term]);
+    }
+    ExactValue rest = restIfAny(sum);
+    if (rest != null) {
+      loaded.add(rest);
+    }
+    return loaded;
   }
 
   void clear(int from, int to) {
-    Arrays.fill(cells, from * (window + 1), to * (window + 1), 0);
-    for (int sum = from; sum < Math.min(to, outliers.length); sum++) {
-      outlierCount -= outliers[sum] == null ? 0 : 1;
-      outliers[sum] = null;
+    Arrays.fill(terms, from * termsPerSum, to * termsPerSum, 0);
+    for (int sum = from; restCount > 0 && sum < Math.min(to, rests.length); sum++) {
+      restCount -= rests[sum] == null ? 0 : 1;
+      rests[sum] = null;
     }
   }
 
-  private ExactValue load(int sum, ExactValue value) {
-    int header = sum * (window + 1);
-    int first = (int) (cells[header] >>> 8) - 1;
-    long[] full = sum < outliers.length ? outliers[sum] : null;
-    value.reset((int) cells[header] & 0xFF);
-    if (first >= 0) {
-      value.include(cells, header + 1, first, window);
-    }
-    if (full != null) {
-      value.include(full, 0, 0, DIGITS);
-    }
-    value.carry();
-    return value;
+  private @Nullable ExactValue restIfAny(int sum) {
+    return sum < rests.length ? rests[sum] : null;
   }
 
-  /** The first digit of a sum's window, which is placed around {@code digit} if there is none. */
-  private int firstDigit(int header, int digit) {
-    if (cells[header] >>> 8 == 0) {
-      cells[header] |= (Math.clamp(digit - (window - 4L), 0, DIGITS - window) + 1L) << 8 | SEEN;
+  private ExactValue rest(int sum) {
+    ExactValue rest = restIfAny(sum);
+    if (rest == null) {
+      rests = sum < rests.length ? rests : Arrays.copyOf(rests, terms.length / termsPerSum);
+      rest = new ExactValue();
+      rests[sum] = rest;
+      restCount++;
     }
-    return (int) (cells[header] >>> 8) - 1;
-  }
-
-  private void addDigit(int sum, int digit, long amount) {
-    int header = sum * (window + 1);
-    int offset = digit - firstDigit(header, digit);
-    if (offset >= 0 && offset < window) {
-      cells[header + 1 + offset] += amount;
-    } else if (amount != 0) {
-      if (outliers.length <= sum) {
-        outliers = Arrays.copyOf(outliers, cells.length / (window + 1));
-      }
-      long[] full = outliers[sum];
-      if (full == null) {
-        full = new long[DIGITS];
-        outliers[sum] = full;
-        outlierCount++;
-      }
-      full[digit] += amount;
-    }
-  }
-
-  private void countAddition() {
-    if (++additions >= ADDITIONS_BETWEEN_CARRIES) {
-      carryAll();
-    }
-  }
-
-  /** Brings every digit back under 2^31. */
-  void carryAll() {
-    additions = 0;
-    ExactValue value = new ExactValue();
-    for (int sum = 0; sum < cells.length / (window + 1); sum++) {
-      load(sum, value);
-      clear(sum, sum + 1);
-      add(sum, value);
-    }
-  }
-
-  private static int flagsOf(double special) {
-    if (special == 0) {
-      return SEEN;
-    }
-    return SEEN | (special > 0 ? POSITIVE_INFINITY : special < 0 ? NEGATIVE_INFINITY : NOT_FINITE);
+    return rest;
   }
 }

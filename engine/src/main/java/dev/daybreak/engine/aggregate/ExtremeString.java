@@ -16,6 +16,7 @@ final class ExtremeString implements Accumulator {
   private StringHeap heap = newHeap();
   private long compactAtBytes = MIN_HEAP_BYTES;
   private int[] picked = {};
+  private boolean backwards;
 
   // Position zero, which holds the empty string, means that the group has no value.
   private int[] positions = {};
@@ -37,11 +38,15 @@ final class ExtremeString implements Accumulator {
   @Override
   public void addStates(int[] groups, Column states, int count) {
     StringColumn column = gatherer.flatten(states, count);
-    for (int row = 0; row < count; row++) {
+    int held = heap.size();
+    // Input that rises towards the extreme is read backwards, or every row would win and be copied.
+    for (int i = 0; i < count; i++) {
+      int row = backwards ? count - 1 - i : i;
       if (!column.isNull(row)) {
         offer(groups[row], column.bytes(), column.starts()[row], column.lengths()[row]);
       }
     }
+    backwards ^= heap.size() - held > count / 2;
     compactIfDue();
   }
 

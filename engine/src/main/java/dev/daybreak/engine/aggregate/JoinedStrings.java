@@ -164,7 +164,7 @@ final class JoinedStrings implements Accumulator {
         if (keyed == null) {
           writer.put(held, positions.get(k));
         } else {
-          KeyedValues.putStringValue(held, positions.get(k), writer);
+          keyed.putStringValue(held, positions.get(k), writer);
         }
       }
       nulls[i] = positions.isEmpty();

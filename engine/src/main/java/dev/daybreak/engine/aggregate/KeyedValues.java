@@ -15,8 +15,7 @@ import dev.daybreak.plan.Type;
  * by the value. So aggregates that order by one argument can treat both as a single string.
  *
  * <p>A number is big-endian, with its sign flipped. In a string key, each zero byte is followed by
- * 255, and two zeros end it. The last four bytes say where the value starts; a string value is
- * written as a key is, so they never decide an order.
+ * 255, and two zeros end it. A string value comes last, as it is.
  */
 final class KeyedValues {
   private final Type keyType;
@@ -44,9 +43,11 @@ final class KeyedValues {
       if (!nulls[row]) {
         writer.put(keys.isNull(row) ? 1 : 0, 1);
         put(flatKeys, keyType, row, keyFlip);
-        int valueOffset = writer.rowBytes();
-        put(flatValues, valueType, row, 0);
-        writer.put(valueOffset, Integer.BYTES);
+        if (flatValues instanceof StringColumn text) {
+          writer.put(text, row);
+        } else {
+          put(flatValues, valueType, row, 0);
+        }
       }
       writer.endRow();
     }
@@ -89,18 +90,20 @@ final class KeyedValues {
   }
 
   /** Appends one row's value, which is a string. */
-  static void putStringValue(StringColumn encoded, int row, StateWriter target) {
-    byte[] bytes = encoded.bytes();
-    int end = encoded.starts()[row] + encoded.lengths()[row] - Integer.BYTES - 2;
-    for (int at = valueStart(encoded, row); at < end; at += bytes[at] == 0 ? 2 : 1) {
-      target.put(bytes[at], 1);
-    }
+  void putStringValue(StringColumn encoded, int row, StateWriter target) {
+    int start = valueStart(encoded, row);
+    target.put(encoded.bytes(), start, encoded.starts()[row] + encoded.lengths()[row] - start);
   }
 
-  private static int valueStart(StringColumn encoded, int row) {
-    int start = encoded.starts()[row];
-    int offsetAt = start + encoded.lengths()[row] - Integer.BYTES;
-    return start + (int) StateWriter.signed(encoded.bytes(), offsetAt, Integer.BYTES);
+  private int valueStart(StringColumn encoded, int row) {
+    int at = encoded.starts()[row] + 1;
+    if (!keyType.bytes()) {
+      return at + (keyType.wide() ? 2 : 1) * Long.BYTES;
+    }
+    while (encoded.bytes()[at] != (byte) keyFlip || encoded.bytes()[at + 1] != (byte) keyFlip) {
+      at++;
+    }
+    return at + 2;
   }
 
   private void put(Column column, Type type, int row, long flip) {

@@ -17,11 +17,6 @@ import java.util.Arrays;
  * NaN.
  */
 final class Moments implements Accumulator {
-  /** A product has 106 bits, so it needs two more digits than a plain sum. */
-  private static final int WINDOW_DIGITS = 8;
-
-  private static final int QUOTIENT_BITS = 60;
-
   // A group's sums, in order. A variance needs the first two, a covariance the first three.
   private static final int X = 0;
   private static final int XY = 1;
@@ -31,8 +26,7 @@ final class Moments implements Accumulator {
 
   private final int sumsPerGroup;
   private final boolean sample;
-  private final ExactSums sums = new ExactSums(WINDOW_DIGITS);
-  private final ExactValue incoming = new ExactValue();
+  private final ExactSums sums = new ExactSums(true);
   private final Scratch scratch = new Scratch();
   private final StateWriter writer = new StateWriter();
   private final Gatherer gatherer = new Gatherer();
@@ -74,21 +68,15 @@ final class Moments implements Accumulator {
       int first = sumsPerGroup * groups[row];
       counts[groups[row]]++;
       sums.add(first + X, x);
-      addProduct(first + XY, x, y);
+      sums.addProduct(first + XY, x, y);
       if (sumsPerGroup > Y) {
         sums.add(first + Y, y);
       }
       if (sumsPerGroup > YY) {
-        addProduct(first + XX, x, x);
-        addProduct(first + YY, y, y);
+        sums.addProduct(first + XX, x, x);
+        sums.addProduct(first + YY, y, y);
       }
     }
-  }
-
-  private void addProduct(int sum, double x, double y) {
-    double product = x * y;
-    sums.add(sum, product);
-    sums.add(sum, Math.fma(x, y, -product));
   }
 
   @Override
@@ -98,8 +86,7 @@ final class Moments implements Accumulator {
       if (!column.isNull(row)) {
         int at = column.starts()[row];
         for (int sum = 0; sum < sumsPerGroup; sum++) {
-          at = incoming.read(column.bytes(), at);
-          sums.add(sumsPerGroup * groups[row] + sum, incoming);
+          at = sums.addWritten(sumsPerGroup * groups[row] + sum, column.bytes(), at);
         }
         counts[groups[row]] += Bytes.getLong(column.bytes(), at);
       }
@@ -111,7 +98,7 @@ final class Moments implements Accumulator {
     for (int i = 0; i < count; i++) {
       counts[targets[i]] += counts[sources[i]];
       for (int sum = 0; sum < sumsPerGroup; sum++) {
-        sums.add(sumsPerGroup * targets[i] + sum, get(sources[i], sum));
+        sums.combine(sumsPerGroup * targets[i] + sum, sumsPerGroup * sources[i] + sum);
       }
     }
   }
@@ -127,7 +114,7 @@ final class Moments implements Accumulator {
     writer.begin(count);
     for (int group = fromGroup; group < fromGroup + count; group++) {
       for (int sum = 0; sum < sumsPerGroup; sum++) {
-        get(group, sum).write(writer);
+        sums.write(sumsPerGroup * group + sum, writer);
       }
       writer.put(counts[group], Long.BYTES);
       writer.endRow();
@@ -181,21 +168,10 @@ final class Moments implements Accumulator {
             .shiftLeft(products.exponent() - exponent)
             .subtract(productOfSums.shiftLeft(productExponent - exponent));
     double covariance =
-        quotient(numerator, n.multiply(sample ? n.subtract(BigInteger.ONE) : n), exponent);
+        ExactValue.quotient(
+            numerator, n.multiply(sample ? n.subtract(BigInteger.ONE) : n), exponent);
     // Products that underflow are rounded, and must not make a variance negative.
     return Math.abs(covariance) <= 2 * Double.MIN_VALUE ? 0 : covariance;
-  }
-
-  /** {@code numerator / divisor * 2^exponent}, rounded once. */
-  private static double quotient(BigInteger numerator, BigInteger divisor, int exponent) {
-    int shift = QUOTIENT_BITS + divisor.bitLength() - numerator.bitLength();
-    BigInteger[] divided =
-        numerator
-            .abs()
-            .shiftLeft(Math.max(shift, 0))
-            .divideAndRemainder(divisor.shiftLeft(Math.max(-shift, 0)));
-    double rounded = (double) (divided[0].longValueExact() | divided[1].signum());
-    return numerator.signum() * Math.scalb(rounded, exponent - shift);
   }
 
   private ExactValue get(int group, int sum) {

@@ -31,15 +31,13 @@ final class StateWriter {
   }
 
   void put(StringColumn source, int row) {
-    int length = source.lengths()[row];
-    bytes = Bytes.withRoom(bytes, (long) used + length);
-    Bytes.copy(source.bytes(), source.starts()[row], bytes, used, length);
-    used += length;
+    put(source.bytes(), source.starts()[row], source.lengths()[row]);
   }
 
-  /** What the current row has so far. */
-  int rowBytes() {
-    return used - starts[rows];
+  void put(byte[] source, int from, int length) {
+    bytes = Bytes.withRoom(bytes, (long) used + length);
+    Bytes.copy(source, from, bytes, used, length);
+    used += length;
   }
 
   void endRow() {

@@ -64,6 +64,14 @@ public final class StringHeap {
   /** Compares a held string with another, by unsigned bytes. */
   public int compareTo(int position, byte[] other, int from, int length) {
     int start = starts[position];
+    if (Math.min(length, lengths[position]) >= Long.BYTES) {
+      // Most comparisons end in the first word.
+      long own = Long.reverseBytes(Bytes.getLong(bytes, start));
+      long theirs = Long.reverseBytes(Bytes.getLong(other, from));
+      if (own != theirs) {
+        return Long.compareUnsigned(own, theirs);
+      }
+    }
     return Arrays.compareUnsigned(
         bytes, start, start + lengths[position], other, from, from + length);
   }

@@ -1,7 +1,6 @@
 package dev.daybreak.engine.aggregate;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -72,8 +71,16 @@ class AggregationTest {
         columns.set(keyCount + 1, () -> ", ");
       } else if (function.name().contains("VAR") || function == AggregateFunction.CORR) {
         for (int i = keyCount; i < columns.size(); i++) {
+          int spread = data.oneOf(1, 80);
+          double mean = data.oneOf(0.0, 1e9);
           columns.set(
-              i, () -> data.random.nextInt(9) == 0 ? null : 1e9 + data.random.nextGaussian());
+              i,
+              () ->
+                  data.random.nextInt(9) == 0
+                      ? null
+                      : mean
+                          + Math.scalb(
+                              data.random.nextGaussian(), data.random.nextInt(-spread, spread)));
         }
       }
       Type result =
@@ -282,8 +289,8 @@ class AggregationTest {
   }
 
   @Test
-  void carryingChangesNoSum() {
-    ExactSums sums = new ExactSums(6);
+  void aSumOfVeryUnequalValuesIsExactAtEveryStep() {
+    ExactSums sums = new ExactSums(false);
     sums.ensureCapacity(2);
     BigDecimal expected = BigDecimal.ZERO;
     Random random = new Random(3);
@@ -291,12 +298,10 @@ class AggregationTest {
       double value = Math.scalb(random.nextGaussian(), random.nextInt(-200, 200));
       sums.add(1, value);
       expected = expected.add(new BigDecimal(value));
-      if (i % 100 == 0) {
-        sums.carryAll();
-      }
-      assertEquals(expected.doubleValue(), sums.get(1).round());
+
+      assertEquals(expected.doubleValue(), sums.round(1));
     }
-    assertFalse(sums.get(0).seen());
+    assertEquals(0, sums.round(0));
   }
 
   private static Object sum(Type type, List<?> values) {
