@@ -47,10 +47,12 @@ final class Accounts {
         new SlotTime(busy - discarded - recomputed, recomputed, discarded, report.waitMicros()));
     if (duplicateCost + redoneCost < cost) {
       stage.job.diskFullSince = null;
- stage.job.diskFullUntil.values().removeIf(until -> until <= state.now);
+      stage.job.diskFullUntil.values().removeIf(until -> until <= state.now);
     }
-    if (Tier.SHORT.owns(attempt.priority)) { stage.job.team.shortMicros += report.slotMicros(); }
- stage.stats.recordTask(report.slotMicros());
+    if (Tier.SHORT.owns(attempt.priority)) {
+      stage.job.team.shortMicros += report.slotMicros();
+    }
+    stage.stats.recordTask(report.slotMicros());
     learn(attempt, cost, report.slotMicros());
   }
 
@@ -83,7 +85,7 @@ final class Accounts {
     job.slotTime = job.slotTime.plus(time);
     job.team.usedMicros += time.total();
     job.team.unbilledMicros += time.total();
- 
+
     slotTime = slotTime.plus(time);
   }
 

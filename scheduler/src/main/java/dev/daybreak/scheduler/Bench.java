@@ -1,16 +1,16 @@
 package dev.daybreak.scheduler;
 
-import java.util.Optional;
-
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * Keeps a worker that answers pings but cannot do its work out of use for a while.
  *
- * <p>Each return that fails doubles the time, so a lasting fault ends up costing nothing. One usable worker is always left, since one is enough to finish any job.
+ * <p>Each return that fails doubles the time, so a lasting fault ends up costing nothing. One
+ * usable worker is always left, since one is enough to finish any job.
  */
 final class Bench {
   private static final long FIRST_MICROS = 2 * Micros.SECOND;
@@ -26,7 +26,9 @@ final class Bench {
   }
 
   void bench(Worker worker, String reason) {
-    if (!worker.usable() || (state.pool.usable.size() == 1 && !releaseOne())) { return; }
+    if (!worker.usable() || (state.pool.usable.size() == 1 && !releaseOne())) {
+      return;
+    }
     Member member = worker.member;
     long last = FIRST_MICROS << member.benchings;
     boolean relapse = state.now - member.benchedUntil < 10 * Micros.MINUTE + last;
@@ -56,10 +58,16 @@ final class Bench {
         .filter(member -> member.benchedUntil <= state.now)
         .toList()
         .forEach(this::release);
-    if (state.pool.usable.isEmpty()) { releaseOne(); } }
+    if (state.pool.usable.isEmpty()) {
+      releaseOne();
+    }
+  }
 
   private boolean releaseOne() {
-    Optional<Member> next = benched.stream().filter(member -> member.live() != null && !member.draining).min(Comparator.comparingLong(member -> member.benchedUntil));
+    Optional<Member> next =
+        benched.stream()
+            .filter(member -> member.live() != null && !member.draining)
+            .min(Comparator.comparingLong(member -> member.benchedUntil));
     next.ifPresent(this::release);
     return next.isPresent();
   }

@@ -80,7 +80,11 @@ final class Blame {
   /** Call before the worker's attempts are removed. */
   void lost(Worker worker) {
     // A task can bring its worker down before the news that it has started gets out.
-    List<Attempt> present = worker.attempts.stream().filter(attempt -> attempt.started || (!attempt.blocked && worker.running < worker.slots)).toList();
+    List<Attempt> present =
+        worker.attempts.stream()
+            .filter(
+                attempt -> attempt.started || (!attempt.blocked && worker.running < worker.slots))
+            .toList();
     Loss loss = new Loss(worker, present, state.now + VERDICT_MICROS);
     for (Attempt attempt : present) {
       attempt.stage.suspects.presentAtCrash(attempt.range);

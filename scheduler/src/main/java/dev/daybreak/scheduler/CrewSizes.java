@@ -39,6 +39,9 @@ final class CrewSizes {
   }
 
   private static double remainingIn(Tier tier, List<Job> jobs) {
-    return jobs.stream().filter(job -> job.tier == tier).mapToDouble(job -> job.remainingMicros).sum();
+    return jobs.stream()
+        .filter(job -> job.tier == tier)
+        .mapToDouble(job -> job.remainingMicros)
+        .sum();
   }
 }

@@ -30,13 +30,13 @@ final class Deadlines {
     for (Job job : due) {
       long left = deadline(job) - now;
       // A job that has been at risk stays so to its end: late is better than much later.
- boolean known = job.tier == Tier.DEADLINE;
- if (known || (work + job.remainingMicros) / slots <= MARGIN * left) {
+      boolean known = job.tier == Tier.DEADLINE;
+      if (known || (work + job.remainingMicros) / slots <= MARGIN * left) {
         possible.add(job);
         work += job.remainingMicros;
-        
- boolean risk = known || MARGIN * Math.max(work / slots, job.spanMicros) >= left;
- count = risk ? possible.size() : count;
+
+        boolean risk = known || MARGIN * Math.max(work / slots, job.spanMicros) >= left;
+        count = risk ? possible.size() : count;
       }
     }
     return possible.subList(0, count);

@@ -18,9 +18,10 @@ final class DiskPressure {
 
   private final State state;
   private final Runs runs;
- private final Bench bench;
+  private final Bench bench;
 
-  DiskPressure(State state, Runs runs, Bench bench) { this.bench = bench;
+  DiskPressure(State state, Runs runs, Bench bench) {
+    this.bench = bench;
     this.state = state;
     this.runs = runs;
   }
@@ -40,8 +41,11 @@ final class DiskPressure {
       keepOff(worker, victim);
       return true;
     }
-    if (worker.runs.isEmpty()) { bench.bench(worker, "its disk is full, and not of runs"); }
- keepOff(worker, job); return !hopeless(job);
+    if (worker.runs.isEmpty()) {
+      bench.bench(worker, "its disk is full, and not of runs");
+    }
+    keepOff(worker, job);
+    return !hopeless(job);
   }
 
   private void keepOff(Worker worker, Job job) {
@@ -58,6 +62,7 @@ final class DiskPressure {
       job.diskFullSince = state.now;
     }
     return state.now - job.diskFullSince >= PATIENCE_MICROS
-        && state.pool.live.stream().allMatch(w -> w.member.draining || job.diskFullUntil.containsKey(w));
+        && state.pool.live.stream()
+            .allMatch(w -> w.member.draining || job.diskFullUntil.containsKey(w));
   }
 }

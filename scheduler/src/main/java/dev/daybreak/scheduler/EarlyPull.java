@@ -31,13 +31,16 @@ final class EarlyPull {
 
   static void pullIfDue(State state, StageState stage, double backlogMicros) {
     List<Worker> crew = stage.job.crew.members();
-    if ( stage.behindTheFront()
+    if (stage.behindTheFront()
         || stage.satisfied()
         || stage.earlyPulls == ROUNDS.length
         || stage.splits.coveredCount() < ROUNDS[stage.earlyPulls] * stage.splits.count()
-        || crew.size() < 2 || !worthIt(state, stage, backlogMicros)
-        || !(stage.plan.program().sink() instanceof Sink.Hash sink)) { return; }
- int buckets = sink.buckets();
+        || crew.size() < 2
+        || !worthIt(state, stage, backlogMicros)
+        || !(stage.plan.program().sink() instanceof Sink.Hash sink)) {
+      return;
+    }
+    int buckets = sink.buckets();
     if (stage.earlyPulls++ == 0) {
       stage.pulledBy = List.copyOf(crew);
     }

@@ -59,7 +59,7 @@ final class Job {
   Tier tier = Tier.ORDINARY;
   int priority = Integer.MAX_VALUE;
   double remainingMicros;
-  
+
   /** The least time in which it could end, with the pool to itself. */
   double spanMicros;
 

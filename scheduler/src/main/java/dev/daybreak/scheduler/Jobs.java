@@ -1,11 +1,10 @@
 package dev.daybreak.scheduler;
 
-import java.util.List;
-
 import dev.daybreak.protocol.StageId;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;

@@ -29,7 +29,11 @@ public record Policy(
   }
 
   /** When buckets are pulled early. */
-  public enum Pull { NEVER, WHEN_ALONE, ALWAYS }
+  public enum Pull {
+    NEVER,
+    WHEN_ALONE,
+    ALWAYS
+  }
 
   public Policy withCrewSpread(double spread) {
     return new Policy(

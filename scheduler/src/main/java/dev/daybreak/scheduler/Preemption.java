@@ -32,7 +32,10 @@ final class Preemption {
     Job job = urgent.job();
     List<Attempt> running = urgent.worker.attempts.stream().filter(other -> other.started).toList();
     long wait =
-        running.stream().mapToLong(a -> a.sinceMicros + a.expectedMicros - state.now).min().orElse(0);
+        running.stream()
+            .mapToLong(a -> a.sinceMicros + a.expectedMicros - state.now)
+            .min()
+            .orElse(0);
     if (wait <= Deadlines.slackPerBarrier(job, state.now) / 2) {
       return Optional.empty();
     }

@@ -14,7 +14,7 @@ final class RangeWidth {
   private static final long BRIEF_TASK_MICROS = 400 * Micros.MILLI;
 
   /** How short tasks are made, at most, for the sake of jobs in a hurry. */
- private static final long YIELDING_TASK_MICROS = 120 * Micros.MILLI;
+  private static final long YIELDING_TASK_MICROS = 120 * Micros.MILLI;
 
   private static final double NIGHT_FRACTION = 1.0 / 300;
 
@@ -82,8 +82,9 @@ final class RangeWidth {
         Math.min(
             state.policy.maxTaskMicros(),
             Math.max(BRIEF_TASK_MICROS, NIGHT_FRACTION * ranking.nightMicros() / pool.slots()));
-    
+
     double yielding = Math.max(YIELDING_TASK_MICROS, ranking.hurry.bearableMicros());
-    return Math.min(Math.min(atRisk, yielding), Math.max(MIN_TASK_MICROS, Math.min(evenPart, beforeIdle)));
+    return Math.min(
+        Math.min(atRisk, yielding), Math.max(MIN_TASK_MICROS, Math.min(evenPart, beforeIdle)));
   }
 }

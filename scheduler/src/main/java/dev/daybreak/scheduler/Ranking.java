@@ -78,7 +78,9 @@ final class Ranking {
     hurry.update(jobs, state.now, slots, nightMicros());
     CrewSizes.set(jobs, state.pool, state.policy.crewSpread());
 
-    jobs.sort(Comparator.<Job, Tier>comparing(job -> job.tier).thenComparingDouble(job -> job.tier.key(job)));
+    jobs.sort(
+        Comparator.<Job, Tier>comparing(job -> job.tier)
+            .thenComparingDouble(job -> job.tier.key(job)));
     state.jobs.rank(jobs);
   }
 

@@ -24,8 +24,9 @@ final class Shares {
   }
 
   /** Call once the jobs have their latest estimates. */
- void update() { jobs.teams().forEach(team -> team.remainingMicros = 0);
- jobs.all().forEach(job -> job.team.remainingMicros += job.remainingMicros);
+  void update() {
+    jobs.teams().forEach(team -> team.remainingMicros = 0);
+    jobs.all().forEach(job -> job.team.remainingMicros += job.remainingMicros);
     double used = 0;
     double weights = 0;
     for (Team team : jobs.teams()) {
@@ -37,11 +38,12 @@ final class Shares {
       double share = competing(team) ? used * team.weight / weights : 0;
       team.lagMicros = jobs.all().isEmpty() ? 0 : team.lagMicros + share - team.unbilledMicros;
       team.shortMicros = jobs.all().isEmpty() ? 0 : team.shortMicros;
- team.unbilledMicros = 0; 
+      team.unbilledMicros = 0;
       if (team.jobs == 0) {
         // Share cannot be saved up for later, but a debt stands.
-        team.lagMicros = Math.min(0, team.lagMicros); }
- judge(team);
+        team.lagMicros = Math.min(0, team.lagMicros);
+      }
+      judge(team);
     }
   }
 
@@ -64,7 +66,8 @@ final class Shares {
   /** A team that is ahead because of one long job keeps its credit; one that floods does not. */
   boolean hasCreditForShortJobs(Team team, double backlogMicros) {
     double borrowed = Math.min(-team.lagMicros, (double) team.shortMicros);
-    return team.shortMicros <= SHORT_ALLOWANCE * (usedMicros + backlogMicros) || borrowed <= SHORT_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
+    return team.shortMicros <= SHORT_ALLOWANCE * (usedMicros + backlogMicros)
+        || borrowed <= SHORT_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
   }
 
   /** A deadline may borrow for as long as the others' work that is left can repay them. */

@@ -41,7 +41,10 @@ final class Stealing {
     for (Attempt attempt : attempts.all()) {
       if (attempt.queued()
           && attempt.priority > attempt.job().priority
-          && attempt.worker.attempts.stream().anyMatch(other -> other.queued() && other.id > attempt.id && other.priority < attempt.priority)
+          && attempt.worker.attempts.stream()
+              .anyMatch(
+                  other ->
+                      other.queued() && other.id > attempt.id && other.priority < attempt.priority)
           && attempt.stage.inputsReady()) {
         attempts.recall(attempt);
       }

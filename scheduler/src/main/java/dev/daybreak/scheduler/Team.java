@@ -18,9 +18,9 @@ final class Team {
   double lagMicros;
 
   /** Whether it is far enough behind for its jobs to go first. */
- boolean owed;
+  boolean owed;
 
- /** What its live jobs are expected to need still. */
+  /** What its live jobs are expected to need still. */
   double remainingMicros;
 
   Team(String name) {

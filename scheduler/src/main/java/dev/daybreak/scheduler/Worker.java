@@ -75,7 +75,8 @@ final class Worker {
   boolean hasRoom() {
     return usable()
         && alone == 0
-        && (active < slots + ahead()
+        // More than its slots are running when some wait for the store and have lent theirs.
+        && (active < Math.max(slots, running) + ahead()
             || (active < 4 * slots && activeMicros < slots * ROUND_TRIP_MICROS));
   }
 

@@ -1,23 +1,23 @@
 package dev.daybreak.scheduler;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.daybreak.plan.ErrorCode;
 import static dev.daybreak.scheduler.Micros.HOUR;
-import java.util.HashSet;
-import java.util.List;
 import static dev.daybreak.scheduler.Micros.MILLI;
 import static dev.daybreak.scheduler.Micros.MINUTE;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.daybreak.protocol.RunId;
 import static dev.daybreak.scheduler.Micros.SECOND;
-import java.util.Set;
-import dev.daybreak.plan.stage.Stage;
-import org.junit.jupiter.api.Test;
-import dev.daybreak.protocol.ToLeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Rig.Held;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BlameTest {
   private static Rig withOneSplit(int workers) {
@@ -37,7 +37,10 @@ class BlameTest {
   }
 
   private static Held remoteProducer(Rig rig, Held consumer) {
-    return rig.finished.stream().filter(task -> !task.worker().equals(consumer.worker())).findFirst().orElseThrow();
+    return rig.finished.stream()
+        .filter(task -> !task.worker().equals(consumer.worker()))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
@@ -74,7 +77,8 @@ class BlameTest {
       rig.pass(6 * SECOND);
     }
 
-    assertThat(tries.stream().map(task -> task.order().alone())).containsExactly(false, false, true, true, true);
+    assertThat(tries.stream().map(task -> task.order().alone()))
+        .containsExactly(false, false, true, true, true);
     assertThat(rig.commands(Command.StageFailed.class))
         .singleElement()
         .satisfies(failed -> assertThat(failed.message()).contains("Split 0", "alone"));
@@ -128,7 +132,8 @@ class BlameTest {
     rig.now += HOUR;
     rig.pass(SECOND);
 
-    assertThat(rig.commands(Command.Notice.class)).noneMatch(n -> n.kind() == Command.Notice.Kind.LOST);
+    assertThat(rig.commands(Command.Notice.class))
+        .noneMatch(n -> n.kind() == Command.Notice.Kind.LOST);
   }
 
   @Test
@@ -149,7 +154,9 @@ class BlameTest {
     rig.complain(consumer, 0, producer.range(), producer.worker());
     rig.pass(SECOND);
 
-    assertThat(rig.tasks).singleElement().matches(task -> task.stage() == 1 && !task.worker().equals(consumer.worker()));
+    assertThat(rig.tasks)
+        .singleElement()
+        .matches(task -> task.stage() == 1 && !task.worker().equals(consumer.worker()));
   }
 
   /** FLINK-21788. */
@@ -168,7 +175,8 @@ class BlameTest {
   void aFullDiskEvictsTheLowestRankedJobAndNeverTheHighest() {
     Rig rig = new Rig(1, 4);
     rig.tell(
-        new Event.JobAdded("first", "team", 20 * SECOND, false), Rig.stages("first", Rig.scan(0, 4)),
+        new Event.JobAdded("first", "team", 20 * SECOND, false),
+            Rig.stages("first", Rig.scan(0, 4)),
         new Event.JobAdded("last", "team", null, false), Rig.stages("last", Rig.scan(0, 40)));
     rig.tell(new Event.DeadlineSet("first", rig.now + 3 * SECOND));
     rig.pass(200 * MILLI);
@@ -176,9 +184,13 @@ class BlameTest {
     rig.finishWhile(task -> task.job().equals("first") && rig.finished.size() < 4);
     Set<RunId> before = Set.copyOf(rig.disks.get("w0"));
 
-    rig.fail(rig.tasks.stream().filter(t -> t.job().equals("last")).findAny().orElseThrow(), ErrorCode.DISK_FULL);
+    rig.fail(
+        rig.tasks.stream().filter(t -> t.job().equals("last")).findAny().orElseThrow(),
+        ErrorCode.DISK_FULL);
     assertThat(rig.disks.get("w0")).isEqualTo(before);
-    rig.fail(rig.tasks.stream().filter(t -> t.job().equals("first")).findAny().orElseThrow(), ErrorCode.DISK_FULL);
+    rig.fail(
+        rig.tasks.stream().filter(t -> t.job().equals("first")).findAny().orElseThrow(),
+        ErrorCode.DISK_FULL);
     assertThat(rig.disks.get("w0")).hasSize(2).allMatch(run -> run.stage().job().equals("first"));
   }
 
@@ -190,6 +202,8 @@ class BlameTest {
       rig.pass(SECOND);
     }
 
-    assertThat(rig.commands(Command.StageFailed.class)).singleElement().matches(failed -> failed.code() == ErrorCode.DISK_FULL);
+    assertThat(rig.commands(Command.StageFailed.class))
+        .singleElement()
+        .matches(failed -> failed.code() == ErrorCode.DISK_FULL);
   }
 }

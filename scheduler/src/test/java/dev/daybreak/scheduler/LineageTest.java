@@ -1,22 +1,22 @@
 package dev.daybreak.scheduler;
 
-import java.util.Collections;
 import static dev.daybreak.scheduler.Micros.HOUR;
-import java.util.List;
 import static dev.daybreak.scheduler.Micros.MILLI;
-import dev.daybreak.protocol.Range;
-import dev.daybreak.protocol.RunId;
 import static dev.daybreak.scheduler.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Rig.Held;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import dev.daybreak.protocol.ToWorker;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.daybreak.scheduler.Rig.Held;
 
 class LineageTest {
   private final Stage scan = Rig.scan(0, 12);
@@ -62,7 +62,8 @@ class LineageTest {
 
     assertThat(runsOf(rig.finished)).containsExactlyInAnyOrderElementsOf(lost);
     assertThat(rig.finished.stream().map(Held::stage)).isSorted().contains(0, 1);
-    assertThat(rig.scheduler.pool().slotTime().recomputed()).isEqualTo(lost.size() * Rig.SPLIT_MICROS);
+    assertThat(rig.scheduler.pool().slotTime().recomputed())
+        .isEqualTo(lost.size() * Rig.SPLIT_MICROS);
   }
 
   @Test
@@ -82,13 +83,15 @@ class LineageTest {
     Rig rig = new Rig(1, 1);
     rig.submit("job", scan);
     rig.finishAll();
-    rig.tell(Rig.stages("job", Rig.stage(1, 1, _ -> List.of(new Slice(0, 0, 0, 1, 4, 6, false, 1)))));
+    rig.tell(
+        Rig.stages("job", Rig.stage(1, 1, _ -> List.of(new Slice(0, 0, 0, 1, 4, 6, false, 1)))));
     rig.kill("w0");
     rig.finished.clear();
     rig.start("fresh");
     rig.finishWhile(task -> task.stage() == 0);
 
-    assertThat(rig.finished.stream().map(Held::range)).containsExactlyInAnyOrder(new Range(4, 5), new Range(5, 6));
+    assertThat(rig.finished.stream().map(Held::range))
+        .containsExactlyInAnyOrder(new Range(4, 5), new Range(5, 6));
   }
 
   @Test
@@ -107,9 +110,10 @@ class LineageTest {
     Rig rig = atThirdStage(12);
     for (int i = 0; i < 10; i++) {
       rig.kill("w" + i);
-      rig.pass(SECOND); }
- rig.pass(5 * SECOND);
- rig.finishAll();
+      rig.pass(SECOND);
+    }
+    rig.pass(5 * SECOND);
+    rig.finishAll();
 
     assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
     assertThat(rig.commands(Command.StageComplete.class).getLast().stage()).isEqualTo(2);
@@ -119,9 +123,16 @@ class LineageTest {
   @Test
   void consumersThatWaitDoNotStarveTheRepair() {
     Rig rig = atThirdStage(2);
-    Range lost = rig.disks.get("w1").stream().filter(run -> run.stage().stage() == 1).findAny().orElseThrow().range();
+    Range lost =
+        rig.disks.get("w1").stream()
+            .filter(run -> run.stage().stage() == 1)
+            .findAny()
+            .orElseThrow()
+            .range();
     rig.kill("w1");
-    rig.on("w0").stream().filter(task -> task.stage() == 2).forEach(task -> rig.complain(task, 1, lost, "w1"));
+    rig.on("w0").stream()
+        .filter(task -> task.stage() == 2)
+        .forEach(task -> rig.complain(task, 1, lost, "w1"));
     List<Held> waiting = rig.tasks.stream().filter(task -> task.stage() == 2).toList();
     int announcements = rig.sent("w0", ToWorker.Holders.class).size();
     rig.finishWhile(task -> task.stage() < 2);
@@ -147,7 +158,8 @@ class LineageTest {
     rig.kill("w1");
     rig.finishAll();
 
-    assertThat(rig.scheduler.job("job").orElseThrow().stages().getFirst().splitsDone()).isEqualTo(12);
+    assertThat(rig.scheduler.job("job").orElseThrow().stages().getFirst().splitsDone())
+        .isEqualTo(12);
   }
 
   /** CELEBORN-1233. */
@@ -171,7 +183,8 @@ class LineageTest {
     rig.pass(SECOND);
     rig.disks.get("w2").add(new RunId(new StageId("ended", 0, "digest"), new Range(0, 1)));
     List<Held> underWay = List.copyOf(rig.tasks);
-    rig.replaceLeader(new Event.JobAdded("job", "team", null, true), Rig.stages("job", scan, join, total));
+    rig.replaceLeader(
+        new Event.JobAdded("job", "team", null, true), Rig.stages("job", scan, join, total));
     rig.tell(new Event.WorkerConnected("w0"), new Event.WorkerConnected("w1"));
     rig.pass(500 * MILLI);
     assertThat(rig.scheduler.adopting()).isTrue();
@@ -180,7 +193,8 @@ class LineageTest {
     rig.finishAll();
 
     assertThat(rig.finished).hasSize(12).containsAll(underWay).allMatch(task -> task.stage() == 2);
-    assertThat(rig.sent("w2", ToWorker.DropJob.class)).containsExactly(new ToWorker.DropJob("ended"));
+    assertThat(rig.sent("w2", ToWorker.DropJob.class))
+        .containsExactly(new ToWorker.DropJob("ended"));
   }
 
   /** CELEBORN-1496. */
@@ -220,6 +234,7 @@ class LineageTest {
 
     assertThat(Stream.of("w0", "w1").flatMap(w -> rig.sent(w, ToWorker.CopyRuns.class).stream()))
         .singleElement()
-        .satisfies(copy -> assertThat(copy.runs()).containsExactly(rig.finished.getLast().order().run()));
+        .satisfies(
+            copy -> assertThat(copy.runs()).containsExactly(rig.finished.getLast().order().run()));
   }
 }

@@ -1,21 +1,21 @@
 package dev.daybreak.scheduler;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
 import static dev.daybreak.scheduler.Micros.MILLI;
-import java.util.Map;
-import dev.daybreak.protocol.Range;
 import static dev.daybreak.scheduler.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import dev.daybreak.protocol.Range;
 import dev.daybreak.scheduler.Rig.Held;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class PlacementTest {
   private static Split costing(long micros) {
@@ -32,7 +32,8 @@ class PlacementTest {
     assertThat(ranges.stream().flatMap(r -> IntStream.range(r.start(), r.end()).boxed()))
         .hasSize(1001)
         .doesNotHaveDuplicates();
-    assertThat(ranges).allMatch(r -> r.size() <= 16 && r.start() % Integer.highestOneBit(2 * r.size() - 1) == 0);
+    assertThat(ranges)
+        .allMatch(r -> r.size() <= 16 && r.start() % Integer.highestOneBit(2 * r.size() - 1) == 0);
     assertThat(ranges.getFirst().size()).isEqualTo(16);
     assertThat(ranges.getLast().size()).isLessThanOrEqualTo(2);
   }
@@ -66,12 +67,20 @@ class PlacementTest {
     for (String job : List.of("one", "other")) {
       rig.submit(job, Rig.scan(0, 64));
       rig.finishAll();
-      rig.finished.forEach(task -> readers.computeIfAbsent(task.job(), _ -> new HashMap<>()).put(task.range(), task.worker()));
+      rig.finished.forEach(
+          task ->
+              readers
+                  .computeIfAbsent(task.job(), _ -> new HashMap<>())
+                  .put(task.range(), task.worker()));
     }
 
     // The last few go to whoever is free.
- assertThat(readers.get("other").entrySet()).filteredOn(readers.get("one").entrySet()::contains).hasSizeGreaterThan(56);
-    assertThat(readers.get("one")).containsEntry(new Range(0, 1), "w0").containsEntry(new Range(48, 49), "w3");
+    assertThat(readers.get("other").entrySet())
+        .filteredOn(readers.get("one").entrySet()::contains)
+        .hasSizeGreaterThan(56);
+    assertThat(readers.get("one"))
+        .containsEntry(new Range(0, 1), "w0")
+        .containsEntry(new Range(48, 49), "w3");
   }
 
   @Test
@@ -81,9 +90,13 @@ class PlacementTest {
     rig.finishAll();
     Map<Integer, String> holders = new HashMap<>();
     rig.finished.forEach(task -> holders.put(task.range().start(), task.worker()));
-    rig.tell(Rig.stages("job", Rig.stage(1, 4, i -> List.of(new Slice(0, 0, 0, 1, 3 - i, 4 - i, false, 1)))));
+    rig.tell(
+        Rig.stages(
+            "job", Rig.stage(1, 4, i -> List.of(new Slice(0, 0, 0, 1, 3 - i, 4 - i, false, 1)))));
 
-    assertThat(rig.tasks).hasSize(4).allMatch(task -> task.worker().equals(holders.get(3 - task.range().start())));
+    assertThat(rig.tasks)
+        .hasSize(4)
+        .allMatch(task -> task.worker().equals(holders.get(3 - task.range().start())));
   }
 
   @Test
@@ -104,7 +117,8 @@ class PlacementTest {
     int queuedPriority = rig.tasks.getLast().order().priority();
     rig.submit("short", Rig.scan(0, 1));
 
-    assertThat(rig.tasks).anyMatch(task -> task.job().equals("short") && task.order().priority() < queuedPriority);
+    assertThat(rig.tasks)
+        .anyMatch(task -> task.job().equals("short") && task.order().priority() < queuedPriority);
   }
 
   @Test
@@ -112,9 +126,11 @@ class PlacementTest {
     Rig rig = new Rig(4, 1);
     rig.tell(
         new Event.TeamWeighted("heavy", 3),
-        new Event.JobAdded("large", "heavy", null, false), Rig.stages("large", Rig.scan(0, 900)));
+        new Event.JobAdded("large", "heavy", null, false),
+        Rig.stages("large", Rig.scan(0, 900)));
     for (int i = 0; i < 30; i++) {
-      rig.tell(new Event.JobAdded("j" + i, "light", null, false), Rig.stages("j" + i, Rig.scan(0, 50)));
+      rig.tell(
+          new Event.JobAdded("j" + i, "light", null, false), Rig.stages("j" + i, Rig.scan(0, 50)));
     }
     while (rig.scheduler.job("large").orElseThrow().stages().getFirst().splitsDone() < 900) {
       rig.finish(rig.tasks.getFirst());
@@ -127,7 +143,8 @@ class PlacementTest {
   @Test
   void aJobSaysWhatItWaitsForAndThatItWillBeLate() {
     Rig rig = new Rig(0, 1);
-    rig.tell(new Event.JobAdded("job", "team", 10 * SECOND, false), Rig.stages("job", Rig.scan(0, 100)));
+    rig.tell(
+        new Event.JobAdded("job", "team", 10 * SECOND, false), Rig.stages("job", Rig.scan(0, 100)));
     assertThat(rig.scheduler.job("job").orElseThrow().waitingFor()).isEqualTo("a worker");
     rig.start("w0");
 
@@ -139,9 +156,13 @@ class PlacementTest {
   @Test
   void aFullQueueRefusesOnlyTheTeamThatFilledIt() {
     Rig rig = new Rig(1, 1);
-    rig.tell(IntStream.range(0, Admission.MAX_JOBS_PER_TEAM).mapToObj(i -> new Event.JobAdded("j" + i, "loud", null, false)).toArray(Event[]::new));
+    rig.tell(
+        IntStream.range(0, Admission.MAX_JOBS_PER_TEAM)
+            .mapToObj(i -> new Event.JobAdded("j" + i, "loud", null, false))
+            .toArray(Event[]::new));
 
-    assertThat(rig.scheduler.refusal("loud")).hasValueSatisfying(reason -> assertThat(reason).contains("limit"));
+    assertThat(rig.scheduler.refusal("loud"))
+        .hasValueSatisfying(reason -> assertThat(reason).contains("limit"));
     assertThat(rig.scheduler.refusal("quiet")).isEmpty();
   }
 }

@@ -1,35 +1,36 @@
 package dev.daybreak.scheduler;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import dev.daybreak.plan.ErrorCode;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.List;
 import static dev.daybreak.scheduler.Micros.MILLI;
-import java.util.Map;
-import dev.daybreak.plan.Node;
-import java.util.Optional;
-import dev.daybreak.protocol.Peer;
-import java.util.function.Predicate;
-import dev.daybreak.plan.stage.Program;
-import dev.daybreak.protocol.Range;
-import dev.daybreak.protocol.RunId;
 import static dev.daybreak.scheduler.Micros.SECOND;
-import java.util.Set;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
-import dev.daybreak.protocol.StageId;
 import dev.daybreak.plan.stage.StageSummary;
-import java.util.stream.Stream;
+import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A scheduler with workers that do only what a test tells them, but answer pings and summaries. */
 final class Rig {
@@ -86,7 +87,8 @@ final class Rig {
   /** A stage in which split i reads bucket i of all of another. */
   static Stage shuffle(int id, int splits, Stage input) {
     int producers = input.splits().size();
-    return stage(id, splits, i -> List.of(new Slice(0, input.id(), i, i + 1, 0, producers, false, 1)));
+    return stage(
+        id, splits, i -> List.of(new Slice(0, input.id(), i, i + 1, 0, producers, false, 1)));
   }
 
   static Stage stage(int id, int splits, IntFunction<List<Slice>> slices) {
@@ -98,7 +100,8 @@ final class Rig {
   }
 
   static Stage withSplits(int id, List<Split> splits, int maxRange) {
-    return new Stage(id, "", new Program(NOTHING, new Sink.Hash(List.of(), 64), Map.of()), splits, maxRange, 0);
+    return new Stage(
+        id, "", new Program(NOTHING, new Sink.Hash(List.of(), 64), Map.of()), splits, maxRange, 0);
   }
 
   /** Adds stages, of which only the last is wanted. */
@@ -162,7 +165,9 @@ final class Rig {
 
   void complain(Held task, int stage, Range lacked, String... unreachable) {
     StageId id = new StageId(task.job(), stage, "digest");
-    say(task.worker, new ToLeader.InputsMissing(task.order.task(), id, List.of(lacked), List.of(unreachable)));
+    say(
+        task.worker,
+        new ToLeader.InputsMissing(task.order.task(), id, List.of(lacked), List.of(unreachable)));
   }
 
   /** Finishes tasks, oldest first, for as long as there is one that passes the test. */
@@ -185,7 +190,10 @@ final class Rig {
   }
 
   <T> List<T> sent(String worker, Class<T> type) {
-    return received.getOrDefault(worker, List.of()).stream().filter(type::isInstance).map(type::cast).toList();
+    return received.getOrDefault(worker, List.of()).stream()
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
   }
 
   PoolView.State stateOf(String worker) {
@@ -202,9 +210,11 @@ final class Rig {
       List<Event> answers = new ArrayList<>();
       for (Command command : scheduler.step(now, next)) {
         commands.add(command);
-        if (command instanceof Command.Send(String worker, List<ToWorker> messages) && !silent.contains(worker)) {
+        if (command instanceof Command.Send(String worker, List<ToWorker> messages)
+            && !silent.contains(worker)) {
           received.computeIfAbsent(worker, _ -> new ArrayList<>()).addAll(messages);
-          messages.forEach(m -> obey(worker, m, answer -> answers.add(new Event.Received(worker, answer))));
+          messages.forEach(
+              m -> obey(worker, m, answer -> answers.add(new Event.Received(worker, answer))));
         }
       }
       next = answers;
@@ -223,7 +233,9 @@ final class Rig {
       case ToWorker.CancelTask(long task) -> giveBack(task, answer);
       case ToWorker.Summarize order -> {
         long splits = order.ranges().stream().mapToLong(Range::size).sum();
-        answer.accept(new ToLeader.Summarized(order.request(), StageSummary.of(new long[] {splits}, new long[1])));
+        answer.accept(
+            new ToLeader.Summarized(
+                order.request(), StageSummary.of(new long[] {splits}, new long[1])));
       }
       case ToWorker.CopyRuns order -> {
         disks.get(worker).addAll(order.runs());
@@ -255,10 +267,16 @@ final class Rig {
         poolSize,
         runs.stream().map(run -> run.stage().job()).distinct().toList(),
         runs.stream()
-            .map(run -> new ToLeader.HeldRuns(run.stage(), List.of(new ToLeader.HeldRun(run.range(), 1000))))
+            .map(
+                run ->
+                    new ToLeader.HeldRuns(
+                        run.stage(), List.of(new ToLeader.HeldRun(run.range(), 1000))))
             .toList(),
         on(worker).stream()
-            .map(t -> new ToLeader.HeldTask(t.order.task(), t.order.run(), started.contains(t.order.task())))
+            .map(
+                t ->
+                    new ToLeader.HeldTask(
+                        t.order.task(), t.order.run(), started.contains(t.order.task())))
             .toList());
   }
 }

@@ -7,6 +7,7 @@ import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.Slot;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
@@ -28,6 +29,7 @@ final class OutputParts {
   private final Task task;
   private final Split split;
   private final ObjectStore store;
+  private final Slot slot;
   private final Reservation memory;
   private final List<ByteBuffer> part = new ArrayList<>();
   private long partBytes;
@@ -40,6 +42,7 @@ final class OutputParts {
     this.task = task;
     this.store = store;
     split = task.splits().getFirst();
+    slot = context.slot();
     memory = context.newReservation();
   }
 
@@ -136,7 +139,9 @@ final class OutputParts {
   private StageSummary upload(Sink.Upload sink) {
     Sink.Target target = Objects.requireNonNull(sink.target(), "The upload is not open");
     try (memory) {
-      String etag = store.uploadPart(target.url(), target.uploadId(), task.firstSplit() + 1, part);
+      String etag =
+          slot.lendDuring(
+              () -> store.uploadPart(target.url(), target.uploadId(), task.firstSplit() + 1, part));
       return summary(
           new long[1], new long[1], new StageSummary.Result(task.firstSplit(), partBytes, etag));
     } catch (StoreException e) {

@@ -13,8 +13,19 @@ final class SlotClock {
   private static final String SCHEDULER_TIMES = "/proc/thread-self/schedstat";
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private final long startNanos = System.nanoTime();
-  private final long startBusyNanos = busyNanos();
+  private long startNanos = System.nanoTime();
+  private long startBusyNanos = busyNanos();
+
+  /** Nothing counts from here until {@link #resume}, since the task has lent its slot. */
+  void pause() {
+    startNanos -= System.nanoTime();
+    startBusyNanos -= busyNanos();
+  }
+
+  void resume() {
+    startNanos += System.nanoTime();
+    startBusyNanos += busyNanos();
+  }
 
   long slotMicros() {
     return (System.nanoTime() - startNanos) / 1000;

@@ -14,6 +14,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class Slots implements AutoCloseable {
   private final FileStore store;
   private final Computation computation;
   private final Consumer<Event> events;
+  private final Semaphore free;
   private final ExecutorService threads;
   private final Map<Long, TaskContext> running = new ConcurrentHashMap<>();
 
@@ -42,17 +44,20 @@ final class Slots implements AutoCloseable {
     this.store = store;
     this.computation = computation;
     this.events = events;
+    free = new Semaphore(count, true);
     threads =
-        Executors.newFixedThreadPool(
-            count, Thread.ofPlatform().name("slot-", 0).stackSize(STACK_BYTES).daemon().factory());
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("slot-", 0).stackSize(STACK_BYTES).daemon().factory());
   }
 
   void start(Command.Start start) {
-    TaskContext context = memory.openTask(store.spillFolder());
+    HeldSlot slot = new HeldSlot(start.work().task(), free, events);
+    TaskContext context = memory.openTask(store.spillFolder(), slot);
     running.put(start.work().task(), context);
     threads.execute(
         () -> {
-          Event outcome = run(start, context);
+          Event outcome = run(start, context, slot.take());
+          slot.leave();
           running.remove(start.work().task());
           events.accept(outcome);
         });
@@ -70,9 +75,8 @@ final class Slots implements AutoCloseable {
     threads.close();
   }
 
-  private Event run(Command.Start start, TaskContext context) {
+  private Event run(Command.Start start, TaskContext context, SlotClock clock) {
     Command.Work work = start.work();
-    SlotClock clock = new SlotClock();
     long bytes;
     try (context;
         TaskInputs inputs =

@@ -46,7 +46,12 @@ public final class MemoryPool {
 
   /** Starts the accounting of a task whose spill files go in {@code spillFolder}. */
   public TaskContext openTask(Path spillFolder) {
-    return new TaskContext(this, spillFolder);
+    return openTask(spillFolder, Slot.OWN);
+  }
+
+  /** The same, for a task that runs in one of a worker's slots. */
+  public TaskContext openTask(Path spillFolder, Slot slot) {
+    return new TaskContext(this, spillFolder, slot);
   }
 
   /** A reservation that belongs to no task, and so has no guarantee. */

@@ -24,6 +24,7 @@ public final class TaskContext implements AutoCloseable {
 
   private final MemoryPool pool;
   private final Path spillFolder;
+  private final Slot slot;
   private final Set<Reservation> reservations = ConcurrentHashMap.newKeySet();
   private final Set<Closeable> openFiles = ConcurrentHashMap.newKeySet();
   private final AtomicLong reservedBytes = new AtomicLong();
@@ -34,9 +35,14 @@ public final class TaskContext implements AutoCloseable {
 
   private record Spare(Object value, Reservation memory) {}
 
-  TaskContext(MemoryPool pool, Path spillFolder) {
+  TaskContext(MemoryPool pool, Path spillFolder, Slot slot) {
+    this.slot = slot;
     this.pool = pool;
     this.spillFolder = spillFolder;
+  }
+
+  public Slot slot() {
+    return slot;
   }
 
   public MemoryPool pool() {

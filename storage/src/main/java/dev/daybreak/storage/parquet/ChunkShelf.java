@@ -2,6 +2,7 @@ package dev.daybreak.storage.parquet;
 
 import dev.daybreak.engine.memory.CacheEntry;
 import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.parquet.page.Buffer;
 import dev.daybreak.storage.parquet.page.Bytes;
@@ -141,15 +142,12 @@ public final class ChunkShelf {
    * @param loader decompresses the chunk, if it is worth keeping for other jobs
    */
   @Nullable Held take(
-      PinnedFile file,
-      Footer.Chunk chunk,
-      Function<Bytes, LoadedChunk> loader,
-      Runnable checkCancelled) {
+      PinnedFile file, Footer.Chunk chunk, Function<Bytes, LoadedChunk> loader, TaskContext task) {
     Slot slot = slots.get(new Key(file, chunk.offset(), chunk.length()));
     if (slot == null) {
       return null;
     }
-    BackgroundReads.await(slot.content, checkCancelled);
+    BackgroundReads.await(slot.content, task);
     synchronized (slot) {
       Held held = slot.content.resultNow();
       CacheEntry entry = slot.entry;

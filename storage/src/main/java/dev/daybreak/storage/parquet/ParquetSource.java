@@ -42,7 +42,7 @@ public final class ParquetSource implements RowSource {
 
   @Override
   public void open(FilePiece piece) {
-    footer = BackgroundReads.await(readAhead.next(), task::checkCancelled);
+    footer = BackgroundReads.await(readAhead.next(), task);
     footer.columns().forEach(column -> request.checkKnown(column.name(), piece.file().url()));
     plans = GroupPlan.of(piece, footer, request);
     current = -1;

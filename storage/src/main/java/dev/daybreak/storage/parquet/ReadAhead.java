@@ -44,7 +44,7 @@ public final class ReadAhead {
 
   /** The footer of the next piece, whose first chunks have by then been requested. */
   CompletableFuture<Footer> next() {
-    bytesAhead -= pieces.get(taken++).length();
+    bytesAhead -= wantedBytes(pieces.get(taken++));
     CompletableFuture<Footer> footer = started.removeFirst();
     fill();
     return footer;
@@ -62,9 +62,14 @@ public final class ReadAhead {
         && started.size() < MAX_PIECES
         && (started.isEmpty() || bytesAhead < budgetBytes)) {
       FilePiece piece = pieces.get(taken + started.size());
-      bytesAhead += piece.length();
+      bytesAhead += wantedBytes(piece);
       started.addLast(footers.of(piece.file()).thenApply(footer -> requestFirst(piece, footer)));
     }
+  }
+
+  /** A guess, made before the footer is in, that takes all columns to be of one size. */
+  private long wantedBytes(FilePiece piece) {
+    return piece.length() * request.columns().size() / request.schema().columns().size();
   }
 
   private Footer requestFirst(FilePiece piece, Footer footer) {

@@ -95,11 +95,7 @@ final class ScannedColumn {
             ? new Held.Stored(
                 new Bytes(
                     file.array(), (int) chunk.offset(), (int) (chunk.offset() + chunk.length())))
-            : shelf.take(
-                plan.file(),
-                chunk,
-                bytes -> load(column, chunk, plan, bytes),
-                task::checkCancelled);
+            : shelf.take(plan.file(), chunk, bytes -> load(column, chunk, plan, bytes), task);
     if (held instanceof Held.Loaded(var loaded)) {
       return loaded.pages();
     }

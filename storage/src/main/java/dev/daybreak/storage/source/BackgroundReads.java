@@ -1,5 +1,7 @@
 package dev.daybreak.storage.source;
 
+import dev.daybreak.engine.memory.Slot;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.storage.store.StoreException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -9,6 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that wait for the store, so that slots do not.
@@ -17,6 +20,7 @@ import java.util.concurrent.TimeoutException;
  */
 public final class BackgroundReads {
   private static final int THREADS = 64;
+  private static final long BRIEF_WAIT_MILLIS = 3;
   private static final long CANCEL_CHECK_MILLIS = 50;
 
   /** Its threads end when they are idle, so it needs no closing. */
@@ -37,23 +41,42 @@ public final class BackgroundReads {
     return pool;
   }
 
-  /** Waits for a read, and fails as it did. {@code checkCancelled} may end the wait by throwing. */
-  public static <T> T await(Future<T> read, Runnable checkCancelled) {
-    while (true) {
-      try {
-        return read.get(CANCEL_CHECK_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException e) {
-        checkCancelled.run();
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new CancellationException("Interrupted while waiting for the store");
-      } catch (ExecutionException e) {
-        switch (e.getCause()) {
-          case StoreException failure -> throw failure.asJobException();
-          case RuntimeException failure -> throw failure;
-          case Error failure -> throw failure;
-          case null, default -> throw new IllegalStateException(e);
-        }
+  /**
+   * Waits for a read, and fails as it did. A task lends its slot if the wait is not brief, and
+   * stops waiting when it is cancelled.
+   */
+  public static <T> T await(Future<T> read, @Nullable TaskContext task) {
+    T early = poll(read, BRIEF_WAIT_MILLIS);
+    if (early != null) {
+      return early;
+    }
+    Slot slot = task == null ? Slot.OWN : task.slot();
+    return slot.lendDuring(
+        () -> {
+          T result;
+          while ((result = poll(read, CANCEL_CHECK_MILLIS)) == null) {
+            if (task != null) {
+              task.checkCancelled();
+            }
+          }
+          return result;
+        });
+  }
+
+  private static <T> @Nullable T poll(Future<T> read, long millis) {
+    try {
+      return read.get(millis, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      return null;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("Interrupted while waiting for the store");
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case StoreException failure -> throw failure.asJobException();
+        case RuntimeException failure -> throw failure;
+        case Error failure -> throw failure;
+        case null, default -> throw new IllegalStateException(e);
       }
     }
   }

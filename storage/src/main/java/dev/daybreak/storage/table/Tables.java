@@ -116,11 +116,11 @@ public final class Tables {
     for (int i = 0; i < count; i++) {
       int position = (int) ((long) i * (files.size() - 1) / Math.max(1, count - 1));
       if (reading.size() == READS_IN_FLIGHT) {
-        BackgroundReads.await(reading.removeFirst(), () -> {}).accept(survey);
+        BackgroundReads.await(reading.removeFirst(), null).accept(survey);
       }
       reading.addLast(examine(position, files.get(position), kinds.get(position), sampleBytes));
     }
-    reading.forEach(read -> BackgroundReads.await(read, () -> {}).accept(survey));
+    reading.forEach(read -> BackgroundReads.await(read, null).accept(survey));
     return survey;
   }
 

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.text;
 
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.store.ObjectStore;
@@ -7,6 +8,7 @@ import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A file's stored bytes from some offset on, fetched a few blocks ahead of the reader. */
 final class BlockStream extends InputStream {
@@ -20,7 +22,7 @@ final class BlockStream extends InputStream {
   private final long expectedEnd;
   private final int blockBytes;
   private final Executor reads;
-  private final Runnable checkCancelled;
+  private final @Nullable TaskContext task;
   private final ArrayDeque<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
   private long requested;
   private long delivered;
@@ -33,7 +35,7 @@ final class BlockStream extends InputStream {
     this.store = text.store();
     this.file = text.file();
     this.reads = text.reads();
-    this.checkCancelled = text.checkCancelled();
+    this.task = text.task();
     this.expectedEnd = Math.min(file.size(), expectedEnd + OVERRUN_BYTES);
     this.blockBytes = blockBytes;
     requested = start;
@@ -75,7 +77,7 @@ final class BlockStream extends InputStream {
       overrunBytes = Math.min(blockBytes, overrunBytes * 4);
       fetch((int) Math.min(overrunBytes, file.size() - requested));
     }
-    block = BackgroundReads.await(ahead.removeFirst(), checkCancelled);
+    block = BackgroundReads.await(ahead.removeFirst(), task);
     used = 0;
     fetchAhead();
     return true;

@@ -1,15 +1,17 @@
 package dev.daybreak.storage.text;
 
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A text file and the means to read it. Offsets in a gzipped file count unzipped bytes. */
 record TextFile(
-    ObjectStore store, PinnedFile file, FileKind kind, Executor reads, Runnable checkCancelled) {
+    ObjectStore store, PinnedFile file, FileKind kind, Executor reads, @Nullable TaskContext task) {
   static final int USUAL_BLOCK_BYTES = 1 << 20;
 
   /** Counting lines reads the file again, which is worth it only so far in. */

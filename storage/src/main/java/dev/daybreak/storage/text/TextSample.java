@@ -27,7 +27,7 @@ public record TextSample(
   /** Examines the records in about the first {@code bytes} of the file's text. */
   public static TextSample take(ObjectStore store, PinnedFile pinned, FileKind kind, int bytes) {
     // This runs in the background already, where it must not wait for other background work.
-    TextFile file = new TextFile(store, pinned, kind, Runnable::run, () -> {});
+    TextFile file = new TextFile(store, pinned, kind, Runnable::run, null);
     TextWindow text = file.open(0, bytes, 2 * bytes + TextFile.USUAL_BLOCK_BYTES);
     Guesses guesses = new Guesses(pinned.url());
     Records records = Records.open(file, new FilePiece(pinned, 0, pinned.size()), text, guesses);

@@ -88,8 +88,7 @@ public final class TextSource implements RowSource {
     while (unstarted.hasNext() && ahead.size() < MAX_PIECES_AHEAD && bytesAhead < budget) {
       FilePiece piece = unstarted.next();
       FileKind kind = FileKind.of(piece.file().url(), request.schema().format());
-      TextFile text =
-          new TextFile(store, piece.file(), kind, BackgroundReads.EXECUTOR, task::checkCancelled);
+      TextFile text = new TextFile(store, piece.file(), kind, BackgroundReads.EXECUTOR, task);
       long held = Math.min(piece.length(), budget);
       ahead.addLast(new Started(text, Records.prefetch(text, piece, blockBytes), held));
       bytesAhead += held;

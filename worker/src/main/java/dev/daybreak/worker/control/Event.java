@@ -45,6 +45,9 @@ public sealed interface Event {
   /** A file turned out to be missing or corrupt. It comes before the failure that this caused. */
   record FileLost(long file) implements Event {}
 
+  /** A running task has begun to wait for the store, or has stopped waiting. */
+  record SlotLent(long task, boolean lent) implements Event {}
+
   /** The task's run is in its file, and its slot is free. */
   record TaskSealed(long task, long bytes, long slotMicros, long waitMicros) implements Event {}
 

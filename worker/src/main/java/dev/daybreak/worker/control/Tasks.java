@@ -1,6 +1,7 @@
 package dev.daybreak.worker.control;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Split;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -16,9 +17,14 @@ import java.util.function.Predicate;
  * The tasks that the leader has handed over, from arrival to their last message.
  *
  * <p>Invariant: a task takes a slot only when every block that it reads is on this worker, so no
- * slot ever waits for a peer or a repair.
+ * slot ever waits for a peer or a repair. A task that waits for the store lends its slot.
  */
 final class Tasks {
+  /** Only a task this short borrows a slot, as the lender may have to wait until it ends. */
+  private static final long BRIEF_MICROS = 1_000_000;
+
+  private static final int MOST_STARTED_PER_SLOT = 2;
+
   private static final class Waiting {
     final ToWorker.RunTask order;
     final Command.Work work;
@@ -42,6 +48,7 @@ final class Tasks {
     // Needs may lose files while the task runs, so it has references of its own.
     final List<Blob> inputs;
     boolean cancelled;
+    boolean lent;
 
     Running(Waiting task, Blob output, List<Blob> inputs) {
       this.task = task;
@@ -93,6 +100,13 @@ final class Tasks {
     if (task != null && !task.cancelled) {
       task.cancelled = true;
       out.add(new Command.Cancel(id));
+    }
+  }
+
+  void setLent(long id, boolean lent) {
+    Running task = running.get(id);
+    if (task != null) {
+      task.lent = lent;
     }
   }
 
@@ -205,12 +219,15 @@ final class Tasks {
   }
 
   private boolean startNext() {
-    if (running.size() >= slots || running.values().stream().anyMatch(r -> r.task.order.alone())) {
+    boolean borrows = running.size() >= slots;
+    if ((borrows && !hasLentSlot())
+        || running.values().stream().anyMatch(r -> r.task.order.alone())) {
       return false;
     }
     Waiting best = null;
     for (Waiting task : waiting.values()) {
       if ((best == null || precedes(task.order, best.order))
+          && (!borrows || isBrief(task))
           && task.needs.stream().allMatch(Need::isLocal)) {
         best = task;
       }
@@ -220,6 +237,15 @@ final class Tasks {
     }
     start(best);
     return true;
+  }
+
+  private boolean hasLentSlot() {
+    return running.size() < MOST_STARTED_PER_SLOT * slots
+        && running.values().stream().filter(run -> !run.lent).count() < slots;
+  }
+
+  private static boolean isBrief(Waiting task) {
+    return task.order.splits().stream().mapToLong(Split::costMicros).sum() <= BRIEF_MICROS;
   }
 
   private static boolean precedes(ToWorker.RunTask newer, ToWorker.RunTask older) {

@@ -70,6 +70,7 @@ public final class WorkerControl {
           holdings.lose(blob);
         }
       }
+      case Event.SlotLent(long task, boolean lent) -> tasks.setLent(task, lent);
       case Event.TaskSealed sealed -> tasks.sealed(sealed);
       case Event.TaskStopped stopped -> tasks.stopped(stopped);
       case Event.Summarized merged -> summaries.merged(merged.request(), merged.summary());
