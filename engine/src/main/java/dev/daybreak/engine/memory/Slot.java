@@ -14,8 +14,8 @@ public interface Slot {
       };
 
   /**
-   * Runs a call that only waits for the store, while another task may compute. The caller must hold
-   * no lock that another task could want.
+   * Runs a call that mostly waits for the store, while another task may compute. The caller must
+   * hold no lock that another task could want.
    */
   <T> T lendDuring(Supplier<T> wait);
 }

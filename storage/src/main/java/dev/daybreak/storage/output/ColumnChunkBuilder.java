@@ -20,16 +20,17 @@ import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
-import org.xerial.snappy.Snappy;
 
 /** One column of a row group: perhaps a dictionary page, then one data page. */
 final class ColumnChunkBuilder {
   private final SchemaElement element;
   private final ValueBuffer values;
+  private final SnappyEncoder codec;
   private final BitSet nulls = new BitSet();
   private int rows;
 
-  ColumnChunkBuilder(SchemaElement element, ValueBuffer values) {
+  ColumnChunkBuilder(SchemaElement element, ValueBuffer values, SnappyEncoder codec) {
+    this.codec = codec;
     this.element = element;
     this.values = values;
   }
@@ -102,11 +103,11 @@ final class ColumnChunkBuilder {
   }
 
   /** Returns the page's size with its header, before compression. */
-  private static int writePage(PageHeader header, ByteSink page, ByteSink compressed, ByteSink out)
+  private int writePage(PageHeader header, ByteSink page, ByteSink compressed, ByteSink out)
       throws IOException {
-    compressed.reserve(Snappy.maxCompressedLength(page.size()));
-    // Other builds of snappy choose other matches, so this library's version is part of the format.
-    int size = Snappy.compress(page.bytes(), 0, page.size(), compressed.bytes(), 0);
+    compressed.resize(0);
+    codec.compress(page, compressed);
+    int size = compressed.size();
     int start = out.size();
     Util.writePageHeader(
         header.setUncompressed_page_size(page.size()).setCompressed_page_size(size), out);

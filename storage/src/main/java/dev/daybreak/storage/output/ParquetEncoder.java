@@ -96,6 +96,7 @@ final class ParquetEncoder implements OutputEncoder {
     private final ByteSink out = new ByteSink();
 
     RowGroupBuilder() {
+      SnappyEncoder codec = new SnappyEncoder();
       for (int i = 0; i < fields.size(); i++) {
         Type type = fields.get(i).type();
         SchemaElement element = elements.get(i);
@@ -103,7 +104,7 @@ final class ParquetEncoder implements OutputEncoder {
             type.bytes()
                 ? new TextBuffer()
                 : type.wide() ? new WideBuffer() : new NumberBuffer(required(element.getType()));
-        builders.add(new ColumnChunkBuilder(element, values));
+        builders.add(new ColumnChunkBuilder(element, values, codec));
       }
     }
 

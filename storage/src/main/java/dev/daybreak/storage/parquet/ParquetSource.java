@@ -36,7 +36,9 @@ public final class ParquetSource implements RowSource {
     chunks = task.newReservation();
     columns =
         request.columns().stream()
-            .map(symbol -> new ScannedColumn(symbol, readAhead.shelf(), task, buffers))
+            .map(
+                symbol ->
+                    new ScannedColumn(symbol, request.inferred(), readAhead.shelf(), task, buffers))
             .toList();
   }
 

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** One column of a scan, followed from row group to row group and given the table's type. */
 final class ScannedColumn {
   private final Symbol symbol;
+  private final boolean inferred;
   private final ChunkShelf shelf;
   private final TaskContext task;
   private final Buffer window;
@@ -44,8 +45,10 @@ final class ScannedColumn {
 
   private int unread;
 
-  ScannedColumn(Symbol symbol, ChunkShelf shelf, TaskContext task, Reservation buffers) {
+  ScannedColumn(
+      Symbol symbol, boolean inferred, ChunkShelf shelf, TaskContext task, Reservation buffers) {
     this.symbol = symbol;
+    this.inferred = inferred;
     this.shelf = shelf;
     this.task = task;
     window = new Buffer(buffers);
@@ -76,6 +79,11 @@ final class ScannedColumn {
       if (!Widening.canCast(column.type(), symbol.type())) {
         throw new MalformedException(
             "it is %s here, which cannot become the table's %s"
+                .formatted(column.type(), symbol.type()));
+      }
+      if (inferred && !Widening.keepsValues(column.type(), symbol.type())) {
+        throw new MalformedException(
+            "it is %s here, but %s in the files that were sampled. Declare the table's columns"
                 .formatted(column.type(), symbol.type()));
       }
       reader = new ColumnReader(column);

@@ -23,8 +23,13 @@ public record ScanRequest(
     return name.toLowerCase(Locale.ROOT);
   }
 
+  /** Whether the types were inferred, and so must not change any value. */
+  public boolean inferred() {
+    return schema.origin() != TableSchema.Origin.DECLARED;
+  }
+
   /** Whether the scan may stand for {@code SELECT *} over columns that a sample of files gave. */
-  public boolean mustSeeEveryColumn() {
+  private boolean mustSeeEveryColumn() {
     return schema.origin() == TableSchema.Origin.SAMPLED
         && columns.size() == schema.columns().size() - schema.partitionColumnCount();
   }

@@ -32,6 +32,12 @@ public final class Widening {
     return isNumber(a) && isNumber(b) ? Type.DOUBLE : null;
   }
 
+  /** Whether a cast only widens, or else fails for a value that does not fit. */
+  public static boolean keepsValues(Type from, Type to) {
+    return to.equals(common(from, to))
+        || (isExact(from) && isExact(to) && from.scale() <= to.scale());
+  }
+
   /** Whether the engine has a cast between these types. */
   public static boolean canCast(Type from, Type to) {
     return common(from, to) != null

@@ -149,7 +149,7 @@ final class JsonRecords implements Records {
       } else {
         append(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
       }
-      if (token == JsonToken.VALUE_STRING) {
+      if (token == JsonToken.VALUE_STRING && values.size() > start) {
         columns.sawString(column);
       }
       cells.starts.get(column)[row] = start;

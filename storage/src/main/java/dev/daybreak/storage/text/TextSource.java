@@ -5,7 +5,6 @@ import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
-import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.RowSource;
@@ -57,10 +56,9 @@ public final class TextSource implements RowSource {
     memory = task.newReservation();
     memory.resize((long) BLOCKS_HELD * blockBytes);
     cells = new Cells(request.columns().size(), request.columns().size());
-    boolean inferred = request.schema().origin() != TableSchema.Origin.DECLARED;
     for (Symbol column : request.columns()) {
       columnByKey.put(ScanRequest.keyOf(column.name()), columns.size());
-      columns.add(new TextColumn(column, inferred, cells.capacity));
+      columns.add(new TextColumn(column, request.inferred(), cells.capacity));
     }
   }
 

@@ -119,6 +119,6 @@ class OutputEncoderTest {
     Reading reading = Reading.of(input);
     byte[] bytes = reading.encode(OutputFormat.PARQUET, reading.pieces());
     assertThat(HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes)))
-        .isEqualTo("5a586f1f1ba47e9e20de89c5ccf25b3bc61ebe12beb3850f483a65527673b4cb");
+        .isEqualTo("7f12ff834d4bba2783f9b86a2c6a240335622288b670cb2775436725bddfb4c9");
   }
 }

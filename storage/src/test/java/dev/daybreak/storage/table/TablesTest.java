@@ -16,8 +16,10 @@ import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.DuckFiles;
+import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.Reading;
 import dev.daybreak.storage.source.Bounds;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,6 +126,21 @@ class TablesTest {
     assertThat(Splits.cut(reading.table(), reading.scan(), 1_000_000)).hasSizeBetween(2, 10);
     assertThatThrownBy(reading::csv).hasMessageContainingAll("0001.csv", "\"rare\"", "Declare");
     assertThat(reading.select("n").csv()).isEqualTo("n\n" + "1\n".repeat(4096));
+  }
+
+  @Test
+  void aFinerTypeInAFileThatTheSampleMissedIsNotRounded() throws IOException {
+    MemoryStore store = new MemoryStore();
+    try (DuckFiles files = new DuckFiles(folder)) {
+      byte[] usual = Files.readAllBytes(files.write("a.parquet", "SELECT 1.5 v", "FORMAT parquet"));
+      byte[] finer =
+          Files.readAllBytes(files.write("b.parquet", "SELECT 1.25 v", "FORMAT parquet"));
+      for (int i = 0; i < 4096; i++) {
+        store.put("s3://b/t/%04d.parquet".formatted(i), i == 1 ? finer : usual, Condition.ALWAYS);
+      }
+    }
+    assertThatThrownBy(new Reading(store, TableSpec.of("s3://b/t"))::csv)
+        .hasMessageContainingAll("0001.parquet", "DECIMAL(3,2) here", "Declare");
   }
 
   @Test

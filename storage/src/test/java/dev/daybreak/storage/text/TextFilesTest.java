@@ -181,6 +181,11 @@ class TextFilesTest {
   }
 
   @Test
+  void emptyJsonStringsStayStrings() throws IOException {
+    assertThat(Reading.of(file("t.jsonl", "{\"a\": \"\"}")).csv()).isEqualTo("a\n\"\"\n");
+  }
+
+  @Test
   void jsonKeysMayComeAndGoAndNest() throws IOException {
     String text =
         """

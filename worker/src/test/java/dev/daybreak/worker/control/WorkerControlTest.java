@@ -73,6 +73,18 @@ class WorkerControlTest {
     assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(1L, 3L, 4L);
   }
 
+  @Test
+  void aTaskThatWaitsForTheStoreLendsItsSlotToOneOther() {
+    order(produce(1, 0, 1), produce(2, 1, 2), produce(3, 2, 3));
+    step(new Event.SlotLent(1, true));
+    step(new Event.SlotLent(2, true));
+    step(new Event.SlotLent(1, false));
+    step(new Event.TaskSealed(2, 1, 1, 0));
+    assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(1L, 2L);
+    step(new Event.TaskSealed(1, 1, 1, 0));
+    assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(3L);
+  }
+
   /** MAPREDUCE-6302 and FLINK-31386: consumers that wait leave the only slot to the repair. */
   @Test
   void aWaitingConsumerHoldsNoSlot() {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.xerial.snappy.Snappy;
 
 /** Our decoder accepts what the reference library accepts, with the same result, and no more. */
-class SnappyDecoderTest {
+public class SnappyDecoderTest {
   private static byte[] decode(byte[] compressed, int size) {
     byte[] out = new byte[size];
     Bytes input =
@@ -25,7 +25,7 @@ class SnappyDecoderTest {
   }
 
   /** Noise mixed with repeats of earlier bytes, near and far, short and long. */
-  private static byte[] sample(Random random) {
+  public static byte[] sample(Random random) {
     byte[] bytes = new byte[random.nextInt(1 << random.nextInt(1, 18))];
     int longest = 1 << random.nextInt(2, 10);
     for (int at = 0; at < bytes.length; ) {
