@@ -38,6 +38,11 @@ final class Pool {
     return members.values();
   }
 
+  /** Replacements may have new names, and the old ones would pile up. */
+  void forgetGoneSince(long micros) {
+    members.values().removeIf(member -> !member.connected && !member.draining && member.disconnectedAt < micros);
+  }
+
   /** Call after a change to whether the worker is live, draining or benched. */
   void statusChanged(Worker worker) {
     if (worker.live ? live.add(worker) : live.remove(worker)) {

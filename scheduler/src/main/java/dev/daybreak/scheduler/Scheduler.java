@@ -184,6 +184,8 @@ public final class Scheduler {
     }
     sessions.end(member, "disconnected");
     member.connected = false;
+ member.disconnectedAt = state.now;
+ state.pool.forgetGoneSince(state.now - 24 * Micros.HOUR);
     ranking.invalidate();
   }
 

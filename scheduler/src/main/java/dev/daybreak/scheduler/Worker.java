@@ -114,6 +114,6 @@ final class Worker {
   }
 
   private int ahead() {
-    return slowness > 2 ? 0 : Math.ceilDiv(slots, 2);
+    return slowness > 2 ? 0 : Math.clamp(slots / 2, Math.min(2, slots), slots);
   }
 }

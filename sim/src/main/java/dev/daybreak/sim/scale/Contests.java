@@ -1,6 +1,7 @@
 package dev.daybreak.sim.scale;
 
 import static dev.daybreak.sim.Timeline.HOUR;
+import static dev.daybreak.sim.Timeline.MILLI;
 import static dev.daybreak.sim.Timeline.MINUTE;
 import static dev.daybreak.sim.Timeline.SECOND;
 
@@ -31,9 +32,16 @@ public final class Contests {
       case "sharing" -> sharing(seeds);
       case "night" -> fullNight(seeds, List.of(WORKERS));
       case "sizes" -> fullNight(seeds, List.of(1000, 10_000));
+      case "rate" -> rate(seeds);
+      case "predict" ->
+          predict(
+              seeds,
+              Integer.parseInt(arguments[2]),
+              Integer.parseInt(arguments[3]),
+              Long.parseLong(arguments[4]));
       default ->
           throw new IllegalArgumentException(
-              "The contests are losses, crews, barriers, lone, small, sharing, night and sizes.");
+              "The contests are losses, crews, barriers, lone, small, sharing, night, sizes, rate and predict.");
     }
   }
 
@@ -189,6 +197,53 @@ public final class Contests {
                 "%.1f", share -> 100 * share);
     table.row("Small jobs", seed -> Sharing.shareUnderFlood(seed, false));
     table.row("Small jobs with early deadlines", seed -> Sharing.shareUnderFlood(seed, true));
+  }
+
+  private static void rate(int seeds) {
+    var table =
+        new Table<Night>("The scheduler's own cost, on 1,000 workers", seeds)
+            .column(
+                "Splits a CPU-second",
+                "%.0f",
+                n -> n.tally().splits * 1e9 / n.tally().schedulerNanos)
+            .column(
+                "Tasks a CPU-second", "%.0f", n -> n.tally().tasks * 1e9 / n.tally().schedulerNanos)
+            .column(
+                "Jobs a CPU-second",
+                "%.0f",
+                n -> n.scenario().jobs().size() * 1e9 / n.tally().schedulerNanos)
+            .column("Longest step, ms", "%.0f", n -> n.tally().longestStepNanos / 1e6);
+    table.row(
+        "80 jobs, one split a task",
+        seed ->
+            Night.run(
+                Scenario.of(seed, 1000, SLOTS, Workloads.equalJobs(seed, 80, 5000, 400 * MILLI))));
+    table.row(
+        "80 jobs, short splits",
+        seed ->
+            Night.run(Scenario.of(seed, 1000, SLOTS, Workloads.equalJobs(seed, 80, 20_000, 2500))));
+    table.row(
+        "5,000 tiny jobs at once",
+        seed ->
+            Night.run(
+                Scenario.of(seed, 1000, SLOTS, Workloads.equalJobs(seed, 5000, 3, 20 * MILLI))));
+  }
+
+  /**
+   * For calibration: the makespan of a night of the benchmark's shape that takes this slot time.
+   */
+  private static void predict(int seeds, int workers, int slots, long slotSeconds) {
+    new Table<Night>("The benchmark night's shape", seeds)
+        .column("Makespan, s", "%.1f", n -> n.overPacked() * slotSeconds / (workers * slots))
+        .row(
+            workers + " workers of " + slots + " slots",
+            seed ->
+                Night.run(
+                    Scenario.of(
+                        seed,
+                        workers,
+                        slots,
+                        Workloads.benchmarkNight(seed, slotSeconds * SECOND, 4 * SECOND))));
   }
 
   private static void fullNight(int seeds, List<Integer> pools) {

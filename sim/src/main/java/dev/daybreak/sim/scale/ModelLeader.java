@@ -10,6 +10,8 @@ import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.PoolView;
 import dev.daybreak.scheduler.Scheduler;
 import dev.daybreak.sim.Timeline;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,6 +30,8 @@ final class ModelLeader {
 
   /** From a submission to its first stage, and from the last stage to the commit. */
   private static final long CEREMONY = 40 * MILLI;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final ModelPool pool;
   private final Timeline time;
@@ -137,9 +141,9 @@ final class ModelLeader {
     }
     List<Event> batch = events;
     events = new ArrayList<>();
-    long began = System.nanoTime();
+    long began = THREADS.getCurrentThreadCpuTime();
     List<Command> commands = scheduler.step(time.now(), batch);
-    long nanos = System.nanoTime() - began;
+    long nanos = THREADS.getCurrentThreadCpuTime() - began;
     tally.schedulerNanos += nanos;
     tally.longestStepNanos = Math.max(tally.longestStepNanos, nanos);
     List<Command.Send> sends = new ArrayList<>();

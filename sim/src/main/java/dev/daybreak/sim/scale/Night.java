@@ -80,7 +80,7 @@ record Night(Scenario scenario, Tally tally) {
         .count();
   }
 
-  /** The scheduler's real time, as a part of the simulated night. */
+  /** The scheduler's real CPU time, as a part of the simulated night. */
   double percentLeaderBusy() {
     return tally.schedulerNanos / 10.0 / tally.makespanMicros;
   }

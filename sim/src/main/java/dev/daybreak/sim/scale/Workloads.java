@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** The jobs that the contests run. */
 final class Workloads {
@@ -17,6 +18,13 @@ final class Workloads {
   private static final int TEAMS = 30;
 
   private Workloads() {}
+
+  static List<JobSpec> equalJobs(long seed, int count, int splits, long splitMicros) {
+    var random = new SplittableRandom(seed);
+    return IntStream.range(0, count)
+        .mapToObj(i -> chain("j" + i, "t" + i % TEAMS, splits, splitMicros, random))
+        .toList();
+  }
 
   /** Four equal stages of one-minute splits, which take 4,800 slots five hours. */
   static JobSpec fiveHourJob() {
