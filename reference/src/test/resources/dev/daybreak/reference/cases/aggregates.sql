@@ -27,3 +27,5 @@ SELECT string_agg(s, ';'), listagg(code, ',') WITHIN GROUP (ORDER BY id) FROM mi
 SELECT g, first(s ORDER BY i DESC, id), last(s ORDER BY id), any_value(s ORDER BY id), first(k ORDER BY id) FILTER (WHERE b), sum(i ORDER BY id) FROM mid GROUP BY g;
 -- same as SELECT count(DISTINCT code) FROM big
 SELECT approx_count_distinct(code) FROM big;
+-- A constant that is a key is null outside its grouping sets.
+SELECT 'a' AS c, 1 AS n, count(*) + 1, 'a' || count(*) FROM few GROUP BY ROLLUP (c, n) HAVING c IS NOT NULL;

@@ -20,6 +20,7 @@ import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,12 @@ final class Aggregation {
 
   /** Ranks within groups, which some aggregates pick their values by. */
   private final Windows ranks;
+
+  /**
+   * By identity: an output column that is a key is null outside its sets, but an equal literal is
+   * not.
+   */
+  private final IdentityHashMap<Expr, Expr> constantKeys = new IdentityHashMap<>();
 
   private List<Set<Expr>> sets = List.of(Set.of());
   private List<Expr> keys = List.of();
@@ -110,6 +117,11 @@ final class Aggregation {
     };
   }
 
+  /** The expression with the constants that are keys of grouping sets replaced by their columns. */
+  Expr replaceConstantKeys(Expr expr) {
+    return Trees.replace(expr, constantKeys);
+  }
+
   /** Groups the rows. Gives, for each key and each call of GROUPING, its value in a group. */
   Map<Expr, Expr> addTo(Relation rows) {
     List<Symbol> keyColumns = rows.compute(keys);
@@ -139,9 +151,10 @@ final class Aggregation {
     }
     Map<Expr, Expr> values = new HashMap<>();
     for (int i = 0; i < keys.size(); i++) {
-      // A literal may stand anywhere, also where a kernel needs one.
       if (!(keys.get(i) instanceof Literal)) {
         values.put(keys.get(i), input.keys.get(i));
+      } else if (sets.size() > 1 && !(keys.get(i) instanceof Literal.Null)) {
+        constantKeys.put(keys.get(i), input.keys.get(i));
       }
     }
     groupings.forEach(

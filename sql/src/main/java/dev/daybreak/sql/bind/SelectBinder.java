@@ -129,7 +129,8 @@ final class SelectBinder {
     rows.node().outputs().forEach(ungrouped::remove);
     context.subqueries.settle(rows.node().outputs());
     return expr -> {
-      Expr replaced = context.subqueries.replace(expr, values);
+      Expr replaced =
+          exprs.aggregation.replaceConstantKeys(context.subqueries.replace(expr, values));
       for (Symbol symbol : context.subqueries.inputsOf(replaced)) {
         if (ungrouped.contains(symbol)) {
           Optional<SqlIdentifier> mention = exprs.mentionOf(symbol);

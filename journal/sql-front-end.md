@@ -1,0 +1,82 @@
+# How much of Calcite to use
+
+## The problem
+
+Answers must be DuckDB's, type for type, and the leader plans 80 jobs in the night's first four
+seconds, on a JVM that has seen 24. The first design ran all of Calcite: the parser, the validator,
+`SqlToRelConverter` and the decorrelator, with our own typing laid over the result.
+
+## Calcite's pipeline, or its parser with our binder
+
+`PlanningCost` runs both on the night's 80 queries, after a warm-up of 24. It is in commit d80c563,
+and was then removed. Its Calcite side stops at the decorrelated plan, so it leaves out the
+translation to our operators that the design would have needed. The figures are CPU time in three
+alternating runs on a busy machine; the process's time includes the JIT's.
+
+| Front end | Planning thread, ms | Process, ms | The warm-up's thread, ms |
+|---|---|---|---|
+| Calcite's pipeline | 1,084, 999, 1,096 | 3,470, 3,400, 3,690 | 2,315, 2,540, 2,452 |
+| Parser and binder (kept) | 365, 271, 334 | 1,500, 1,130, 1,340 | 882, 742, 771 |
+
+Speed alone would not have decided it. The validator writes casts from its own types into the tree,
+and afterwards they cannot be told from the user's:
+
+| Query | Calcite's plan | DuckDB |
+|---|---|---|
+| `SELECT i / 2 … UNION ALL SELECT a_bigint …` | `CAST(i / 2 AS BIGINT)` | a `DOUBLE`, so 2.5 stays 2.5 |
+| `avg(i) OVER ()` | `CAST(SUM / COUNT AS INTEGER)` | a `DOUBLE` |
+| `coalesce(d / 3, 0)` | `CAST(d / 3 AS DECIMAL(19, 6))` | a `DOUBLE` |
+
+We considered hiding every scalar call from Calcite behind an untyped operator, and keeping only its
+name resolution and decorrelation. That was not built: it needs a rewrite before Calcite and a
+translation after it, which we judged to be as much code as binding directly. The price of the choice
+is that scopes, grouping and decorrelation are ours to get right.
+
+## The parser is not DuckDB's either
+
+Babel reads some valid DuckDB text without complaint and with another meaning. `Dialect` rewrites
+tokens between Calcite's lexer and its grammar, so positions still point into the user's text.
+
+| Text | Babel reads | The rewrite |
+|---|---|---|
+| `a // 2` | `a`, and a comment | an operator with the precedence of `*` |
+| `a + b::INT` | `(a + b)::INT` | a subscript, which binds tightly |
+| `t SEMI JOIN u` | an inner join, with the alias `SEMI` | `LEFT SEMI JOIN` |
+| `a, b RIGHT JOIN c` | `(a, b) RIGHT JOIN c` | regrouped by the binder |
+| `'n' \|\| i + 1` | `('n' \|\| i) + 1` | regrouped around a marker |
+
+All keywords but those that shape a query become plain names, so columns may be called `date`,
+`value` or `user`. A grammar of our own would be cleaner than the markers, and we would reconsider
+that if the list grew much longer.
+
+## Subqueries
+
+Every subquery in an expression is first written as trees that give exactly one row. A value is
+`count` and `min`, with an error above one row; `IN` is an `EXISTS` and two counts, for its null rules.
+That leaves two joins to decorrelate: the one-row join, and semi and anti joins for conjuncts.
+
+Correlated filters are lifted into the join where they can pass the operators above them, which
+reads each table once. Otherwise the subquery runs for all distinct outer values at once. Those come
+from a copy of the outer query before its other subqueries, so that several do not multiply. A copy
+of a `LIMIT` or a window could break ties differently once its columns are pruned, so in that case
+the outer rows are computed once and shared.
+
+`NOT IN` reads its subquery twice. A null-aware anti join would read it once, but would need another
+kind of join in the engine and the planner. It was not built.
+
+## Quantiles
+
+`median`, `mode` and the quantiles are a window followed by `min`, not a kernel that collects each
+group's values. So they spill, and a hot group is cut like any hot window. They pay for a full sort
+where DuckDB selects: `bench features` had `median` at 3.5 times DuckDB's time on 2 million rows.
+
+## Wrong guesses
+
+- A subquery's result stayed marked as one after its `SELECT` had ended, so an outer query could join
+  it in a second time. The random queries found it.
+- `sum / count` in doubles rounds twice, and one average in TPC-H's query 1 differed from DuckDB's.
+  The average of exact values is now one correctly rounded division.
+- We took a constant in `GROUP BY` to be a key that needs no column. Under `ROLLUP` it is null in the
+  totals. No generated query had that shape; it was found among odd queries that were written one by one.
+- Binding a `WITH` query at its first use overflowed the stack on a chain of 5,000. They are now bound
+  in order.
