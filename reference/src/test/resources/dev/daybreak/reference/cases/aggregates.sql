@@ -28,4 +28,6 @@ SELECT g, first(s ORDER BY i DESC, id), last(s ORDER BY id), any_value(s ORDER B
 -- same as SELECT count(DISTINCT code) FROM big
 SELECT approx_count_distinct(code) FROM big;
 -- A constant that is a key is null outside its grouping sets.
+-- DuckDB also takes the 1 of count(*) + 1 for that key, so it is given another spelling.
+-- same as SELECT 'a' AS c, 1 AS n, count(*) - -1, 'a' || count(*) FROM few GROUP BY ROLLUP (c, n) HAVING c IS NOT NULL
 SELECT 'a' AS c, 1 AS n, count(*) + 1, 'a' || count(*) FROM few GROUP BY ROLLUP (c, n) HAVING c IS NOT NULL;
