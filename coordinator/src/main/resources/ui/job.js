@@ -28,7 +28,7 @@ export function jobPage(main, id) {
       text: seconds(stage.max_task_s),
       tone: stage.max_task_s > Math.max(1, UNEVEN * stage.median_task_s) ? "late" : "",
     }),
-    Wrote: (stage) => (stage.rows === null ? "" : `${count(stage.rows)} rows, ${bytes(stage.bytes ?? 0)}`),
+    Wrote: (stage) => (!stage.bytes ? "" : `${count(stage.rows ?? 0)} rows, ${bytes(stage.bytes)}`),
     "Hot keys": (stage) => stage.hot_keys.map((hot) => `${hot.key} (${count(hot.rows)} rows)`).join("; "),
     "Waiting for": (stage) => stage.waiting_for ?? "",
   });
@@ -64,7 +64,7 @@ export function jobPage(main, id) {
     cause
       .property("hidden", !status.reason)
       .select("h2")
-      .text(ended ? "Cause" : "Now");
+      .text(ended ? "Cause" : "Waiting for");
     cancel.property("hidden", ended);
     showGraph(profile.stages);
     showStages(profile.stages);

@@ -52,7 +52,7 @@ export function stageGraph(parent) {
       );
     box.select("title").text((stage) => stage.plan);
     box.select(".bar").attr("width", (stage) => (BOX.width * stage.splits_done) / stage.splits);
-    box.select(".label").text((stage) => cut(`${stage.id}: ${stage.label}`, 27));
+    box.select(".label").text((stage) => cut(`${stage.id}: ${stage.label}`, 25));
     box.select(".splits").text((stage) => `${count(stage.splits_done)} of ${count(stage.splits)} splits`);
   };
 }

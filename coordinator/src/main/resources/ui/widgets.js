@@ -5,7 +5,10 @@
 
 export const count = d3.format(",");
 export const percent = d3.format(".0%");
-export const bytes = (/** @type {number} */ n) => `${d3.format(".3~s")(n)}B`;
+export const bytes = (/** @type {number} */ n) =>
+  `${d3
+    .format(".3~s")(n)
+    .replace(/[A-Za-z]?$/, " $&")}B`;
 
 /** @param {string | null} at */
 export function clock(at) {
@@ -108,6 +111,6 @@ export function jobTable(parent, title) {
     Submitted: (job) => clock(job.submitted_at),
     Ends: (job) => clock(job.finished_at ?? job.forecast),
     Deadline: (job) => clock(job.deadline),
-    Why: (job) => cut(job.reason ?? "", 200),
+    "Cause, or what it awaits": (job) => cut(job.reason ?? "", 200),
   });
 }

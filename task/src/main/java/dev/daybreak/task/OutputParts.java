@@ -48,7 +48,7 @@ final class OutputParts {
 
   /** Writes the split's rows to a run, as chunks and their metadata. */
   StageSummary encode(Sink.Encode sink, BatchStream rows, BlockSink run) {
-    long[] blocks = new long[sink.buckets()];
+
     long[] bytes = new long[sink.buckets()];
     write(
         sink.layout(),
@@ -57,12 +57,14 @@ final class OutputParts {
           for (int bucket = 0; bucket < sink.buckets(); bucket++) {
             byte[] block = bucket == Sink.Encode.CHUNKS ? chunk.bytes() : chunk.metadata();
             run.append(bucket, 1, block, 0, block.length);
-            blocks[bucket]++;
+
             bytes[bucket] += block.length;
           }
         });
+    long[] counts = new long[sink.buckets()];
+    counts[Sink.Encode.CHUNKS] = Objects.requireNonNull(split.rows()).take();
     return summary(
-        blocks, bytes, new StageSummary.Result(task.firstSplit(), bytes[Sink.Encode.CHUNKS], ""));
+        counts, bytes, new StageSummary.Result(task.firstSplit(), bytes[Sink.Encode.CHUNKS], ""));
   }
 
   /** Uploads all the rows as the only part. */

@@ -1,0 +1,118 @@
+"""Submits, follows and cancels jobs."""
+
+import json
+import os
+import time
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import asdict
+from datetime import date, datetime
+from decimal import Decimal
+from pathlib import Path
+from typing import Any, Self
+from urllib.parse import quote, urlencode
+
+from .connection import LeaderConnection
+from .model import DaybreakError, Job, State, Table, Unreachable
+
+Parameter = str | int | float | bool | Decimal | date
+Location = str | os.PathLike[str]
+
+CLUSTER_FILE_VERSION = 1
+POLL_S = 10.0
+
+
+class Client:
+    """One cluster. Every call finds the leader by itself, and tries for `patience_s`."""
+
+    def __init__(
+        self, coordinators: Sequence[str], token: str, *, authority: Path | None = None, patience_s: float = 60
+    ) -> None:
+        self._leader = LeaderConnection(coordinators, token, authority, patience_s)
+
+    @classmethod
+    def from_file(cls, path: Location | None = None, *, patience_s: float = 60) -> Self:
+        """Connect as a `cluster.json` says: by default, the one that DAYBREAK_CLUSTER names."""
+        name = path or os.environ.get("DAYBREAK_CLUSTER")
+        if not name:
+            raise DaybreakError("Set DAYBREAK_CLUSTER to the path of a cluster.json.")
+        file = Path(name)
+        cluster = json.loads(file.read_bytes())
+        if cluster.get("version", CLUSTER_FILE_VERSION) > CLUSTER_FILE_VERSION:
+            raise DaybreakError(f"{file} needs a newer client.")
+        authority = file.parent / cluster["authority"] if cluster.get("authority") else None
+        return cls(cluster["coordinators"], cluster["token"], authority=authority, patience_s=patience_s)
+
+    def submit(
+        self,
+        sql: str,
+        *,
+        output: Location,
+        tables: Mapping[str, Location | Table] | None = None,
+        parameters: Mapping[str, Parameter] | None = None,
+        team: str | None = None,
+        name: str | None = None,
+        key: str | None = None,
+        deadline: datetime | None = None,
+        after: Sequence[str] = (),
+        overwrite: bool = False,
+    ) -> Job:
+        """Return the job once it is durable. The same `key` from the same team gives the same job."""
+        submission = {
+            "sql": sql,
+            "output": _absolute(output),
+            "tables": {table: _definition(source) for table, source in (tables or {}).items()},
+            "parameters": {parameter: str(value) for parameter, value in (parameters or {}).items()},
+            "team": team,
+            "name": name,
+            # Without a key, a request that is repeated after a lost reply would make a second job.
+            "key": key or str(uuid.uuid4()),
+            "deadline": deadline.astimezone().isoformat() if deadline else None,
+            "after": list(after),
+            "overwrite": overwrite,
+        }
+        return Job.from_json(self._leader.send("POST", "/v1/jobs", submission))
+
+    def status(self, job_id: str, *, wait_s: float = 0) -> Job:
+        """Return the job's status, after up to `wait_s` if it has not ended."""
+        return Job.from_json(self._leader.send("GET", f"{_route(job_id)}?wait_ms={wait_s * 1000:.0f}", held_s=wait_s))
+
+    def wait(self, job_id: str, *, timeout_s: float = float("inf")) -> Job:
+        """Return the job once it has ended, however it did. It keeps waiting while no leader answers."""
+        give_up = time.monotonic() + timeout_s
+        while True:
+            with suppress(Unreachable):
+                job = self.status(job_id, wait_s=max(0, min(POLL_S, give_up - time.monotonic())))
+                if job.state.ended:
+                    return job
+            if time.monotonic() >= give_up:
+                raise TimeoutError(f"Job {job_id} has not ended after {timeout_s} s.")
+
+    def cancel(self, job_id: str) -> Job:
+        """Cancel the job. The status that comes back says whether it was too late."""
+        return Job.from_json(self._leader.send("POST", f"{_route(job_id)}/cancel"))
+
+    def jobs(self, *, team: str | None = None, state: State | None = None) -> Iterator[Job]:
+        """Yield the jobs in the cluster's history, newest first."""
+        query = {name: value for name, value in {"team": team, "state": state}.items() if value}
+        while True:
+            page = self._leader.send("GET", f"/v1/jobs?{urlencode(query)}")
+            yield from map(Job.from_json, page["jobs"])
+            if not page.get("next"):
+                return
+            query["before"] = page["next"]
+
+
+def _route(job_id: str) -> str:
+    return f"/v1/jobs/{quote(job_id, safe='')}"
+
+
+def _absolute(location: Location) -> str:
+    text = os.fspath(location)
+    return text if "://" in text else str(Path(text).absolute())
+
+
+def _definition(source: Location | Table) -> dict[str, Any]:
+    table = source if isinstance(source, Table) else Table(os.fspath(source))
+    return asdict(table) | {"path": _absolute(table.path)}

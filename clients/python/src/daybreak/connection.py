@@ -1,0 +1,66 @@
+"""Repeats a request, from coordinator to coordinator, until the leader answers it."""
+
+import json
+import ssl
+import time
+from collections.abc import Sequence
+from http import HTTPStatus
+from http.client import HTTPException
+from pathlib import Path
+from typing import Any
+from urllib.error import HTTPError
+from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
+
+from .model import Refused, Unreachable
+
+FIRST_TIMEOUT_S = 3.0
+PAUSE_BETWEEN_ROUNDS_S = 0.2
+
+
+class LeaderConnection:
+    def __init__(self, coordinators: Sequence[str], token: str, authority: Path | None, patience_s: float) -> None:
+        if not coordinators:
+            raise ValueError("A cluster needs the URL of at least one coordinator.")
+        self._coordinators = list(coordinators)
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._patience_s = patience_s
+        self._opener = build_opener(
+            ProxyHandler({}), HTTPSHandler(context=ssl.create_default_context(cafile=authority))
+        )
+
+    def send(self, method: str, path: str, body: object = None, held_s: float = 0) -> Any:
+        """Return the leader's reply, which the request may ask it to hold for `held_s`."""
+        give_up = time.monotonic() + self._patience_s
+        timeout_s = FIRST_TIMEOUT_S
+        troubles: dict[str, str] = {}
+        while True:
+            urls = list(self._coordinators)
+            for url in urls:
+                try:
+                    status, reply = self._exchange(method, url + path, body, timeout_s + held_s)
+                except (OSError, HTTPException, json.JSONDecodeError) as error:
+                    troubles[url] = str(error)
+                    continue
+                if status == HTTPStatus.OK:
+                    self._coordinators = [url, *(other for other in urls if other != url)]
+                    return reply
+                if status != HTTPStatus.SERVICE_UNAVAILABLE:
+                    raise Refused(reply["code"], reply["message"])
+                troubles[url] = reply["message"]
+                if reply.get("leader") and reply["leader"] not in urls:
+                    urls.append(reply["leader"])
+            if time.monotonic() >= give_up:
+                details = "".join(f"\n  {url}: {trouble}" for url, trouble in troubles.items())
+                raise Unreachable(f"No leader answered for {self._patience_s:.0f} s.{details}")
+            # A paused leader should be left quickly, yet a slow request must get its time in the end.
+            timeout_s = min(timeout_s * 1.5, max(FIRST_TIMEOUT_S, self._patience_s))
+            time.sleep(PAUSE_BETWEEN_ROUNDS_S)
+
+    def _exchange(self, method: str, url: str, body: object, timeout_s: float) -> tuple[int, Any]:
+        request = Request(url, None if body is None else json.dumps(body).encode(), self._headers, method=method)
+        try:
+            with self._opener.open(request, timeout=timeout_s) as reply:
+                return HTTPStatus.OK, json.load(reply)
+        except HTTPError as error:
+            with error:
+                return error.code, json.load(error)

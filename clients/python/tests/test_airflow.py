@@ -1,0 +1,133 @@
+"""A real Airflow runs DAGs on a real cluster."""
+
+import os
+import signal
+import socket
+import sqlite3
+import subprocess
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+
+import httpx
+import pytest
+from conftest import Cluster, until
+
+from daybreak import Job, State
+
+DAGS = Path(__file__).parent / "dags"
+SERVICES = ["api-server", "dag-processor", "scheduler", "triggerer"]
+
+
+class Airflow:
+    def __init__(self, cluster: Cluster) -> None:
+        self.home = cluster.folder / "airflow"
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            port = probe.getsockname()[1]
+        self.url = f"http://127.0.0.1:{port}"
+        self.environment = os.environ | {
+            "AIRFLOW_HOME": str(self.home),
+            "AIRFLOW__API__HOST": "127.0.0.1",
+            "AIRFLOW__API__PORT": str(port),
+            "AIRFLOW__API__BASE_URL": self.url,
+            "AIRFLOW__API_AUTH__JWT_SECRET": "test-only-" * 8,
+            "AIRFLOW__CORE__DAGS_ARE_PAUSED_AT_CREATION": "false",
+            "AIRFLOW__CORE__DAGS_FOLDER": str(DAGS),
+            "AIRFLOW__CORE__LOAD_EXAMPLES": "false",
+            "AIRFLOW__CORE__PARALLELISM": "2",
+            "AIRFLOW__CORE__SIMPLE_AUTH_MANAGER_ALL_ADMINS": "true",
+            "DAYBREAK_CLUSTER": str(cluster.file),
+            "SALES_FOLDER": str(cluster.folder),
+        }
+        self.services: list[subprocess.Popen[bytes]] = []
+
+    def start(self) -> None:
+        self.run("db", "migrate")
+        for name in SERVICES:
+            options = ["--skip-serve-logs"] if name in ("scheduler", "triggerer") else []
+            with (self.home / f"{name}.log").open("w") as log:
+                self.services.append(
+                    subprocess.Popen(
+                        ["airflow", name, *options],
+                        env=self.environment,
+                        stdout=log,
+                        stderr=log,
+                        start_new_session=True,
+                    )
+                )
+        until(lambda: "startup complete" in (self.home / "api-server.log").read_text())
+        until(lambda: len(self.query("SELECT dag_id FROM serialized_dag")) == 2)
+
+    def stop(self) -> None:
+        for service in self.services:
+            with suppress(ProcessLookupError):
+                os.killpg(service.pid, signal.SIGKILL)
+            service.wait()
+
+    def run(self, *arguments: str) -> None:
+        subprocess.run(["airflow", *arguments], env=self.environment, check=True, stdout=subprocess.DEVNULL)
+
+    def query(self, sql: str, *values: str) -> list[tuple[object, ...]]:
+        with closing(sqlite3.connect(self.home / "airflow.db", timeout=60)) as database:
+            return database.execute(sql, values).fetchall()
+
+    def task(self, task_id: str, column: str) -> object:
+        return self.query(f"SELECT {column} FROM task_instance WHERE task_id = ?", task_id)[0][0]
+
+    def await_task(self, task_id: str, state: str, try_number: int = 1) -> None:
+        sql = "SELECT state, try_number FROM task_instance WHERE task_id = ?"
+        until(lambda: self.query(sql, task_id) == [(state, try_number)])
+
+    def mark_failed(self, dag_id: str) -> None:
+        [(run_id,)] = self.query("SELECT run_id FROM dag_run WHERE dag_id = ?", dag_id)
+        with httpx.Client(base_url=self.url, trust_env=False, timeout=60) as api:
+            headers = {"Authorization": "Bearer " + api.get("/auth/token").json()["access_token"]}
+            api.patch(
+                f"/api/v2/dags/{dag_id}/dagRuns/{run_id}", json={"state": "failed"}, headers=headers
+            ).raise_for_status()
+
+
+@pytest.fixture
+def airflow(cluster: Cluster) -> Iterator[Airflow]:
+    airflow = Airflow(cluster)
+    try:
+        airflow.start()
+        yield airflow
+    finally:
+        airflow.stop()
+
+
+def jobs_of(cluster: Cluster, dag_id: str) -> list[Job]:
+    return [job for job in cluster.client.jobs() if str(job.name).startswith(dag_id)][::-1]
+
+
+def test_each_job_runs_once_through_a_killed_task_and_a_killed_leader(cluster: Cluster, airflow: Airflow) -> None:
+    cluster.hold_work()
+    airflow.run("dags", "trigger", "sales")
+    [first] = until(lambda: jobs_of(cluster, "sales"))
+    os.kill(int(str(airflow.task("clean", "pid"))), signal.SIGKILL)
+    airflow.await_task("clean", "running", try_number=2)
+    cluster.signal(cluster.leader(), signal.SIGKILL)
+    cluster.release_work()
+
+    airflow.await_task("broken", "failed")
+    jobs = jobs_of(cluster, "sales")
+    assert [(job.name, job.state) for job in jobs] == [
+        ("sales.clean", State.SUCCEEDED),
+        ("sales.total", State.SUCCEEDED),
+        ("sales.best", State.SUCCEEDED),
+        ("sales.broken", State.FAILED),
+    ]
+    assert jobs[0].id == first.id
+    assert [airflow.task(task_id, "state") for task_id in ("clean", "total", "best")] == ["success"] * 3
+    assert (cluster.folder / "best.csv").read_text() == "city,total\nOslo,12\n"
+
+
+def test_failing_a_run_cancels_the_jobs_of_its_running_and_deferred_tasks(cluster: Cluster, airflow: Airflow) -> None:
+    cluster.hold_work()
+    airflow.run("dags", "trigger", "doomed")
+    airflow.await_task("deferred", "deferred")
+    until(lambda: len(jobs_of(cluster, "doomed")) == 2)
+    until(lambda: any("starting" in log.read_text() for log in airflow.home.glob("logs/**/*.trigger.*")))
+    airflow.mark_failed("doomed")
+    until(lambda: [job.state for job in jobs_of(cluster, "doomed")] == [State.CANCELLED] * 2)

@@ -1,0 +1,56 @@
+import signal
+from datetime import UTC, date, datetime, timedelta
+
+import pytest
+from conftest import Cluster
+
+from daybreak import Client, JobFailed, Refused, State, Table, Unreachable
+
+TOTALS = "SELECT city, sum(amount) AS total FROM sales WHERE day >= $since AND city <> $skip GROUP BY city"
+
+
+def test_jobs_succeed_fail_and_are_refused_truthfully(cluster: Cluster) -> None:
+    client, output = cluster.client, cluster.folder / "totals.csv"
+    job = client.submit(
+        TOTALS,
+        tables={"sales": Table(str(cluster.sales), columns={"city": "VARCHAR", "day": "DATE", "amount": "INTEGER"})},
+        parameters={"since": date(2026, 1, 2), "skip": "x' OR 'a' = 'a"},
+        output=output,
+        deadline=datetime.now(UTC) + timedelta(hours=1),
+    )
+    assert client.wait(job.id).check().output == str(output)
+    assert output.read_text() == "city,total\nLima,11\nOslo,7\n"
+
+    tables = {"sales": cluster.sales}
+    bad = client.submit("SELECT CAST(city AS INTEGER) AS n FROM sales", tables=tables, output=cluster.folder / "a.csv")
+    with pytest.raises(JobFailed, match="Oslo"):
+        client.wait(bad.id).check()
+    with pytest.raises(Refused, match="amount") as refusal:
+        client.submit("SELECT amont FROM sales", tables=tables, output=cluster.folder / "b.csv")
+    assert refusal.value.code == "UNKNOWN_NAME"
+    assert [each.id for each in client.jobs()] == [bad.id, job.id]
+    assert [each.id for each in client.jobs(state=State.FAILED)] == [bad.id]
+
+
+def test_a_key_gives_the_same_job_under_a_new_leader(cluster: Cluster) -> None:
+    client = cluster.client
+    cluster.hold_work()
+
+    def submit() -> str:
+        return client.submit(
+            "SELECT * FROM s", tables={"s": cluster.sales}, output=cluster.folder / "o.csv", key="k"
+        ).id
+
+    first = submit()
+    cluster.signal(cluster.leader(), signal.SIGKILL)
+    assert submit() == first
+    with pytest.raises(TimeoutError):
+        client.wait(first, timeout_s=0)
+    assert client.cancel(first).state is State.CANCELLED
+
+    cluster.release_work()
+    with pytest.raises(Refused, match="token"):
+        Client(cluster.description["coordinators"], "wrong").status(first)
+    cluster.signal(cluster.leader(), signal.SIGKILL)
+    with pytest.raises(Unreachable):
+        Client.from_file(cluster.file, patience_s=1).status(first)
