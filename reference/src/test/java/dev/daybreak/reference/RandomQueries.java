@@ -151,10 +151,13 @@ final class RandomQueries {
         Streams.zip(
                 values.stream(), columns.stream(), (value, column) -> value + " AS " + column.name)
             .collect(Collectors.joining(", "));
+    // Under DISTINCT, DuckDB 1.5 loses the row of a correlated aggregate over no rows.
+    boolean distinct =
+        chance(10) && !list.contains("/* rounded */") && (outer.isEmpty() || shape >= 35);
     String sql =
         "SELECT %s%s\nFROM %s%s%s"
             .formatted(
-                chance(10) && !list.contains("/* rounded */") ? "DISTINCT " : "",
+                distinct ? "DISTINCT " : "",
                 list,
                 from.sql,
                 conditions.isEmpty() ? "" : "\nWHERE " + String.join(" AND ", conditions),
