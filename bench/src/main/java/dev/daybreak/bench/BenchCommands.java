@@ -1,5 +1,6 @@
 package dev.daybreak.bench;
 
+import dev.daybreak.bench.faults.FaultCheck;
 import dev.daybreak.bench.features.FeatureTimes;
 import dev.daybreak.bench.oracle.Checker;
 import dev.daybreak.bench.oracle.Oracle;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "bench",
     description = "Prepare a benchmark's data and answers, and check outputs.",
-    subcommands = {SlowStore.class, FeatureTimes.class, LeaderLoad.class})
+    subcommands = {SlowStore.class, FaultCheck.class, FeatureTimes.class, LeaderLoad.class})
 final class BenchCommands {
   private static final int DUCKDB_JOBS_AT_ONCE = 4;
 

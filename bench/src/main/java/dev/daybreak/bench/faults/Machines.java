@@ -1,0 +1,130 @@
+package dev.daybreak.bench.faults;
+
+import dev.daybreak.api.NodeStatus.Role;
+import dev.daybreak.api.client.UnreachableException;
+import dev.daybreak.bench.cluster.RealCluster;
+import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.cli.io.ClusterFile.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The processes and disks of a local cluster, and what has been done to them. */
+final class Machines {
+  private final RealCluster cluster;
+  private final Path copies;
+  private final History history;
+  private final Set<Node> killed = new HashSet<>();
+  private final Set<Node> paused = new HashSet<>();
+
+  /** Old copies of disks are kept below {@code copies}. */
+  Machines(RealCluster cluster, Path copies, History history) {
+    this.cluster = cluster;
+    this.copies = copies;
+    this.history = history;
+  }
+
+  List<Node> all() {
+    return ClusterFile.read(cluster.clusterFile()).nodes();
+  }
+
+  List<Node> all(Role role) {
+    return cluster.nodes(role);
+  }
+
+  /** Empty while none answers. */
+  Optional<Node> leader() {
+    try {
+      String name = ClusterFile.connect(cluster.clusterFile(), Duration.ZERO).pool().leader();
+      return all().stream().filter(node -> node.name().equals(name)).findAny();
+    } catch (UnreachableException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Kills them all before it waits for any. */
+  void kill(List<Node> nodes) throws InterruptedException {
+    noteCrashes();
+    nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+    for (Node node : nodes) {
+      killed.add(node);
+      cluster.kill(node);
+    }
+  }
+
+  void pause(Node node) throws IOException, InterruptedException {
+    paused.add(node);
+    signal(node, "STOP");
+  }
+
+  void wipe(Node dead) throws IOException {
+    RealCluster.delete(Path.of(dead.dir()));
+  }
+
+  /** Keeps a copy of a node's disk as a crash would leave it. */
+  void copyDisk(Node node) throws IOException, InterruptedException {
+    signal(node, "STOP");
+    RealCluster.delete(copies.resolve(node.name()));
+    copy(Path.of(node.dir()), Files.createDirectories(copies).resolve(node.name()));
+    if (!paused.contains(node)) {
+      signal(node, "CONT");
+    }
+  }
+
+  void restoreDisk(Node dead) throws IOException, InterruptedException {
+    wipe(dead);
+    copy(copies.resolve(dead.name()), Path.of(dead.dir()));
+  }
+
+  /** A worker's runs, fetched blocks and spill files. */
+  List<Path> files(Node worker) {
+    return Stream.of("runs", "spill")
+        .map(folder -> Path.of(worker.dir(), folder).toFile().listFiles())
+        .flatMap(files -> files == null ? Stream.empty() : Stream.of(files))
+        .map(file -> file.toPath())
+        .sorted()
+        .toList();
+  }
+
+  /** Wakes the paused nodes and restarts the dead ones. */
+  void heal() throws IOException, InterruptedException {
+    for (Node node : paused) {
+      signal(node, "CONT");
+    }
+    paused.clear();
+    noteCrashes();
+    if (!killed.isEmpty()) {
+      killed.clear();
+      cluster.up();
+    }
+  }
+
+  private void noteCrashes() {
+    for (Node node : all()) {
+      if (node.process().isEmpty() && killed.add(node)) {
+        history.add(new Fact.NodeFailed(node.name(), "its process had ended by itself"));
+      }
+    }
+  }
+
+  private static void signal(Node node, String signal) throws IOException, InterruptedException {
+    if (node.process().isPresent()) {
+      run("sh", "-c", "kill -%s %d".formatted(signal, node.pid()));
+    }
+  }
+
+  /** A file that vanishes meanwhile is left out, so the exit code does not matter. */
+  private static void copy(Path from, Path to) throws IOException, InterruptedException {
+    run("cp", "-a", from.toString(), to.toString());
+  }
+
+  private static void run(String... command) throws IOException, InterruptedException {
+    new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.daybreak.bench.faults;
+
+import dev.daybreak.api.NodeStatus;
+import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.UnreachableException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+
+/** Runs and records nights. It reaches the cluster only through its API and its store. */
+final class Nights {
+  /** Whatever injects the faults. */
+  interface Weather {
+    /** Injects some faults, and returns when they are healed. */
+    void round() throws IOException, InterruptedException;
+
+    /** The files on workers' disks, as far as they can be seen from here. */
+    List<String> workerFiles();
+  }
+
+  /** How long jobs have to end once the faults have stopped. */
+  private static final Duration TO_FINISH = Duration.ofMinutes(3);
+
+  /** How long nodes then have to rejoin and to clean up. */
+  private static final Duration TO_SETTLE = Duration.ofMinutes(1);
+
+  private static final Duration SETTLE_POLL = Duration.ofMillis(500);
+
+  private final Client client;
+  private final Bucket bucket;
+  private final Queries queries;
+  private final History history;
+  private final Weather weather;
+  private final Recorder recorder;
+  private final Random seeds;
+  private int night;
+
+  Nights(
+      Client client, Bucket bucket, Queries queries, History history, Weather weather, long seed) {
+    this.client = client;
+    this.bucket = bucket;
+    this.queries = queries;
+    this.history = history;
+    this.weather = weather;
+    this.recorder = new Recorder(client, bucket, history);
+    this.seeds = new Random(seed);
+  }
+
+  /** Keeps clients busy under faults for about this long, and then looks at what is left. */
+  void runOne(int clients, Duration length)
+      throws IOException, InterruptedException, ExecutionException {
+    night++;
+    history.add(new Fact.Note("night " + night));
+    List<Customer> customers =
+        IntStream.range(0, clients)
+            .mapToObj(_ -> new Customer(queries, recorder, bucket, history, seeds.nextLong()))
+            .toList();
+    work(customers, length);
+    List<String> outputs = customers.stream().flatMap(one -> one.outputs().stream()).toList();
+    settle(outputs);
+    outputs.forEach(recorder::read);
+    // This night's faults must not have cost the last night's jobs either.
+    recorder.audit(prefix(night - 1));
+    recorder.audit(prefix(night));
+    for (String object : bucket.list(bucket.url("out/"))) {
+      if (!outputs.contains(object)) {
+        history.add(new Fact.LeftBehind("the object " + object));
+      }
+      bucket.delete(object);
+    }
+  }
+
+  private String prefix(int number) {
+    return "%s-n%d-".formatted(bucket.url("").replaceAll("s3:|/", ""), number);
+  }
+
+  private void work(List<Customer> customers, Duration length)
+      throws IOException, InterruptedException, ExecutionException {
+    AtomicBoolean open = new AtomicBoolean(true);
+    recorder.giveUpAt(Instant.MAX);
+    List<Future<?>> working = new ArrayList<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (Customer customer : customers) {
+        String prefix = prefix(night) + "c" + working.size() + "-";
+        working.add(
+            threads.submit(
+                () -> {
+                  for (int job = 0; open.get(); job++) {
+                    customer.runOne(prefix + job);
+                  }
+                  return null;
+                }));
+      }
+      try {
+        for (Instant end = history.now().plus(length); history.now().isBefore(end); ) {
+          weather.round();
+        }
+      } finally {
+        open.set(false);
+        recorder.giveUpAt(history.now().plus(TO_FINISH));
+      }
+    }
+    for (Future<?> customer : working) {
+      customer.get();
+    }
+  }
+
+  private void settle(List<String> outputs) throws InterruptedException {
+    Instant end = history.now().plus(TO_SETTLE);
+    List<String> uploading = new ArrayList<>(outputs);
+    while (true) {
+      uploading.removeIf(output -> !bucket.hasOpenUpload(output));
+      List<Fact> amiss = new ArrayList<>(amissOnNodes());
+      uploading.forEach(output -> amiss.add(new Fact.LeftBehind("an upload to " + output)));
+      weather.workerFiles().forEach(file -> amiss.add(new Fact.LeftBehind(file)));
+      if (amiss.isEmpty() || history.now().isAfter(end)) {
+        amiss.forEach(history::add);
+        return;
+      }
+      Thread.sleep(SETTLE_POLL);
+    }
+  }
+
+  private List<Fact> amissOnNodes() {
+    List<Fact> amiss = new ArrayList<>();
+    try {
+      for (NodeStatus node : client.nodes()) {
+        if (node.state() != NodeStatus.State.UP) {
+          amiss.add(new Fact.NodeFailed(node.name(), "it was still " + node.state()));
+        } else if (node.storedBytes() > 0 || node.tasksRunning() > 0) {
+          amiss.add(new Fact.LeftBehind(node.toString()));
+        }
+      }
+    } catch (UnreachableException e) {
+      amiss.add(new Fact.NodeFailed("the leader", String.valueOf(e.getMessage())));
+    }
+    return amiss;
+  }
+}

@@ -1,0 +1,199 @@
+package dev.daybreak.bench.faults;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.daybreak.api.NodeStatus.Role;
+import dev.daybreak.bench.faults.StoreProxy.Mishap;
+import dev.daybreak.cli.io.ClusterFile.Node;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * Injects faults in rounds: one to three that overlap, a wait, and then all are healed. The seed
+ * fixes the faults and their order, though not what the cluster is doing when they fall.
+ */
+final class Saboteur {
+  private enum Harm {
+    KILL,
+    WIPE,
+    OLD_DISK,
+    PAUSE
+  }
+
+  private enum Victim {
+    WORKER,
+    ALL_WORKERS,
+    LEADER,
+    FOLLOWER,
+    LEADER_AND_FOLLOWER,
+    ALL_COORDINATORS,
+    EVERY_NODE
+  }
+
+  private enum Damage {
+    CORRUPT,
+    TRUNCATE,
+    DELETE
+  }
+
+  /** Each as often as it is listed. */
+  private static final List<Victim> VICTIMS =
+      List.of(
+          Victim.WORKER,
+          Victim.WORKER,
+          Victim.WORKER,
+          Victim.WORKER,
+          Victim.WORKER,
+          Victim.WORKER,
+          Victim.WORKER,
+          Victim.ALL_WORKERS,
+          Victim.LEADER,
+          Victim.LEADER,
+          Victim.LEADER,
+          Victim.LEADER,
+          Victim.FOLLOWER,
+          Victim.FOLLOWER,
+          Victim.LEADER_AND_FOLLOWER,
+          Victim.ALL_COORDINATORS,
+          Victim.EVERY_NODE);
+
+  private static final List<Double> SPOILED_SHARES = List.of(0.05, 0.2, 0.5, 1.0);
+  private static final int MOST_AT_ONCE = 3;
+  private static final int MOST_GAP_MS = 1_500;
+  private static final int MOST_HOLD_MS = 7_000;
+  private static final int LONG_HOLD_MS = 20_000;
+  private static final int LONG_HOLD_ONE_IN = 12;
+  private static final int MOST_CALM_MS = 4_000;
+
+  private final Machines machines;
+  private final StoreProxy store;
+  private final History history;
+  private final Random seeds;
+
+  Saboteur(Machines machines, StoreProxy store, History history, long seed)
+      throws IOException, InterruptedException {
+    this.machines = machines;
+    this.store = store;
+    this.history = history;
+    this.seeds = new Random(seed);
+    for (Node node : machines.all()) {
+      machines.copyDisk(node);
+    }
+  }
+
+  void round() throws IOException, InterruptedException {
+    Random random = new Random(seeds.nextLong());
+    Thread.sleep(random.nextInt(MOST_CALM_MS));
+    machines.copyDisk(pick(machines.all(), random));
+    for (int left = 1 + random.nextInt(MOST_AT_ONCE); left > 0; left--) {
+      Thread.sleep(random.nextInt(MOST_GAP_MS));
+      switch (random.nextInt(4)) {
+        case 0 -> spoilStore(random);
+        default -> harm(pick(List.of(Harm.values()), random), pick(VICTIMS, random), random);
+      }
+    }
+    Thread.sleep(
+        random.nextInt(LONG_HOLD_ONE_IN) == 0 ? LONG_HOLD_MS : random.nextInt(MOST_HOLD_MS));
+    // Young runs are in memory. There are most files when a fault has held their jobs up.
+    if (random.nextBoolean()) {
+      damageFiles(pick(List.of(Damage.values()), random), new Random(random.nextLong()));
+    }
+    store.heal();
+    history.add(new Fact.Note("healing"));
+    machines.heal();
+    history.add(new Fact.Note("healed"));
+  }
+
+  private void spoilStore(Random random) {
+    Mishap mishap = pick(List.of(Mishap.values()), random);
+    double share = pick(SPOILED_SHARES, random);
+    store.spoil(mishap, share);
+    history.add(new Fact.Injected("STORE " + mishap, "share " + share));
+  }
+
+  private void harm(Harm harm, Victim victim, Random random)
+      throws IOException, InterruptedException {
+    List<Node> nodes = choose(victim, random.nextInt(Integer.MAX_VALUE));
+    String names = nodes.stream().map(Node::name).toList().toString();
+    history.add(new Fact.Injected(harm + " " + victim, names));
+    if (harm != Harm.PAUSE) {
+      machines.kill(nodes);
+    }
+    for (Node node : nodes) {
+      switch (harm) {
+        case KILL -> {}
+        case WIPE -> machines.wipe(node);
+        case OLD_DISK -> machines.restoreDisk(node);
+        case PAUSE -> machines.pause(node);
+      }
+    }
+  }
+
+  private List<Node> choose(Victim victim, int dice) {
+    List<Node> workers = machines.all(Role.WORKER);
+    List<Node> coordinators = machines.all(Role.COORDINATOR);
+    return switch (victim) {
+      case WORKER -> List.of(workers.get(dice % workers.size()));
+      case ALL_WORKERS -> workers;
+      case LEADER -> leaderThenFollower(coordinators, dice).subList(0, 1);
+      case FOLLOWER -> leaderThenFollower(coordinators, dice).subList(1, 2);
+      case LEADER_AND_FOLLOWER -> leaderThenFollower(coordinators, dice);
+      case ALL_COORDINATORS -> coordinators;
+      case EVERY_NODE -> machines.all();
+    };
+  }
+
+  /** While there is no leader, any coordinator stands for it. */
+  private List<Node> leaderThenFollower(List<Node> coordinators, int dice) {
+    Node leader = machines.leader().orElse(coordinators.get(dice % coordinators.size()));
+    List<Node> followers = coordinators.stream().filter(node -> !node.equals(leader)).toList();
+    return List.of(leader, followers.get(dice % followers.size()));
+  }
+
+  /** Damages about half of the workers' files, and counts as a fault only if there were any. */
+  private void damageFiles(Damage damage, Random random) throws IOException {
+    int damaged = 0;
+    for (Node worker : machines.all(Role.WORKER)) {
+      for (Path file : machines.files(worker)) {
+        damaged += random.nextBoolean() && damage(file, damage, random) ? 1 : 0;
+      }
+    }
+    if (damaged > 0) {
+      history.add(new Fact.Injected(damage + " FILES", damaged + " files"));
+    }
+  }
+
+  private static boolean damage(Path file, Damage damage, Random random) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      long size = channel.size();
+      if (size == 0) {
+        return false;
+      }
+      long at = random.nextLong(size);
+      switch (damage) {
+        case DELETE -> Files.delete(file);
+        case TRUNCATE -> channel.truncate(at);
+        case CORRUPT -> {
+          ByteBuffer one = ByteBuffer.allocate(1);
+          channel.read(one, at);
+          one.put(0, (byte) (one.get(0) ^ (1 << random.nextInt(Byte.SIZE))));
+          channel.write(one.rewind(), at);
+        }
+      }
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  private static <T> T pick(List<T> choices, Random random) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

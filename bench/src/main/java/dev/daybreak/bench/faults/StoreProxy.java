@@ -1,0 +1,160 @@
+package dev.daybreak.bench.faults;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Stands on loopback before a plain-HTTP store, and spoils a share of the requests. */
+final class StoreProxy implements AutoCloseable {
+  /** What can happen to a request. */
+  enum Mishap {
+    THROTTLED,
+    SERVER_ERROR,
+    /** It is held until its sender has given up, and then takes effect. */
+    STALLED,
+    SHORT_BODY,
+    /** A write takes effect, and the connection closes with no reply. */
+    REPLY_LOST,
+    /** A write takes effect, and the reply says that it failed. */
+    ERROR_AFTER_WRITE
+  }
+
+  private static final Duration STALL = Duration.ofSeconds(7);
+  private static final Pattern CONTENT_LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
+
+  private final ServerSocket server = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
+  private final URI store;
+  private final Random random;
+  private final Map<Mishap, Double> shares = new EnumMap<>(Mishap.class);
+  private final Map<Mishap, Integer> spoiled = new EnumMap<>(Mishap.class);
+
+  StoreProxy(URI store, long seed) throws IOException {
+    this.store = store;
+    this.random = new Random(seed);
+    Thread.ofPlatform().daemon().start(this::accept);
+  }
+
+  URI endpoint() {
+    return URI.create("http://127.0.0.1:" + server.getLocalPort());
+  }
+
+  synchronized void spoil(Mishap mishap, double share) {
+    shares.put(mishap, share);
+  }
+
+  synchronized void heal() {
+    shares.clear();
+  }
+
+  /** How many requests have met each mishap. */
+  synchronized Map<Mishap, Integer> spoiled() {
+    return new EnumMap<>(spoiled);
+  }
+
+  private synchronized boolean befalls(Mishap mishap) {
+    boolean hit = random.nextDouble() < shares.getOrDefault(mishap, 0.0);
+    if (hit) {
+      spoiled.merge(mishap, 1, Integer::sum);
+    }
+    return hit;
+  }
+
+  private void accept() {
+    try {
+      while (true) {
+        Socket client = server.accept();
+        Thread.startVirtualThread(() -> serve(client));
+      }
+    } catch (IOException _) {
+      // The proxy was closed.
+    }
+  }
+
+  /** One request a connection, so the store's closing it marks the end of the reply. */
+  private void serve(Socket client) {
+    try (client) {
+      client.setTcpNoDelay(true);
+      InputStream in = new BufferedInputStream(client.getInputStream());
+      String head = readHead(in).replaceAll("(?im)^connection:.*\r\n", "");
+      Matcher length = CONTENT_LENGTH.matcher(head);
+      byte[] body = new byte[length.find() ? Integer.parseInt(length.group(1)) : 0];
+      if (in.readNBytes(body, 0, body.length) == body.length) {
+        answer(head.strip() + "\r\nConnection: close\r\n\r\n", body, client.getOutputStream());
+      }
+    } catch (IOException | InterruptedException _) {
+      // One side hung up, and closing both sockets has passed that on.
+    }
+  }
+
+  private void answer(String head, byte[] body, OutputStream client)
+      throws IOException, InterruptedException {
+    if (befalls(Mishap.THROTTLED)) {
+      client.write(error(503, "SlowDown"));
+      return;
+    }
+    if (befalls(Mishap.SERVER_ERROR)) {
+      client.write(error(500, "InternalError"));
+      return;
+    }
+    if (befalls(Mishap.STALLED)) {
+      Thread.sleep(STALL);
+    }
+    boolean writes = !head.startsWith("GET") && !head.startsWith("HEAD");
+    try (Socket socket = new Socket(store.getHost(), store.getPort())) {
+      socket.setTcpNoDelay(true);
+      socket.getOutputStream().write(head.getBytes(ISO_8859_1));
+      socket.getOutputStream().write(body);
+      InputStream reply = new BufferedInputStream(socket.getInputStream());
+      if (writes && befalls(Mishap.REPLY_LOST)) {
+        reply.transferTo(OutputStream.nullOutputStream());
+      } else if (writes && befalls(Mishap.ERROR_AFTER_WRITE)) {
+        reply.transferTo(OutputStream.nullOutputStream());
+        client.write(error(500, "InternalError"));
+      } else if (befalls(Mishap.SHORT_BODY)) {
+        client.write(readHead(reply).getBytes(ISO_8859_1));
+        byte[] content = reply.readAllBytes();
+        client.write(content, 0, content.length / 2);
+      } else {
+        reply.transferTo(client);
+      }
+    }
+  }
+
+  private static String readHead(InputStream in) throws IOException {
+    StringBuilder head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n", head.length() - 4) < 0) {
+      int next = in.read();
+      if (next < 0) {
+        throw new EOFException();
+      }
+      head.append((char) next);
+    }
+    return head.toString();
+  }
+
+  private static byte[] error(int status, String code) {
+    String xml = "<Error><Code>" + code + "</Code><Message>Injected</Message></Error>";
+    return "HTTP/1.1 %d %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(status, code, xml.length(), xml)
+        .getBytes(ISO_8859_1);
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

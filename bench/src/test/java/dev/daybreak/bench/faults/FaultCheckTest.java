@@ -1,0 +1,36 @@
+package dev.daybreak.bench.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.bench.cluster.RealCluster;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One short night of the fault check, on real processes. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+class FaultCheckTest {
+  @Test
+  void aShortNightOfFaultsBreaksNoPromise(@TempDir Path folder) throws Exception {
+    RealCluster.Result result =
+        new RealCluster(folder, Map.of())
+            .run(
+                "bench",
+                "faults",
+                folder.resolve("check"),
+                "--seed=1",
+                "--seconds=0",
+                "--night-seconds=25",
+                "--jobs=demo",
+                "--scale=0.005",
+                "--clients=3",
+                "--workers=2");
+
+    assertThat(result.orThrow())
+        .contains("succeeded=", "Violations: 0")
+        .doesNotContain(" 0 faults");
+  }
+}
