@@ -190,7 +190,7 @@ final class Promises {
 
   void started(SimWorker worker, Command.Start start) {
     require(
-        worker.running.size() <= worker.slots, "%s runs more tasks than it has slots", worker.name);
+        worker.computing() <= worker.slots, "%s runs more tasks than it has slots", worker.name);
     boolean damage = world.faults.contains(Fault.RUN_DELETED);
     for (long file : filesOf(start)) {
       require(

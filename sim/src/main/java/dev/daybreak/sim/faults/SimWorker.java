@@ -16,10 +16,12 @@ import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.control.WorkerControl;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class SimWorker {
   private final World world;
   private final long diskBytes;
   private final Transfers transfers;
+  private final Set<Long> lending = new HashSet<>();
   private long incarnation;
   private long linksOpened;
   private long newestEpoch;
@@ -167,7 +170,29 @@ final class SimWorker {
       micros = world.between(1, micros);
     }
     long taken = micros;
+    if (world.chance(0.2)) {
+      long task = start.work().task();
+      life.after(micros / 4, () -> lend(task, true));
+      life.after(micros * 3 / 4, () -> lend(task, false));
+    }
     life.after(micros, () -> finish(start, computation, taken));
+  }
+
+  /** The task waits for the store, or has stopped waiting. */
+  private void lend(long task, boolean lent) {
+    if (running.containsKey(task)) {
+      if (lent) {
+        lending.add(task);
+      } else {
+        lending.remove(task);
+      }
+      handle(new Event.SlotLent(task, lent));
+    }
+  }
+
+  /** The tasks that hold a slot and have not lent it. */
+  long computing() {
+    return running.keySet().stream().filter(task -> !lending.contains(task)).count();
   }
 
   private void finish(Command.Start start, Computation computation, long micros) {
