@@ -60,7 +60,7 @@ class StagingTest {
 
   @Test
   void aSmallQueryIsOneSplit() {
-    assertThat(run("SELECT label, count(*) AS n FROM tags GROUP BY label"))
+    assertThat(run("SELECT label, count(*) AS n FROM tags GROUP BY label", Sizing.DEFAULT))
         .singleElement()
         .satisfies(stage -> assertThat(stage.splits()).hasSize(1));
   }
@@ -162,8 +162,12 @@ class StagingTest {
   }
 
   private static List<Stage> run(String sql) {
+    return run(sql, SMALL);
+  }
+
+  private static List<Stage> run(String sql, Sizing sizing) {
     List<Stage> stages = new ArrayList<>();
-    Path output = write(sql, "parquet", SMALL, stages);
+    Path output = write(sql, "parquet", sizing, stages);
     assertThat(duck.difference(sql, "FROM " + DuckDb.quote(output))).isEmpty();
     return stages;
   }

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 /** The state of one step: what is known of earlier stages, and the new ones cut so far. */
 public final class Cutter {
   private static final int MAX_STAGES = 2000;
+  private static final int MAX_TRUSTED_REDUCTION = 64;
   private static final int MIN_BUCKETS = 16;
   private static final int MAX_BUCKETS = 1 << 14;
 
@@ -129,7 +130,24 @@ public final class Cutter {
         read.only(), new Node.Read.Buckets(0, input(read).sink().buckets()));
   }
 
-  /** A sink that brings rows with equal keys together, in buckets sized for so many rows. */
+  /** A sink that brings the node's rows with equal keys together. */
+  Sink sinkBy(List<Symbol> keys, Node node) {
+    return sinkBy(keys, cautiousRows(node));
+  }
+
+  /**
+   * The rows to provide for. Buckets cannot be cut later, so a guess that a filter leaves little of
+   * a huge input must not leave the next stage with fewer buckets than the pool has slots.
+   */
+  double cautiousRows(Node node) {
+    double floor =
+        Math.min(
+            SplitLayout.inputRows(this, node) / MAX_TRUSTED_REDUCTION,
+            (double) pool.slots() * (double) sizing.laneRows());
+    return Math.max(estimator.rows(node), floor);
+  }
+
+  /** As {@link #sinkBy(List, Node)}, in buckets sized for so many rows. */
   Sink sinkBy(List<Symbol> keys, double rows) {
     if (keys.isEmpty()) {
       return new Sink.Single(List.of(), 0);

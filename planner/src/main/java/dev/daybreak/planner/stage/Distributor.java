@@ -109,8 +109,7 @@ public final class Distributor {
   }
 
   private Node exchange(Node.Unary consumer, Flow input, List<Symbol> keys) {
-    return Nodes.withInput(
-        consumer, cutter.cut(input, cutter.sinkBy(keys, cutter.estimator().rows(input.node()))));
+    return Nodes.withInput(consumer, cutter.cut(input, cutter.sinkBy(keys, input.node())));
   }
 
   private Flow aggregate(Node.Aggregate node, List<Symbol> wanted) {
@@ -210,9 +209,7 @@ public final class Distributor {
     }
     List<Symbol> columns = definition.node().outputs();
     List<Symbol> keys = definition.hashedAmong(columns).stream().map(columns::get).toList();
-    Node.Read read =
-        cutter.cut(
-            definition, cutter.sinkBy(keys, cutter.estimator().rows(definition.node())), true);
+    Node.Read read = cutter.cut(definition, cutter.sinkBy(keys, definition.node()), true);
     return visit(
         Nodes.rewrite(
             node.body(),

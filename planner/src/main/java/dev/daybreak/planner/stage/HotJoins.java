@@ -62,9 +62,7 @@ final class HotJoins {
     List<Symbol> keys = outer.rightKeys().stream().distinct().toList();
     Node distinct = new Node.Aggregate(readAgain(outer.right()), keys, List.of(), true);
     Sink sink =
-        cutter.sinkBy(
-            right.hashedAmong(keys).stream().map(keys::get).toList(),
-            cutter.estimator().rows(outer.right()));
+        cutter.sinkBy(right.hashedAmong(keys).stream().map(keys::get).toList(), outer.right());
     Node left = readAgain(outer.left());
     Node anti =
         new Node.Join(

@@ -55,7 +55,7 @@ final class HotWindows {
   /** The window over its input, moved by partition and, if it is large, sampled. */
   Node exchange(Flow input) {
     double rows = cutter.estimator().rows(input.node());
-    Sink sink = cutter.sinkBy(window.partition(), rows);
+    Sink sink = cutter.sinkBy(window.partition(), input.node());
     if (rows >= minHotRows() && WindowPieces.canCut(window)) {
       int wanted = Math.min(SAMPLES_PER_SLOT * cutter.pool().slots(), MAX_SAMPLES);
       int perTask = Math.clamp(wanted / cutter.tasks(input, sink), 8, 1024);

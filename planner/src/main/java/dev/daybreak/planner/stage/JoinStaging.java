@@ -206,7 +206,7 @@ final class JoinStaging {
   }
 
   private double rowsInLanes(Node node) {
-    double rows = estimator.rows(node);
+    double rows = cutter.cautiousRows(node);
     return node instanceof Node.Unary unary
             && !(node instanceof Node.Filter)
             && rows > (double) cutter.sizing().laneRows()

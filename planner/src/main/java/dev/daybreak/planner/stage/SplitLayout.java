@@ -25,8 +25,8 @@ final class SplitLayout {
     this.micros = micros;
   }
 
-  /** The input rows that a split of this pipeline should have, given the cost of them all. */
-  static double targetRows(Cutter cutter, Node root, double micros) {
+  /** The rows that a pipeline shares among its splits. */
+  static double inputRows(Cutter cutter, Node root) {
     double rows = 1;
     for (Node node : Nodes.find(root, Node.class)) {
       if (node instanceof Node.Scan scan) {
@@ -35,6 +35,12 @@ final class SplitLayout {
         rows += cutter.estimator().rows(read);
       }
     }
+    return rows;
+  }
+
+  /** The input rows that a split of this pipeline should have, given the cost of them all. */
+  static double targetRows(Cutter cutter, Node root, double micros) {
+    double rows = inputRows(cutter, root);
     Sizing sizing = cutter.sizing();
     double splitMicros =
         Math.clamp(
