@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of Parquet pieces, which must be opened in the order that the read-ahead has. */
 public final class ParquetSource implements RowSource {
+  /** The arrays, each as long as a batch, that a column is decoded through. */
+  private static final long SCRATCH_BYTES_PER_COLUMN = 48L * Batch.MAX_ROWS;
+
   private final ScanRequest request;
   private final ReadAhead readAhead;
   private final TaskContext task;
@@ -33,6 +36,7 @@ public final class ParquetSource implements RowSource {
     this.readAhead = readAhead;
     this.task = task;
     buffers = task.newReservation();
+    buffers.resize(request.columns().size() * SCRATCH_BYTES_PER_COLUMN);
     chunks = task.newReservation();
     columns =
         request.columns().stream()

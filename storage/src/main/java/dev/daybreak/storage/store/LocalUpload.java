@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -136,8 +137,16 @@ final class LocalUpload {
 
   static @Nullable String ownerOf(Path file) throws IOException {
     UserDefinedFileAttributeView attributes = attributesOf(file);
-    if (!attributes.list().contains(OWNER_ATTRIBUTE)) {
-      return null;
+    try {
+      if (!attributes.list().contains(OWNER_ATTRIBUTE)) {
+        return null;
+      }
+    } catch (FileSystemException e) {
+      // Inputs may lie on a file system that could never have taken an output.
+      if (String.valueOf(e.getReason()).endsWith("not supported")) {
+        return null;
+      }
+      throw e;
     }
     ByteBuffer value = ByteBuffer.allocate(attributes.size(OWNER_ATTRIBUTE));
     attributes.read(OWNER_ATTRIBUTE, value);

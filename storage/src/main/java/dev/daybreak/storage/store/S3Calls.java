@@ -4,6 +4,7 @@ import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
@@ -21,6 +22,10 @@ final class S3Calls {
   private static final int ATTEMPTS = 8;
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long GIVE_UP_AFTER_NANOS = 20_000_000_000L;
+
+  /** The last two are the fault of one machine's clock or credentials, not of the job. */
+  private static final Set<String> IGNORED_FOR_NOW =
+      Set.of("SlowDown", "RequestTimeTooSkewed", "ExpiredToken");
 
   /** One attempt at a request. */
   interface Attempt<T extends @Nullable Object> {
@@ -94,7 +99,7 @@ final class S3Calls {
       return StoreException.uploadGone(url);
     }
     Kind kind;
-    if (status == 429 || code.equals("SlowDown")) {
+    if (status == 429 || IGNORED_FOR_NOW.contains(code)) {
       kind = Kind.TRY_AGAIN;
     } else if (status >= 500
         || status < 300
@@ -115,7 +120,7 @@ final class S3Calls {
   private static String hint(int status) {
     return switch (status) {
       case 301 -> " Set AWS_REGION to the bucket's region.";
-      case 403 -> " Check the nodes' AWS credentials and their permissions.";
+      case 403 -> " Check the nodes' AWS credentials, permissions and clocks.";
       case 404 -> " Check the bucket's name.";
       default -> "";
     };

@@ -116,7 +116,7 @@ class S3FaultsTest {
 
   @Test
   void aThrottledWriteAndALostPartAreSentAgain() {
-    play(error(503, "SlowDown"), reply(200, "", -1, ""));
+    play(error(503, "SlowDown"), error(403, "RequestTimeTooSkewed"), reply(200, "", -1, ""));
     assertThat(store.put(URL, new byte[1], Condition.IF_ABSENT)).isEqualTo("\"1\"");
     play(LOST_REPLY, reply(200, "", -1, ""));
     assertThat(store.uploadPart(URL, "id", 1, List.of(ByteBuffer.allocate(9)))).isEqualTo("\"1\"");
