@@ -5,6 +5,7 @@ import dev.daybreak.bench.features.FeatureTimes;
 import dev.daybreak.bench.oracle.Checker;
 import dev.daybreak.bench.oracle.Oracle;
 import dev.daybreak.bench.scale.LeaderLoad;
+import dev.daybreak.bench.workload.ManyKeys;
 import dev.daybreak.bench.workload.Night;
 import dev.daybreak.bench.workload.Tpch;
 import dev.daybreak.bench.workload.Workload;
@@ -31,7 +32,8 @@ final class BenchCommands {
     NIGHT,
     DEMO,
     WARM_UP,
-    TPCH
+    TPCH,
+    KEYS
   }
 
   @Command(name = "prepare", description = "Write a night's jobs, data and right answers.")
@@ -40,7 +42,7 @@ final class BenchCommands {
       @Option(
               names = "--workload",
               defaultValue = "NIGHT",
-              description = "night, demo, warm_up or tpch.")
+              description = "night, demo, warm_up, tpch or keys.")
           Kind kind,
       @Option(names = "--scale", defaultValue = "1.25") double scale,
       @Option(names = "--seed", defaultValue = "1", description = "0 to 99999.") int seed)
@@ -52,6 +54,7 @@ final class BenchCommands {
             case DEMO -> Night.create(folder, Night.Jobs.DEMO, scale, seed, duckDb);
             case WARM_UP -> Night.create(folder, Night.Jobs.WARM_UP, scale, seed, duckDb);
             case TPCH -> Tpch.create(folder, scale);
+            case KEYS -> ManyKeys.create(folder, scale, seed, duckDb);
           };
       Oracle.answer(workload, workload.expected(), false, DUCKDB_JOBS_AT_ONCE, duckDb);
     }

@@ -30,6 +30,7 @@ final class HashJoin implements BatchStream {
   private final Input left;
   private final Input right;
   private @Nullable BatchStream output;
+  private @Nullable RowBuffer built;
   private boolean closed;
 
   /** An input that is closed only once, whoever finishes with it first. */
@@ -90,8 +91,9 @@ final class HashJoin implements BatchStream {
   }
 
   private BatchStream build() {
-    RowBuffer rows = JoinTable.newBuffer(join);
+    RowBuffer rows = task.takeSpare(join, RowBuffer.class, () -> JoinTable.newBuffer(join));
     if (JoinTable.fill(rows, right, memory)) {
+      built = rows;
       return new Probe(join, left, JoinTable.of(join, rows, memory), task, null);
     }
     memory.resize(rows.retainedBytes());
@@ -144,5 +146,10 @@ final class HashJoin implements BatchStream {
     left.close();
     right.close();
     memory.close();
+    if (built != null) {
+      built.clear();
+      task.keepSpare(join, built, built.retainedBytes());
+      built = null;
+    }
   }
 }

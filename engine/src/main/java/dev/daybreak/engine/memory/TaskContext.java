@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one running task lends its operators: memory, a folder to spill to, and word that it has
@@ -20,7 +22,7 @@ import java.util.function.Supplier;
  */
 public final class TaskContext implements AutoCloseable {
   /** Larger arrays have left the cache anyway, and their owner ran long enough to pay for them. */
-  private static final long MAX_SPARE_BYTES = 12 << 20;
+  private static final long MAX_SPARE_BYTES = 32 << 20;
 
   private final MemoryPool pool;
   private final Path spillFolder;
@@ -33,7 +35,7 @@ public final class TaskContext implements AutoCloseable {
   private final Map<Object, Spare> spares = Collections.synchronizedMap(new IdentityHashMap<>());
   private volatile boolean cancelled;
 
-  private record Spare(Object value, Reservation memory) {}
+  private record Spare(AtomicReference<@Nullable Object> value, CacheEntry entry) {}
 
   TaskContext(MemoryPool pool, Path spillFolder, Slot slot) {
     this.slot = slot;
@@ -60,16 +62,18 @@ public final class TaskContext implements AutoCloseable {
   }
 
   /**
-   * Keeps an emptied structure for the next pipeline's operator, if it is small and the pool can
-   * spare it. A task runs the same operators on bucket after bucket, and arrays that are reused are
-   * already sized and in the cache.
+   * Keeps an emptied structure for the next pipeline's operator, if it is small, until the pool
+   * wants the memory. A task runs the same operators on bucket after bucket, and arrays that are
+   * reused are already sized and in the cache.
    */
   public void keepSpare(Object owner, Object value, long bytes) {
     takeSpare(owner, Object.class, () -> value);
-    Reservation memory = newReservation();
-    if (!cancelled && bytes <= Math.min(MAX_SPARE_BYTES, pool.slotGuaranteeBytes() / 2)) {
-      memory.resize(bytes);
-      spares.put(owner, new Spare(value, memory));
+    if (bytes <= Math.min(MAX_SPARE_BYTES, pool.slotGuaranteeBytes())) {
+      var held = new AtomicReference<@Nullable Object>(value);
+      CacheEntry entry = pool.tryCache(bytes, () -> held.set(null));
+      if (entry != null) {
+        spares.put(owner, new Spare(held, entry));
+      }
     }
   }
 
@@ -79,8 +83,9 @@ public final class TaskContext implements AutoCloseable {
     if (spare == null) {
       return maker.get();
     }
-    spare.memory().close();
-    return type.cast(spare.value());
+    spare.entry().close();
+    Object value = spare.value().get();
+    return value == null ? maker.get() : type.cast(value);
   }
 
   /** May be shared with other tasks, and is made when the first file is spilled. */
@@ -128,6 +133,7 @@ public final class TaskContext implements AutoCloseable {
 
   @Override
   public void close() {
+    spares.values().forEach(spare -> spare.entry().close());
     spares.clear();
     List.copyOf(reservations).forEach(Reservation::close);
     try {

@@ -29,7 +29,7 @@ final class FirstOfSortedGroups implements BatchStream {
       Node.TopPerGroup node, BatchStream first, BatchStream rest, TaskContext task) {
     List<Symbol> layout = node.outputs();
     RowOrder order = RowOrder.total(RowOrder.grouped(node.partition(), node.order()), layout);
-    sorter = new Sorter(Columns.types(layout), order, node.partition().size(), task);
+    sorter = new Sorter(node, Columns.types(layout), order, node.partition().size(), task);
     input = rest;
     byGroup = RowOrder.of(RowOrder.grouped(node.partition(), List.of()), layout);
     limit = node.limit();

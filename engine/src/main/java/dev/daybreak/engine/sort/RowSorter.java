@@ -30,13 +30,18 @@ final class RowSorter {
   private int nextWord;
 
   RowSorter(RowOrder order, Column[] columns, int count) {
+    this(order, columns, count, new long[count], new long[count]);
+  }
+
+  /** Works in two arrays that are at least {@code count} long. */
+  RowSorter(RowOrder order, Column[] columns, int count, long[] packed, long[] scratch) {
     this.order = order;
     this.columns = columns;
     keys = new KeyWords[order.size()];
     Arrays.setAll(keys, i -> new KeyWords(order.key(i), columns[order.key(i).position()], count));
     rows = new int[count];
-    packed = new long[count];
-    scratch = new long[count];
+    this.packed = packed;
+    this.scratch = scratch;
     rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
   }
 

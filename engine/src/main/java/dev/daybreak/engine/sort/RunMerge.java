@@ -54,11 +54,16 @@ final class RunMerge implements BatchStream {
   private final RowBuffer stretch;
   private final BatchGatherer slicer;
   private final Reservation memory;
+  private final long bytesPerCursor;
   private @Nullable BatchStream sorted;
 
   RunMerge(List<SpillFile> runs, List<Type> types, RowOrder order, TaskContext task) {
     runs.forEach(run -> cursors.add(new Cursor(run.read())));
     this.order = order;
+    // A reader holds a block, its words and its columns.
+    bytesPerCursor =
+        runs.stream().mapToLong(SpillFile::bytesPerBatch).max().orElse(0)
+            + 2L * Long.BYTES * Batch.MAX_ROWS * types.size();
     stretch = RowBuffer.keepingDictionaries(types);
     slicer = new BatchGatherer(types.size());
     memory = task.newReservation();
@@ -78,7 +83,7 @@ final class RunMerge implements BatchStream {
       }
       takeUpToFirstEnd();
     }
-    memory.resize(stretch.retainedBytes());
+    memory.resize(stretch.retainedBytes() + cursors.size() * bytesPerCursor);
     Column[] columns = stretch.columns();
     int[] rows = new RowSorter(order, columns, stretch.rowCount()).sort();
     sorted = new SortedRows.InMemory(columns, rows).stream();

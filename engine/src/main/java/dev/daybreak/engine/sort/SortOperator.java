@@ -6,7 +6,6 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Node;
-import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +20,12 @@ public final class SortOperator implements BatchStream {
   private long toEmit;
 
   public SortOperator(Node.Sort node, BatchStream input, TaskContext task) {
-    this(node.outputs(), node.order(), withoutHopelessRows(node, input, task), task);
+    List<Symbol> layout = node.outputs();
+    this.input = withoutHopelessRows(node, input, task);
+    sorter = new Sorter(node, Columns.types(layout), RowOrder.total(node.order(), layout), 0, task);
+    slicer = new BatchGatherer(layout.size());
     toSkip = node.offset();
     toEmit = node.limit();
-  }
-
-  /** Sorts all rows. */
-  public SortOperator(
-      List<Symbol> layout, List<SortKey> order, BatchStream input, TaskContext task) {
-    this.input = input;
-    sorter = new Sorter(Columns.types(layout), RowOrder.total(order, layout), 0, task);
-    slicer = new BatchGatherer(layout.size());
-    toEmit = Node.Sort.NO_LIMIT;
   }
 
   private static BatchStream withoutHopelessRows(

@@ -6,7 +6,6 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.LongColumn;
-import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.engine.hash.KeyTable;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
@@ -32,8 +31,9 @@ public final class Sorter implements AutoCloseable {
   private final int groupKeys;
   private final TaskContext task;
   private final Reservation memory;
-  private final RowBuffer buffer;
+  private final Object owner;
   private final List<SpillFile> runs = new ArrayList<>();
+  private SortSpace space;
   private @Nullable BatchStream merge;
   private long rowCount;
   private int fanIn = MIN_FAN_IN;
@@ -41,15 +41,18 @@ public final class Sorter implements AutoCloseable {
   /**
    * An empty sorter.
    *
+   * @param owner the same object for all of a task's sorts that differ only in their rows
    * @param groupKeys how many of the order's first keys only have to bring equal values together
    */
-  public Sorter(List<Type> types, RowOrder order, int groupKeys, TaskContext task) {
+  public Sorter(Object owner, List<Type> types, RowOrder order, int groupKeys, TaskContext task) {
     this.types = types;
     this.order = order;
     this.groupKeys = groupKeys;
     this.task = task;
     memory = task.newReservation();
-    buffer = RowBuffer.keepingDictionaries(types);
+    this.owner = owner;
+    space = task.takeSpare(owner, SortSpace.class, () -> new SortSpace(types));
+    memory.resize(space.retainedBytes());
   }
 
   /** Reads all that is left of a stream, and sorts it with the rows added so far. */
@@ -58,9 +61,9 @@ public final class Sorter implements AutoCloseable {
       add(batch);
     }
     if (runs.isEmpty()) {
-      Column[] columns = buffer.columns();
-      int[] sorted = groupKeys == 0 ? sortBuffer(order, columns) : sortByGroupNumbers(columns);
-      memory.resize(buffer.retainedBytes() + (long) Integer.BYTES * sorted.length);
+      Column[] columns = space.rows.columns();
+      int[] sorted = groupKeys == 0 ? space.sort(order, columns) : sortByGroupNumbers(columns);
+      memory.resize(space.retainedBytes() + (long) Integer.BYTES * sorted.length);
       return new SortedRows.InMemory(columns, sorted);
     }
     spill();
@@ -72,9 +75,9 @@ public final class Sorter implements AutoCloseable {
   }
 
   void add(Batch batch) {
-    buffer.append(batch);
+    space.rows.append(batch);
     rowCount += batch.rows();
-    if (!memory.tryResize(bytesToSort())) {
+    if (!memory.tryResize(space.bytesToSort())) {
       spill();
       if (runs.size() >= MAX_RUNS) {
         mergeShortestRuns(fanIn);
@@ -89,49 +92,45 @@ public final class Sorter implements AutoCloseable {
     }
     runs.forEach(SpillFile::close);
     runs.clear();
-    buffer.release();
     memory.close();
-  }
-
-  private long bytesToSort() {
-    return buffer.retainedBytes() + (long) RowSorter.BYTES_PER_ROW * buffer.rowCount();
-  }
-
-  private int[] sortBuffer(RowOrder by, Column[] columns) {
-    return new RowSorter(by, columns, buffer.rowCount()).sort();
+    if (space.rows.rowCount() > 0) {
+      space.rows.clear();
+      task.keepSpare(owner, space, space.retainedBytes());
+      space = new SortSpace(types);
+    }
   }
 
   /** A group's number has fewer bits than its key, which leaves room for the order within it. */
   private int[] sortByGroupNumbers(Column[] columns) {
-    int count = buffer.rowCount();
+    int count = space.rows.rowCount();
     int[] positions = IntStream.range(0, groupKeys).map(i -> order.key(i).position()).toArray();
     Column[] keys = Columns.pick(columns, positions);
-    KeyTable table = new KeyTable(Arrays.stream(positions).mapToObj(types::get).toList());
+    KeyTable table = space.groups(Arrays.stream(positions).mapToObj(types::get).toList());
     BatchGatherer slicer = new BatchGatherer(groupKeys);
     int[] ids = new int[Batch.MAX_ROWS];
-    long[] numbers = new long[count];
+    long[] numbers = space.groupNumbers();
     for (int from = 0; from < count; from += Batch.MAX_ROWS) {
       int rows = Math.min(Batch.MAX_ROWS, count - from);
       table.insert(slicer.slice(keys, from, rows).columns(), rows, ids);
       for (int i = 0; i < rows; i++) {
         numbers[from + i] = ids[i];
       }
-      if (!memory.tryResize(bytesToSort() + (long) Long.BYTES * count + table.retainedBytes())) {
-        return sortBuffer(order, columns);
+      if (!memory.tryResize(space.bytesToSort())) {
+        return space.sort(order, columns);
       }
     }
     Column[] numbered = Columns.concat(columns, new LongColumn(numbers, null));
-    return sortBuffer(order.withGroupNumbers(groupKeys, columns.length), numbered);
+    return space.sort(order.withGroupNumbers(groupKeys, columns.length), numbered);
   }
 
   private void spill() {
-    if (buffer.rowCount() > 0) {
+    if (space.rows.rowCount() > 0) {
       // A merge holds about two batches of each run, in the memory that one run took.
-      fanIn = Math.clamp(buffer.rowCount() / (2 * Batch.MAX_ROWS), fanIn, MAX_FAN_IN);
-      Column[] columns = buffer.columns();
-      writeRun(new SortedRows.InMemory(columns, sortBuffer(order, columns)).stream());
+      fanIn = Math.clamp(space.rows.rowCount() / (2 * Batch.MAX_ROWS), fanIn, MAX_FAN_IN);
+      Column[] columns = space.rows.columns();
+      writeRun(new SortedRows.InMemory(columns, space.sort(order, columns)).stream());
     }
-    buffer.release();
+    space = new SortSpace(types);
     memory.resize(0);
   }
 

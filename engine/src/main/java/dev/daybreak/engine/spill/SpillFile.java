@@ -29,6 +29,11 @@ public final class SpillFile implements AutoCloseable {
     return rows.rows(0);
   }
 
+  /** The size on disk of a full batch, on average. */
+  public long bytesPerBatch() {
+    return rows.bytes() / Math.max(1, rowCount() / Batch.MAX_ROWS);
+  }
+
   /** The rows, not in the batches that were written. Several streams may be open at once. */
   public BatchStream read() {
     return rows.read(0);

@@ -103,7 +103,7 @@ final class PieceEdges {
 
   private Column[] sort(Contenders edge) {
     RowBuffer rows = new RowBuffer(types);
-    try (Sorter sorter = new Sorter(types, byPiece, 0, task)) {
+    try (Sorter sorter = new Sorter(this, types, byPiece, 0, task)) {
       BatchStream stream = sorter.sort(edge.finish()).stream();
       for (Batch batch = stream.next(); batch != null; batch = stream.next()) {
         rows.append(batch);

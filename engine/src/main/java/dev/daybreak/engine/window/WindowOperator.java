@@ -40,14 +40,15 @@ public final class WindowOperator implements BatchStream {
         node.calls().stream().anyMatch(WindowOperator::seesTies)
             ? RowOrder.total(keys, layout)
             : RowOrder.of(keys, layout);
-    sorter = new Sorter(Columns.types(layout), order, node.partition().size(), task);
+    sorter = new Sorter(node, Columns.types(layout), order, node.partition().size(), task);
     memory = task.newReservation();
     slicer = new BatchGatherer(layout.size() + node.calls().size());
   }
 
   /** The window over one piece of its input. */
   public static WindowOperator ofPiece(Node.WindowPiece node, BatchStream input, TaskContext task) {
-    return new WindowOperator(node.pieces().window(), new PieceInput(node, input), task);
+    Node.Window window = task.once(node, Node.Window.class, node.pieces()::window);
+    return new WindowOperator(window, new PieceInput(node, input), task);
   }
 
   /** Whether a call's values can depend on the order among peers. */

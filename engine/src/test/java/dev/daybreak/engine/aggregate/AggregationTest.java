@@ -142,7 +142,7 @@ class AggregationTest {
               AggregateCall.Step.STATES_TO_STATE,
               AggregateCall.Step.STATES_TO_RESULT);
       RandomRows.assertSameRows(expected, RandomRows.collect(types, inSteps));
-      assertTrue(task.reservedBytes() <= task.pool().slotGuaranteeBytes(), "only spares are left");
+      assertEquals(0, task.reservedBytes());
     }
   }
 
@@ -236,8 +236,9 @@ class AggregationTest {
         RandomRows.assertSameRows(
             test.expected(), RandomRows.collect(Columns.types(node.outputs()), output));
       }
+      assertTrue(task.pool().cachedBytes() > 0 || test.keys.isEmpty());
       task.close();
-      assertEquals(0, task.reservedBytes());
+      assertEquals(0, task.pool().cachedBytes());
     }
   }
 

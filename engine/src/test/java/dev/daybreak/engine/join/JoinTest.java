@@ -121,7 +121,10 @@ class JoinTest {
     }
 
     void check(TaskContext task) {
-      check(Joins.open(join, data.stream(types, left), data.stream(types, right), task));
+      // The second run gets the first one's spare arrays.
+      for (int run = 0; run < 2; run++) {
+        check(Joins.open(join, data.stream(types, left), data.stream(types, right), task));
+      }
       assertEquals(0, task.reservedBytes());
     }
 

@@ -1,0 +1,47 @@
+# Sharing memory without waiting
+
+## The problem
+
+Several tasks, each a chain of operators on its own thread, share one pool. None may deadlock or
+starve with every slot full on a 512 MB worker, and a job that came first must not keep everything.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+- **A fixed share for each slot.** Simple, but a lone large join spills with seven eighths of the
+  pool idle.
+- **Blocking, with revocation callbacks.** The pool picks a victim, asks it to spill and makes the
+  asker wait. The victim may itself be waiting, or be between two calls with a batch lent out, so every
+  operator would need a second, re-entrant way to spill.
+- **A threshold that moves with the free memory.** A holder may have at most twice what is still free.
+  Operators ask once a batch, and a refusal is the only signal. Nobody waits, there is one spill path in
+  each operator, and it runs on the operator's own thread.
+
+The third has a hole: a join table that is being probed cannot shrink, so latecomers would get 2/9,
+2/27 and so on of the pool. A quarter of the pool is therefore kept as a guarantee for each slot.
+
+## What failed
+
+The first night on two workers of 512 MB killed both with `OutOfMemoryError`, after 76 of 80 jobs. We
+expected a join table or an aggregation. The two heap dumps, of 248 MB heaps, showed neither:
+
+| Holder | First worker, MB | Second, MB |
+|---|--:|--:|
+| Parquet pages and chunks | 112 | 84 |
+| Indexes of runs | 79 | 50 |
+| Exchange buffers | 3 | 15 |
+
+The night's files have pages of 4 to 11 MB, which a scan cannot do without, so the pool was full. The
+exchange writer, refused, did as it was told and halved its blocks, down to 8 rows. Each block then cost
+32 bytes of index that nobody counted, for as long as the run lived. Giving back 3 MB cost 70.
+
+Now the writer keeps up to a slot's guarantee whatever the pool says, and repacks its waiting rows
+when a value outgrows its field, where it used to cut every bucket's block short. The same night then
+passed, with at most 176 MB live after a full collection.
+
+## Spare arrays
+
+A task builds its pipeline again for each bucket. Keeping a group table or sort buffer for the next one
+was first done under a reservation. That made memory that nobody needed count against those who did,
+so spares became cache entries, which the pool drops on demand.
