@@ -29,10 +29,10 @@ expected a join table or an aggregation. The two heap dumps, of 248 MB heaps, sh
 | Holder | First worker, MB | Second, MB |
 |---|--:|--:|
 | Parquet pages and chunks | 112 | 84 |
-| Indexes of runs | 79 | 50 |
+| Indexes of runs | 80 | 50 |
 | Exchange buffers | 3 | 15 |
 
-The night's files have pages of 4 to 11 MB, which a scan cannot do without, so the pool was full. The
+The night's files have pages of several MB, which a scan cannot do without, so the pool was full. The
 exchange writer, refused, did as it was told and halved its blocks, down to 8 rows. Each block then cost
 32 bytes of index that nobody counted, for as long as the run lived. Giving back 3 MB cost 70.
 

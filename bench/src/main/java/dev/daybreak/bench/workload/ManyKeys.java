@@ -16,7 +16,9 @@ public final class ManyKeys {
       GROUP BY shipment_id
       """;
 
-  /** Every shipment has a scan. Half as many again follow a power law, and a tenth of those are hot. */
+  /**
+   * Every shipment has a scan. Half as many again follow a power law, and a tenth of those are hot.
+   */
   private static final String SCANS =
       """
       COPY (

@@ -32,6 +32,11 @@ final class Moments implements Accumulator {
   private final Gatherer gatherer = new Gatherer();
   private long[] counts = {};
 
+  // The rows of a batch that have both arguments.
+  private int[] firstSums = {};
+  private double[] x = {};
+  private double[] y = {};
+
   private Moments(int lastSum, boolean sample) {
     this.sumsPerGroup = lastSum + 1;
     this.sample = sample;
@@ -59,23 +64,40 @@ final class Moments implements Accumulator {
   public void addValues(int[] groups, Column[] args, int count) {
     LongColumn xs = (LongColumn) args[0];
     LongColumn ys = (LongColumn) args[args.length - 1];
+    if (firstSums.length < count) {
+      firstSums = new int[count];
+      x = new double[count];
+      y = new double[count];
+    }
+    int kept = 0;
     for (int row = 0; row < count; row++) {
-      if (xs.isNull(row) || ys.isNull(row)) {
-        continue;
+      if (!xs.isNull(row) && !ys.isNull(row)) {
+        counts[groups[row]]++;
+        firstSums[kept] = sumsPerGroup * groups[row];
+        x[kept] = Reals.value(xs.values()[row]);
+        y[kept++] = Reals.value(ys.values()[row]);
       }
-      double x = Reals.value(xs.values()[row]);
-      double y = Reals.value(ys.values()[row]);
-      int first = sumsPerGroup * groups[row];
-      counts[groups[row]]++;
-      sums.add(first + X, x);
-      sums.addProduct(first + XY, x, y);
-      if (sumsPerGroup > Y) {
-        sums.add(first + Y, y);
-      }
-      if (sumsPerGroup > YY) {
-        sums.addProduct(first + XX, x, x);
-        sums.addProduct(first + YY, y, y);
-      }
+    }
+    addAll(X, x, kept);
+    addProducts(XY, x, y, kept);
+    if (sumsPerGroup > Y) {
+      addAll(Y, y, kept);
+    }
+    if (sumsPerGroup > YY) {
+      addProducts(XX, x, x, kept);
+      addProducts(YY, y, y, kept);
+    }
+  }
+
+  private void addAll(int sum, double[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      sums.add(firstSums[i] + sum, values[i]);
+    }
+  }
+
+  private void addProducts(int sum, double[] left, double[] right, int count) {
+    for (int i = 0; i < count; i++) {
+      sums.addProduct(firstSums[i] + sum, left[i], right[i]);
     }
   }
 
