@@ -45,7 +45,7 @@ public final class UpCommand implements Callable<Integer> {
             new LocalCluster.Shape(
                 workers, worker.slots(), worker.memory(), coordinators, stateUrl));
     String ui = ClusterFile.read(cluster.clusterFile()).coordinators().getFirst();
-    Terminal.note("Started %d nodes. The web UI is at %s".formatted(started.size(), ui));
+    Terminal.note("Nodes started: %d. The web UI is at %s".formatted(started.size(), ui));
     json.print(
         Map.of("cluster", cluster.clusterFile().toString(), "ui", ui, "started", started),
         () ->
