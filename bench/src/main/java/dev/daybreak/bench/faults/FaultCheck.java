@@ -1,6 +1,5 @@
 package dev.daybreak.bench.faults;
 
-import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.oracle.Oracle;
@@ -75,6 +74,9 @@ public final class FaultCheck implements Callable<Integer> {
       description = "Make a bucket in the plain-HTTP store that the AWS variables name.")
   boolean ownStore;
 
+  @Option(names = "--recovery", description = "Inject one fault at a time, and time each.")
+  boolean recovery;
+
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
@@ -116,15 +118,23 @@ public final class FaultCheck implements Callable<Integer> {
       Queries queries = queries(bucket);
       if (clusterFile != null) {
         Client client = ClusterFile.connect(clusterFile, Client.DEFAULT_PATIENCE);
-        return judge(new Nights(client, bucket, queries, history, new Elsewhere(), seed), history);
+        // Something else injects the faults, and must heal them by the end of each night.
+        Weather elsewhere = () -> Thread.sleep(Duration.ofSeconds(1));
+        return judge(
+            new Nights(client, bucket, queries, history, elsewhere, List::of, seed), history);
       }
       try (StoreProxy proxy = new StoreProxy(URI.create(store.get("AWS_ENDPOINT_URL")), seed);
           RealCluster cluster = new RealCluster(folder.resolve("cluster"), via(proxy, store))) {
         cluster.up("--workers", workers, "--memory", memory, "--state", bucket.url("state"));
         Machines machines = new Machines(cluster, folder.resolve("old-disks"), history);
-        Local weather = new Local(new Saboteur(machines, proxy, history, seed), machines);
-        int exitCode =
-            judge(new Nights(cluster.client(), bucket, queries, history, weather, seed), history);
+        Client client = cluster.client();
+        Weather weather =
+            recovery
+                ? new Stopwatch(machines, client, history)
+                : new Saboteur(machines, proxy, history, seed);
+        var nights =
+            new Nights(client, bucket, queries, history, weather, machines::workerFiles, seed);
+        int exitCode = judge(nights, history);
         System.out.println("Spoiled store requests: " + proxy.spoiled());
         return exitCode;
       }
@@ -163,33 +173,5 @@ public final class FaultCheck implements Callable<Integer> {
     System.out.println(totals.brief() + "\n" + totals.faults());
     System.out.println("Violations: " + violations.size());
     return violations.isEmpty() ? 0 : 1;
-  }
-
-  private record Local(Saboteur saboteur, Machines machines) implements Nights.Weather {
-    @Override
-    public void round() throws IOException, InterruptedException {
-      saboteur.round();
-    }
-
-    @Override
-    public List<String> workerFiles() {
-      return machines.all(Role.WORKER).stream()
-          .flatMap(worker -> machines.files(worker).stream())
-          .map(Path::toString)
-          .toList();
-    }
-  }
-
-  /** Something else injects the faults, and must have healed them by the end of each night. */
-  private record Elsewhere() implements Nights.Weather {
-    @Override
-    public void round() throws InterruptedException {
-      Thread.sleep(Duration.ofSeconds(1));
-    }
-
-    @Override
-    public List<String> workerFiles() {
-      return List.of();
-    }
   }
 }

@@ -5,6 +5,7 @@ import dev.daybreak.api.client.UnreachableException;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.ClusterFile.Node;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,12 +83,14 @@ final class Machines {
     copy(copies.resolve(dead.name()), Path.of(dead.dir()));
   }
 
-  /** A worker's runs, fetched blocks and spill files. */
-  List<Path> files(Node worker) {
-    return Stream.of("runs", "spill")
-        .map(folder -> Path.of(worker.dir(), folder).toFile().listFiles())
+  /** The workers' runs, fetched blocks and spill files. */
+  List<Path> workerFiles() {
+    return all(Role.WORKER).stream()
+        .flatMap(
+            worker -> Stream.of(new File(worker.dir(), "runs"), new File(worker.dir(), "spill")))
+        .map(File::listFiles)
         .flatMap(files -> files == null ? Stream.empty() : Stream.of(files))
-        .map(file -> file.toPath())
+        .map(File::toPath)
         .sorted()
         .toList();
   }
@@ -101,7 +104,11 @@ final class Machines {
     noteCrashes();
     if (!killed.isEmpty()) {
       killed.clear();
-      cluster.up();
+      try {
+        cluster.up();
+      } catch (IOException e) {
+        history.add(new Fact.NodeFailed("a restarted node", String.valueOf(e.getMessage())));
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.UnreachableException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,19 +15,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Runs and records nights. It reaches the cluster only through its API and its store. */
 final class Nights {
-  /** Whatever injects the faults. */
-  interface Weather {
-    /** Injects some faults, and returns when they are healed. */
-    void round() throws IOException, InterruptedException;
-
-    /** The files on workers' disks, as far as they can be seen from here. */
-    List<String> workerFiles();
-  }
-
   /** How long jobs have to end once the faults have stopped. */
   private static final Duration TO_FINISH = Duration.ofMinutes(3);
 
@@ -40,17 +33,26 @@ final class Nights {
   private final Queries queries;
   private final History history;
   private final Weather weather;
+  private final Supplier<List<Path>> workerFiles;
   private final Recorder recorder;
   private final Random seeds;
   private int night;
 
+  /** {@code workerFiles} gives the files on workers' disks, if they can be seen from here. */
   Nights(
-      Client client, Bucket bucket, Queries queries, History history, Weather weather, long seed) {
+      Client client,
+      Bucket bucket,
+      Queries queries,
+      History history,
+      Weather weather,
+      Supplier<List<Path>> workerFiles,
+      long seed) {
     this.client = client;
     this.bucket = bucket;
     this.queries = queries;
     this.history = history;
     this.weather = weather;
+    this.workerFiles = workerFiles;
     this.recorder = new Recorder(client, bucket, history);
     this.seeds = new Random(seed);
   }
@@ -121,7 +123,7 @@ final class Nights {
       uploading.removeIf(output -> !bucket.hasOpenUpload(output));
       List<Fact> amiss = new ArrayList<>(amissOnNodes());
       uploading.forEach(output -> amiss.add(new Fact.LeftBehind("an upload to " + output)));
-      weather.workerFiles().forEach(file -> amiss.add(new Fact.LeftBehind(file)));
+      workerFiles.get().forEach(file -> amiss.add(new Fact.LeftBehind(file.toString())));
       if (amiss.isEmpty() || history.now().isAfter(end)) {
         amiss.forEach(history::add);
         return;

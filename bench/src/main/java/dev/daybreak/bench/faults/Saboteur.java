@@ -19,7 +19,7 @@ import java.util.Random;
  * Injects faults in rounds: one to three that overlap, a wait, and then all are healed. The seed
  * fixes the faults and their order, though not what the cluster is doing when they fall.
  */
-final class Saboteur {
+final class Saboteur implements Weather {
   private enum Harm {
     KILL,
     WIPE,
@@ -88,7 +88,8 @@ final class Saboteur {
     }
   }
 
-  void round() throws IOException, InterruptedException {
+  @Override
+  public void round() throws IOException, InterruptedException {
     Random random = new Random(seeds.nextLong());
     Thread.sleep(random.nextInt(MOST_CALM_MS));
     machines.copyDisk(pick(machines.all(), random));
@@ -160,10 +161,8 @@ final class Saboteur {
   /** Damages about half of the workers' files, and counts as a fault only if there were any. */
   private void damageFiles(Damage damage, Random random) throws IOException {
     int damaged = 0;
-    for (Node worker : machines.all(Role.WORKER)) {
-      for (Path file : machines.files(worker)) {
-        damaged += random.nextBoolean() && damage(file, damage, random) ? 1 : 0;
-      }
+    for (Path file : machines.workerFiles()) {
+      damaged += random.nextBoolean() && damage(file, damage, random) ? 1 : 0;
     }
     if (damaged > 0) {
       history.add(new Fact.Injected(damage + " FILES", damaged + " files"));
