@@ -34,3 +34,4 @@ SELECT * FROM ((SELECT k FROM few) UNION (SELECT g FROM few) ORDER BY 1 LIMIT 3)
 SELECT s FROM (SELECT s, b FROM mid ORDER BY id DESC) WHERE b LIMIT 3;
 -- same as SELECT s FROM mid WHERE id >= 117
 WITH latest AS (SELECT s FROM mid ORDER BY id DESC) SELECT * FROM latest LIMIT 3;
+SELECT E'it\'s // == \t', e'\\', '\', '-- /* */';

@@ -36,90 +36,6 @@ public final class Dialect implements SqlBabelParserImplConstants {
   /** {@code DISTINCT ON (keys)} is parsed as a first output column that calls this function. */
   private static final String DISTINCT_ON = "$distinct_on";
 
-  /** The words that shape a query. Calcite's hundreds of other keywords are plain names here. */
-  private static final Set<Integer> KEYWORDS =
-      Set.of(
-          SELECT,
-          FROM,
-          WHERE,
-          GROUP,
-          BY,
-          HAVING,
-          WINDOW,
-          QUALIFY,
-          ORDER,
-          LIMIT,
-          OFFSET,
-          FETCH,
-          ONLY,
-          UNION,
-          INTERSECT,
-          EXCEPT,
-          ALL,
-          DISTINCT,
-          AS,
-          WITH,
-          RECURSIVE,
-          VALUES,
-          JOIN,
-          INNER,
-          OUTER,
-          FULL,
-          CROSS,
-          NATURAL,
-          ON,
-          USING,
-          LATERAL,
-          AND,
-          OR,
-          NOT,
-          IN,
-          IS,
-          NULL,
-          TRUE,
-          FALSE,
-          BETWEEN,
-          SYMMETRIC,
-          LIKE,
-          ILIKE,
-          RLIKE,
-          SIMILAR,
-          TO,
-          ESCAPE,
-          EXISTS,
-          ANY,
-          SOME,
-          CASE,
-          WHEN,
-          THEN,
-          ELSE,
-          END,
-          OVER,
-          UNBOUNDED,
-          PRECEDING,
-          FOLLOWING,
-          ASC,
-          DESC,
-          NULLS,
-          SETS,
-          FOR,
-          BOTH,
-          LEADING,
-          TRAILING,
-          WITHIN,
-          ASOF,
-          TABLESAMPLE,
-          PIVOT,
-          UNPIVOT);
-
-  /** Keywords only before a parenthesis. */
-  private static final Set<Integer> CALL_KEYWORDS =
-      Set.of(
-          CAST, TRY_CAST, EXTRACT, SUBSTRING, POSITION, FILTER, ROLLUP, CUBE, DECIMAL, NUMERIC,
-          VARCHAR, CHAR);
-
-  private static final Set<Integer> FRAME_WORDS = Set.of(PRECEDING, FOLLOWING, CURRENT);
-
   private static final Pattern INTERVAL_UNIT =
       Pattern.compile(
           "(millennium|decade|year|quarter|month|week|day|hour|minute|(milli|micro)?second)s?|century|centuries",
@@ -127,19 +43,18 @@ public final class Dialect implements SqlBabelParserImplConstants {
 
   private final SqlText text;
   private final Map<String, String> parameters;
-  private final List<Token> in;
+  private final Cursor in;
   private final List<Token> out = new ArrayList<>();
-  private int next;
 
   private Dialect(SqlText text, Map<String, String> parameters) {
     this.text = text;
     this.parameters = parameters;
-    this.in = Lexer.tokens(text);
+    this.in = new Cursor(Lexer.tokens(text));
   }
 
   static List<Token> tokens(SqlText text, Map<String, String> parameters) {
     Dialect dialect = new Dialect(text, parameters);
-    while (dialect.next < dialect.in.size()) {
+    while (dialect.in.hasNext()) {
       dialect.rewriteNext();
     }
     return dialect.out;
@@ -163,9 +78,9 @@ public final class Dialect implements SqlBabelParserImplConstants {
 
   /** Rewrites one token, or the construct that it starts. */
   private void rewriteNext() {
-    Token token = in.get(next++);
-    int following = kind(0);
-    if (kind(-2) == DOT && isWord(token)) {
+    Token token = in.take();
+    int following = in.kind(0);
+    if (in.kind(-2) == DOT && isWord(token)) {
       emit(token, IDENTIFIER, token.image);
       return;
     }
@@ -177,11 +92,11 @@ public final class Dialect implements SqlBabelParserImplConstants {
       case HOOK -> throw unsupported(token, "A parameter without a name (write $name)");
       case SEMICOLON -> keepUnless(following == EOF, token);
       case COMMA -> keepUnless(following == FROM, token);
-      case PRECISION -> keepUnless(kind(-2) == DOUBLE, token);
-      case NOT -> keepUnless(kind(-2) == AS && isWord(0, "materialized"), token);
+      case PRECISION -> keepUnless(in.kind(-2) == DOUBLE, token);
+      case NOT -> keepUnless(in.kind(-2) == AS && in.isWord(0, "materialized"), token);
       case DISTINCT -> {
-        if (following == ON && kind(1) == LPAREN) {
-          next++;
+        if (following == ON && in.kind(1) == LPAREN) {
+          in.take();
           emit(token, IDENTIFIER, DISTINCT_ON);
           rewriteNext();
           emit(token, COMMA, ",");
@@ -203,7 +118,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
         }
       }
       case DATE, TIME, TIMESTAMP -> {
-        if (following == QUOTED_STRING || isParameter(peek(0))) {
+        if (following == QUOTED_STRING || isParameter(in.peek(0))) {
           emit(token, CAST, "CAST");
           emit(token, LPAREN, "(");
           rewriteNext();
@@ -216,13 +131,13 @@ public final class Dialect implements SqlBabelParserImplConstants {
       }
       case SEMI, ANTI -> {
         // Without LEFT, Calcite would take the word for an alias, and the join for an inner one.
-        if (following == JOIN && kind(-2) != LEFT) {
+        if (following == JOIN && in.kind(-2) != LEFT) {
           emit(token, LEFT, "LEFT");
         }
         keep(token);
       }
       case ALL -> {
-        if (kind(-2) == BY) {
+        if (in.kind(-2) == BY) {
           emit(token, IDENTIFIER, EVERY_COLUMN);
         } else {
           keep(token);
@@ -235,50 +150,56 @@ public final class Dialect implements SqlBabelParserImplConstants {
   private void other(Token token) {
     if (isParameter(token)) {
       parameter(token);
-    } else if (isWord(-1, "isnull") || isWord(-1, "notnull")) {
+    } else if (in.isWord(-1, "isnull") || in.isWord(-1, "notnull")) {
       emit(token, IS, "IS");
-      if (isWord(-1, "notnull")) {
+      if (in.isWord(-1, "notnull")) {
         emit(token, NOT, "NOT");
       }
       emit(token, NULL, "NULL");
-    } else if (isWord(-1, "positional") && kind(0) == JOIN) {
+    } else if (in.isWord(-1, "positional") && in.kind(0) == JOIN) {
       throw unsupported(token, "POSITIONAL JOIN");
     } else if (token.kind == IDENTIFIER && Character.isDigit(token.image.charAt(0))) {
       throw text.error(
           ErrorCode.SYNTAX_ERROR, Lexer.position(token), "This is neither a number nor a name.");
     } else {
-      keepUnless(isWord(-1, "materialized") && kind(0) == LPAREN, token);
+      keepUnless(in.isWord(-1, "materialized") && in.kind(0) == LPAREN, token);
     }
   }
 
   /** Rewrites up to the closing parenthesis. A call's IGNORE NULLS and ORDER BY move behind it. */
   private void parentheses(Token open) {
     boolean isCall =
-        !out.isEmpty() && out.getLast().kind == IDENTIFIER && kind(0) != SELECT && kind(0) != WITH;
+        !out.isEmpty()
+            && out.getLast().kind == IDENTIFIER
+            && in.kind(0) != SELECT
+            && in.kind(0) != WITH;
     out.add(open);
-    if (kind(0) == LPAREN
-        && Set.of(UNION, INTERSECT, EXCEPT).contains(kind(seek(1, Set.of()) + 1))) {
+    if (in.kind(0) == LPAREN
+        && Set.of(UNION, INTERSECT, EXCEPT).contains(in.kind(in.seek(1, Set.of()) + 1))) {
       // Calcite takes no ORDER BY in parentheses that start with another parenthesis.
       emit(open, SELECT, "SELECT");
       emit(open, STAR, "*");
       emit(open, FROM, "FROM");
     }
-    while (kind(0) != RPAREN && kind(0) != EOF) {
-      if ((kind(0) == IGNORE || kind(0) == RESPECT) && kind(1) == NULLS && kind(2) == RPAREN) {
-        out.addAll(List.of(peek(2), peek(0), peek(1)));
-        next += 3;
+    while (in.kind(0) != RPAREN && in.kind(0) != EOF) {
+      if ((in.kind(0) == IGNORE || in.kind(0) == RESPECT)
+          && in.kind(1) == NULLS
+          && in.kind(2) == RPAREN) {
+        List<Token> treatment = List.of(in.take(), in.take());
+        out.add(in.take());
+        out.addAll(treatment);
         return;
       }
-      if (isCall && kind(0) == ORDER) {
-        emit(peek(0), RPAREN, ")");
-        emit(peek(0), WITHIN, "WITHIN");
-        emit(peek(0), GROUP, "GROUP");
-        emit(peek(0), LPAREN, "(");
+      if (isCall && in.kind(0) == ORDER) {
+        emit(in.peek(0), RPAREN, ")");
+        emit(in.peek(0), WITHIN, "WITHIN");
+        emit(in.peek(0), GROUP, "GROUP");
+        emit(in.peek(0), LPAREN, "(");
       }
       rewriteNext();
     }
-    if (kind(0) == RPAREN) {
-      out.add(in.get(next++));
+    if (in.kind(0) == RPAREN) {
+      out.add(in.take());
     }
   }
 
@@ -287,7 +208,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
    * ::} should, so {@code x::T} becomes {@code x[CAST(NULL AS T)]}.
    */
   private void infixCast(Token token) {
-    if (!isWord(peek(0))) {
+    if (!isWord(in.peek(0))) {
       throw text.error(ErrorCode.SYNTAX_ERROR, Lexer.position(token), "A type must follow \"::\".");
     }
     emit(token, LBRACKET, "[");
@@ -295,8 +216,8 @@ public final class Dialect implements SqlBabelParserImplConstants {
     emit(token, LPAREN, "(");
     emit(token, NULL, "NULL");
     emit(token, AS, "AS");
-    keep(in.get(next++));
-    if (kind(0) == LPAREN || kind(0) == PRECISION) {
+    keep(in.take());
+    if (in.kind(0) == LPAREN || in.kind(0) == PRECISION) {
       rewriteNext();
     }
     emit(token, RPAREN, ")");
@@ -304,9 +225,9 @@ public final class Dialect implements SqlBabelParserImplConstants {
   }
 
   private void interval(Token token) {
-    int amount = kind(0) == MINUS ? 1 : 0;
-    if (!Set.of(QUOTED_STRING, UNSIGNED_INTEGER_LITERAL, LPAREN).contains(kind(amount))
-        && !isParameter(peek(amount))) {
+    int amount = in.kind(0) == MINUS ? 1 : 0;
+    if (!Set.of(QUOTED_STRING, UNSIGNED_INTEGER_LITERAL, LPAREN).contains(in.kind(amount))
+        && !isParameter(in.peek(amount))) {
       keep(token);
       return;
     }
@@ -317,8 +238,8 @@ public final class Dialect implements SqlBabelParserImplConstants {
     for (int i = 0; i <= amount; i++) {
       rewriteNext();
     }
-    if (INTERVAL_UNIT.matcher(peek(0).image).matches()) {
-      Token unit = in.get(next++);
+    if (INTERVAL_UNIT.matcher(in.peek(0).image).matches()) {
+      Token unit = in.take();
       emit(unit, COMMA, ",");
       emit(unit, QUOTED_STRING, "'" + unit.image + "'");
     }
@@ -335,7 +256,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
     if (value == null) {
       throw text.unknown(Lexer.position(token), "parameter", name, parameters.keySet());
     }
-    if ((kind(-2) == LIMIT || kind(-2) == OFFSET) && value.matches("[0-9]{1,18}")) {
+    if ((in.kind(-2) == LIMIT || in.kind(-2) == OFFSET) && value.matches("[0-9]{1,18}")) {
       emit(token, UNSIGNED_INTEGER_LITERAL, value);
     } else {
       emit(token, QUOTED_STRING, "'" + value.replace("'", "''") + "'");
@@ -350,68 +271,11 @@ public final class Dialect implements SqlBabelParserImplConstants {
 
   /** Keeps the token that was read last, as a plain name unless it is a keyword where it stands. */
   private void keep(Token token) {
-    if (isWord(token) && !isKeyword(token.kind)) {
+    if (isWord(token) && !Keywords.isKeyword(in)) {
       emit(token, IDENTIFIER, token.image);
     } else {
       out.add(token);
     }
-  }
-
-  private boolean isKeyword(int kind) {
-    int before = kind(-2);
-    int after = kind(0);
-    return switch (kind) {
-      case LEFT, RIGHT -> after != LPAREN;
-      case SEMI, ANTI -> after == JOIN;
-      case PARTITION -> after == BY;
-      case GROUPING -> after == SETS;
-      case CURRENT -> after == ROW;
-      case IGNORE, RESPECT -> after == NULLS;
-      case FIRST, LAST, NEXT -> before == NULLS || before == FETCH;
-      case UNKNOWN -> before == IS || (before == NOT && kind(-3) == IS);
-      case EXCLUDE, REPLACE ->
-          before == STAR
-              && (kind(-3) == SELECT
-                  || kind(-3) == DISTINCT
-                  || kind(-3) == COMMA
-                  || kind(-3) == DOT);
-      case ROW, ROWS, RANGE ->
-          before == CURRENT || after == ONLY || kind(-3) == OFFSET || startsFrame();
-      case TRIM -> after == LPAREN && kind(seek(1, Set.of(FROM))) == FROM;
-      default -> KEYWORDS.contains(kind) || (after == LPAREN && CALL_KEYWORDS.contains(kind));
-    };
-  }
-
-  private boolean startsFrame() {
-    return kind(-2) != BY && kind(-2) != COMMA && FRAME_WORDS.contains(kind(seek(0, FRAME_WORDS)));
-  }
-
-  /**
-   * From an offset on, where the first of these tokens is outside further parentheses, or else
-   * where those around it end.
-   */
-  private int seek(int from, Set<Integer> kinds) {
-    int depth = 0;
-    int at = from;
-    while (kind(at) != EOF && !(depth == 0 && (kind(at) == RPAREN || kinds.contains(kind(at))))) {
-      depth += kind(at) == LPAREN ? 1 : kind(at) == RPAREN ? -1 : 0;
-      at++;
-    }
-    return at;
-  }
-
-  /** The token so many places after the next one to read; before the start or past the end, EOF. */
-  private Token peek(int offset) {
-    int at = next + offset;
-    return at >= 0 && at < in.size() ? in.get(at) : in.getLast();
-  }
-
-  private int kind(int offset) {
-    return peek(offset).kind;
-  }
-
-  private boolean isWord(int offset, String word) {
-    return peek(offset).image.equalsIgnoreCase(word);
   }
 
   private static boolean isWord(Token token) {

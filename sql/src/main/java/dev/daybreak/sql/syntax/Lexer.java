@@ -20,7 +20,7 @@ final class Lexer implements SqlBabelParserImplConstants {
   /** Quoted text and comments, which are kept, and what Calcite would misread outside them. */
   private static final Pattern MISREAD =
       Pattern.compile(
-          "'[^']*+'|\"[^\"]*+\"|--[^\r\n]*+|/\\*.*?(?:\\*/|\\z)|`[^`\"]*+`|//|==|\\x{FEFF}",
+          "\\b[eE]'(?:[^'\\\\]++|\\\\.)*+'|'[^']*+'|\"[^\"]*+\"|--[^\r\n]*+|/\\*.*?(?:\\*/|\\z)|`[^`\"]*+`|//|==|\\x{FEFF}",
           Pattern.DOTALL);
 
   private Lexer() {}
@@ -69,7 +69,7 @@ final class Lexer implements SqlBabelParserImplConstants {
 
   private static String respelt(String found) {
     return switch (found.charAt(0)) {
-      case '\'', '"', '-' -> found;
+      case 'e', 'E', '\'', '"', '-' -> found;
       case '`' -> found.replace('`', '"');
       case '=' -> "= ";
       // To Calcite, two slashes start a comment, and some comments are hints.

@@ -1,0 +1,126 @@
+package dev.daybreak.sql.syntax;
+
+import java.util.Set;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
+
+/** Tells the words that are syntax from those that are names. */
+final class Keywords implements SqlBabelParserImplConstants {
+  /** The words that shape a query. Calcite's hundreds of other keywords are plain names here. */
+  private static final Set<Integer> KEYWORDS =
+      Set.of(
+          SELECT,
+          FROM,
+          WHERE,
+          GROUP,
+          BY,
+          HAVING,
+          WINDOW,
+          QUALIFY,
+          ORDER,
+          LIMIT,
+          OFFSET,
+          FETCH,
+          ONLY,
+          UNION,
+          INTERSECT,
+          EXCEPT,
+          ALL,
+          DISTINCT,
+          AS,
+          WITH,
+          RECURSIVE,
+          VALUES,
+          JOIN,
+          INNER,
+          OUTER,
+          FULL,
+          CROSS,
+          NATURAL,
+          ON,
+          USING,
+          LATERAL,
+          AND,
+          OR,
+          NOT,
+          IN,
+          IS,
+          NULL,
+          TRUE,
+          FALSE,
+          BETWEEN,
+          SYMMETRIC,
+          LIKE,
+          ILIKE,
+          RLIKE,
+          SIMILAR,
+          TO,
+          ESCAPE,
+          EXISTS,
+          ANY,
+          SOME,
+          CASE,
+          WHEN,
+          THEN,
+          ELSE,
+          END,
+          OVER,
+          UNBOUNDED,
+          PRECEDING,
+          FOLLOWING,
+          ASC,
+          DESC,
+          NULLS,
+          SETS,
+          FOR,
+          BOTH,
+          LEADING,
+          TRAILING,
+          WITHIN,
+          ASOF,
+          TABLESAMPLE,
+          PIVOT,
+          UNPIVOT);
+
+  /** Keywords only before a parenthesis. */
+  private static final Set<Integer> CALL_KEYWORDS =
+      Set.of(
+          CAST, TRY_CAST, EXTRACT, SUBSTRING, POSITION, FILTER, ROLLUP, CUBE, DECIMAL, NUMERIC,
+          VARCHAR, CHAR);
+
+  private static final Set<Integer> FRAME_WORDS = Set.of(PRECEDING, FOLLOWING, CURRENT);
+
+  private Keywords() {}
+
+  /** Whether the token that was read last is a keyword where it stands. */
+  static boolean isKeyword(Cursor in) {
+    int kind = in.kind(-1);
+    int before = in.kind(-2);
+    int after = in.kind(0);
+    return switch (kind) {
+      case LEFT, RIGHT -> after != LPAREN;
+      case SEMI, ANTI -> after == JOIN;
+      case PARTITION -> after == BY;
+      case GROUPING -> after == SETS;
+      case CURRENT -> after == ROW;
+      case IGNORE, RESPECT -> after == NULLS;
+      case FIRST, LAST, NEXT -> before == NULLS || before == FETCH;
+      case UNKNOWN -> before == IS || (before == NOT && in.kind(-3) == IS);
+      case EXCLUDE, REPLACE ->
+          before == STAR
+              && (in.kind(-3) == SELECT
+                  || in.kind(-3) == DISTINCT
+                  || in.kind(-3) == COMMA
+                  || in.kind(-3) == DOT);
+      case ROW, ROWS, RANGE ->
+          before == CURRENT || after == ONLY || in.kind(-3) == OFFSET || startsFrame(in);
+      case TRIM -> after == LPAREN && in.kind(in.seek(1, Set.of(FROM))) == FROM;
+      default -> KEYWORDS.contains(kind) || (after == LPAREN && CALL_KEYWORDS.contains(kind));
+    };
+  }
+
+  private static boolean startsFrame(Cursor in) {
+    return in.kind(-2) != BY
+        && in.kind(-2) != COMMA
+        && FRAME_WORDS.contains(in.kind(in.seek(0, FRAME_WORDS)));
+  }
+}
