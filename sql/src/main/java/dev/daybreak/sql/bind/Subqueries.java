@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +70,20 @@ final class Subqueries {
             Function.ERROR,
             value.type(),
             Literal.of("A subquery that is used as a value gave more than one row."));
-    return Build.ifElse(
-        Comparisons.compare(Function.GREATER, summary.rows, Build.bigint(1)), tooMany, summary.min);
+    Expr checked =
+        Build.ifElse(
+            Comparisons.compare(Function.GREATER, summary.rows, Build.bigint(1)),
+            tooMany,
+            summary.min);
+    if (!Trees.freeSymbols(table.node()).isEmpty()) {
+      return checked;
+    }
+    // As a plain column, the value can be a join's key.
+    Symbol result = context.symbolLike(value);
+    register(
+        new Node.Project(
+            Objects.requireNonNull(rowOf(summary.min)), List.of(result), List.of(checked)));
+    return result;
   }
 
   Expr exists(Node query) {
