@@ -134,8 +134,8 @@ def parse_args() -> argparse.Namespace:
     engines = "daybreak, comet, spark, duckdb, a commit of Daybreak, or the path of a `daybreak` command"
     add("engines", nargs="*", default=["daybreak", "comet", "spark", "duckdb"], help=engines)
     add("--work", type=path, default=CHECKOUT / ".build/bench", help="keeps data, jars, logs and runs.jsonl")
-    add("--workload", choices=["night", "tpch", "keys"], default="night")
-    add("--scale", type=float, help="1.25 for the night, 10 for TPC-H, 2 for keys")
+    add("--workload", choices=["night", "tpch", "keys", "skew"], default="night")
+    add("--scale", type=float, help="1.25 for the night, 10 for TPC-H, 2 for keys, 1 for skew")
     add("--seed", type=int, default=1, help="of the night's data")
     add("--rounds", type=int, default=3, help="0 only prepares the data and the engines")
     add("--faults", nargs="*", choices=SCENARIOS[1:], default=["losses"], help="runs that follow each clean one")
@@ -157,7 +157,7 @@ def main() -> None:
     args = parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     args.work.mkdir(parents=True, exist_ok=True)
-    scale = args.scale or {"night": 1.25, "tpch": 10, "keys": 2}[args.workload]
+    scale = args.scale or {"night": 1.25, "tpch": 10, "keys": 2, "skew": 1}[args.workload]
     base = Trial(
         workload=prepared(args.work, args.workload, scale, args.seed),
         warm_up=prepared(args.work, "warm_up", min(scale, WARM_UP_SCALE), WARM_UP_SEED),

@@ -7,6 +7,7 @@ import dev.daybreak.bench.oracle.Oracle;
 import dev.daybreak.bench.scale.LeaderLoad;
 import dev.daybreak.bench.workload.ManyKeys;
 import dev.daybreak.bench.workload.Night;
+import dev.daybreak.bench.workload.Skew;
 import dev.daybreak.bench.workload.Tpch;
 import dev.daybreak.bench.workload.Workload;
 import dev.daybreak.cli.io.Terminal;
@@ -33,7 +34,8 @@ final class BenchCommands {
     DEMO,
     WARM_UP,
     TPCH,
-    KEYS
+    KEYS,
+    SKEW
   }
 
   @Command(name = "prepare", description = "Write a night's jobs, data and right answers.")
@@ -42,7 +44,7 @@ final class BenchCommands {
       @Option(
               names = "--workload",
               defaultValue = "NIGHT",
-              description = "night, demo, warm_up, tpch or keys.")
+              description = "night, demo, warm_up, tpch, keys or skew.")
           Kind kind,
       @Option(names = "--scale", defaultValue = "1.25") double scale,
       @Option(names = "--seed", defaultValue = "1", description = "0 to 99999.") int seed)
@@ -54,6 +56,7 @@ final class BenchCommands {
             case DEMO -> Night.create(folder, Night.Jobs.DEMO, scale, seed, duckDb);
             case WARM_UP -> Night.create(folder, Night.Jobs.WARM_UP, scale, seed, duckDb);
             case TPCH -> Tpch.create(folder, scale);
+            case SKEW -> Skew.create(folder, scale, seed, duckDb);
             case KEYS -> ManyKeys.create(folder, scale, seed, duckDb);
           };
       Oracle.answer(workload, workload.expected(), false, DUCKDB_JOBS_AT_ONCE, duckDb);
