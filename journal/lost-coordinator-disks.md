@@ -47,6 +47,10 @@ acknowledgement and commit; work starts without waiting for either.
   while the wiped member was still reading n. The log of the first fault run showed the member
   judging its disk again every few milliseconds. It won in the end, by luck. It now first writes a
   marker that tells the others to stop.
+- **Two live coordinators of three elected nobody**, once, when the tests ran on two cores. One had
+  just joined a generation, and the leader stopped before sending it anything. Ratis does not count
+  the vote of a member whose log is empty, its own defence against wiped disks. Every member now
+  starts with the generation's base as a snapshot, so none is empty; the marks are the defence.
 - **A replaced coordinator that was still running** would have found itself behind the mark of its
   successor, which has its name, and begun a new generation every second. Found by reading.
 - **The compaction test passed without a snapshot being sent**, but for one assertion. Ratis purges

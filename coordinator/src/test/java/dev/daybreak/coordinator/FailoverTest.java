@@ -116,6 +116,32 @@ class FailoverTest {
   }
 
   @Test
+  void aMemberThatHasNeverHadAnEntryCanElectALeader() throws IOException {
+    cluster.submit("job0");
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+    }
+    cluster.start(0);
+    cluster.start(1);
+    List<String> ids = submit("job", 2);
+    cluster.stop(cluster.leader());
+    cluster.start(2);
+    assertAllSucceed(ids);
+  }
+
+  @Test
+  void aDiskThatLacksItsSnapshotIsNotTrusted() {
+    List<String> ids = submit("job", 2);
+    int leader = cluster.leader();
+    cluster.stop(leader);
+    filesOf(leader, "snapshot.").forEach(file -> cluster.store.delete(file.url()));
+    cluster.start(leader);
+    assertThat(cluster.generation().number()).isEqualTo(2);
+    assertAllSucceed(ids);
+  }
+
+  @Test
   void everyDiskMayBeLostAtOnce() throws IOException {
     List<String> ids = submit("job", 3);
     String token = cluster.client().createToken("a").secret();
@@ -166,6 +192,7 @@ class FailoverTest {
     cluster.stop(2);
     Client client = cluster.client();
     client.setTeam("a", new TeamSettings(7));
+    assertThat(hasPurgedItsFirstSegment(0)).isFalse();
     // Ratis purges whole segments, so the entries must fill one as well as call for a snapshot.
     byte[] noise = new byte[10_000];
     new Random(1).nextBytes(noise);
@@ -175,10 +202,11 @@ class FailoverTest {
     for (int i = 0; i < 1100; i++) {
       client.declareTable("a", "t", table);
     }
-    TestCluster.await(() -> filesOf(0, "log_0-").isEmpty() && filesOf(1, "log_0-").isEmpty());
+    TestCluster.await(() -> Stream.of(0, 1).allMatch(this::hasPurgedItsFirstSegment));
     TestCluster.await(() -> cluster.store.list(cluster.state() + "/witness", 2000).size() < 600);
     cluster.start(2);
-    TestCluster.await(() -> !filesOf(2, "snapshot.").isEmpty());
+    TestCluster.await(
+        () -> filesOf(2, "snapshot.").stream().anyMatch(file -> file.url().matches(".*_\\d{4}")));
     cluster.stop(0);
     cluster.submit("job0");
     cluster.stop(1);
@@ -187,6 +215,12 @@ class FailoverTest {
     assertThat(cluster.client().pool().teams()).anyMatch(team -> team.weight() == 7);
 
     assertThat(cluster.generation().number()).isOne();
+  }
+
+  /** Entry 1 is the generation's base, so the log begins at 2. */
+  private boolean hasPurgedItsFirstSegment(int node) {
+    return filesOf(node, "log_").stream()
+        .noneMatch(file -> file.url().matches(".*[a-z]_2(-\\d+)?"));
   }
 
   private List<ObjectInfo> filesOf(int node, String prefix) {

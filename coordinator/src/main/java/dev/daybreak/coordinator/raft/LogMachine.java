@@ -39,6 +39,13 @@ import org.jspecify.annotations.Nullable;
 final class LogMachine extends BaseStateMachine {
   static final Message APPLIED = Message.valueOf("applied");
 
+  /**
+   * Every member starts with the generation's base as a snapshot at this entry. Ratis does not
+   * count the vote of a member with nothing at all, so a latecomer could not help to replace a
+   * leader.
+   */
+  private static final TermIndex BASE_ENTRY = TermIndex.valueOf(1, 1);
+
   /** What has changed, and the last entry that it reflects. */
   record Applied(Snapshot changes, TermIndex entry) {}
 
@@ -64,6 +71,9 @@ final class LogMachine extends BaseStateMachine {
             () -> {
               super.initialize(server, group, storage);
               snapshots.init(storage);
+              if (snapshots.loadLatestSnapshot() == null) {
+                var _ = write(new Applied(log.since(0), BASE_ENTRY));
+              }
               load();
             },
             IOException.class);

@@ -70,6 +70,7 @@ public final class RaftDisk {
           ends.add(new Mark(entry.getTerm(), entry.getIndex()));
         }
       }
+      long snapshotIndex = ends.stream().mapToLong(Mark::index).max().orElse(-1);
       for (Path file : children(group.resolve("current"))) {
         LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
         if (segment != null) {
@@ -81,6 +82,10 @@ public final class RaftDisk {
               null,
               entry -> ends.add(new Mark(entry.getTerm(), entry.getIndex())));
         }
+      }
+      long after = ends.stream().filter(end -> end.index() > snapshotIndex).count();
+      if (ends.stream().anyMatch(end -> end.index() > snapshotIndex + after)) {
+        throw new IOException("a snapshot or a segment of the log is missing");
       }
     }
     return ends.stream().max(Comparator.naturalOrder());
