@@ -10,6 +10,11 @@
   <description>The commands and the local cluster launcher.</description>
 
   <dependencies>
+    <!-- First on the class path: its classes are too old for the AOT cache, and finding them would open every jar. -->
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
     <dependency>
       <groupId>dev.daybreak</groupId>
       <artifactId>daybreak-api</artifactId>
@@ -25,10 +30,6 @@
     <dependency>
       <groupId>dev.daybreak</groupId>
       <artifactId>daybreak-reference</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

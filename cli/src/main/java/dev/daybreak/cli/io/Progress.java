@@ -9,6 +9,7 @@ public final class Progress implements AutoCloseable {
   public static final Duration REFRESH = Duration.ofMillis(200);
 
   private static final Duration BETWEEN_PLAIN_LINES = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_FRAMES = Duration.ofMillis(100);
   private static final int BAR_WIDTH = 20;
   private static final String WRAP_OFF = "\033[?7l";
   private static final String WRAP_ON = "\033[?7h";
@@ -16,7 +17,7 @@ public final class Progress implements AutoCloseable {
   // Java cannot ask whether standard error alone is a terminal, so the launcher says.
   private final boolean live = Boolean.getBoolean("daybreak.terminal");
   private int linesDrawn;
-  private long lastPlainNanos = System.nanoTime();
+  private long lastShownNanos = System.nanoTime();
 
   public static String bar(double share) {
     int filled = Math.clamp((long) (share * BAR_WIDTH), 0, BAR_WIDTH);
@@ -29,13 +30,17 @@ public final class Progress implements AutoCloseable {
 
   /** Replaces what is shown. Off a terminal, only the first line is printed, now and then. */
   public synchronized void show(List<String> lines) {
+    Duration quiet = live ? BETWEEN_FRAMES : BETWEEN_PLAIN_LINES;
+    if (System.nanoTime() - lastShownNanos < quiet.toNanos()) {
+      return;
+    }
+    lastShownNanos = System.nanoTime();
     if (live) {
       StringBuilder frame = new StringBuilder(erasure()).append(WRAP_OFF);
       lines.forEach(line -> frame.append(Terminal.harmless(line).replace('\n', ' ')).append('\n'));
       System.err.print(frame.append(WRAP_ON));
       linesDrawn = lines.size();
-    } else if (System.nanoTime() - lastPlainNanos > BETWEEN_PLAIN_LINES.toNanos()) {
-      lastPlainNanos = System.nanoTime();
+    } else {
       Terminal.note(lines.getFirst());
     }
   }
