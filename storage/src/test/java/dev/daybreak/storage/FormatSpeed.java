@@ -2,6 +2,7 @@ package dev.daybreak.storage;
 
 import static dev.daybreak.testkit.DuckDb.quote;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSpec;
@@ -11,6 +12,7 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.table.Splits;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -19,6 +21,7 @@ import java.util.stream.Collectors;
 /** Times each file format beside DuckDB on one thread, and the pinning of a huge table. */
 public final class FormatSpeed {
   private static final int RUNS = 7;
+  private static final long LEAST_NANOS = 200_000_000;
   private static final String ROWS =
       """
       SELECT i AS id, (hash(i) %% 5000000 * 7919)::BIGINT AS key,
@@ -117,14 +120,20 @@ public final class FormatSpeed {
         "| %s | %,d | %.1f | %.1f |%n", what, rows, medianMillis(ours), medianMillis(theirs));
   }
 
+  /** The process's CPU time, so that a busy machine matters less. Its clock ticks in 10 ms. */
   private static double medianMillis(Runnable work) {
-    long[] nanos = new long[RUNS];
+    var process = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    double[] millis = new double[RUNS];
     for (int run = 0; run < RUNS; run++) {
-      long start = System.nanoTime();
-      work.run();
-      nanos[run] = System.nanoTime() - start;
+      long start = process.getProcessCpuTime();
+      int repeats = 0;
+      do {
+        work.run();
+        repeats++;
+      } while (process.getProcessCpuTime() - start < LEAST_NANOS);
+      millis[run] = (process.getProcessCpuTime() - start) / 1e6 / repeats;
     }
-    Arrays.sort(nanos);
-    return nanos[RUNS / 2] / 1e6;
+    Arrays.sort(millis);
+    return millis[RUNS / 2];
   }
 }

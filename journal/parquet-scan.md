@@ -1,0 +1,95 @@
+# What a scan costs
+
+Figures without a method are from one profiled night each (scale 1.25, MinIO, 8 workers of 2 slots)
+on a 32-core AMD EPYC that was busy with other work. They show shares, and no more.
+
+## The shape
+
+A batch never crosses a page, so strings are views of the page and nothing is copied. Filter columns
+are decoded first, and the others only at the rows that pass; a page with no such row is not
+decompressed. DELTA and BYTE_STREAM_SPLIT pages are rewritten as PLAIN when they are loaded, so each
+type has one decoder and not five. That costs a pass, and a first version that took deltas one call
+at a time read DuckDB's v2 files in 295 ms against DuckDB's 86. It now decodes them in blocks, and is
+still the slowest case, at 2.6 times DuckDB's CPU.
+
+## Snappy was nearly half of it
+
+In the first profile, scanning, encoding and the store's client took 32 of the slots' 152
+core-seconds, and 14.5 of those were inside the native snappy library. The guess had been that native
+code was the floor. It is not, for columns: a compressed column of numbers is a literal of 2 to 6
+bytes and a copy of 4 to 7, for each value, and the libraries are built for longer matches.
+
+Real pages of the night, of 500,000 values each. CPU ns a value, median of 15, one thread:
+
+| Decoder | scan_id | shipment_id | scan_time | amount | tracking_no |
+|---|---|---|---|---|---|
+| snappy-java 1.1.10.12 (native) | 15.0 | 11.9 | 14.5 | 14.8 | 48.2 |
+| aircompressor 3.7, native | 17.5 | 14.0 | 18.2 | 17.7 | 53.7 |
+| aircompressor 3.7, Java | 12.7 | 11.9 | 12.6 | 12.9 | 39.4 |
+| Ours, a branch for each case | 8.6 | 8.6 | 8.7 | 9.4 | 38.0 |
+| Ours, a tag table, 8 bytes at a time where they suffice | 6.2 | 7.2 | 6.3 | 7.0 | 31.6 |
+| **Ours, a literal and a copy at each turn, no branch** | 7.6 | 6.7 | 7.6 | 7.7 | 25.8 |
+
+The last two are level on numbers, and the last wins on strings. The native version is in 8fa7dda,
+and 3de5e6c replaces it. The other rows were throw-away programs. The next profiled night did not
+show the gain: snappy was again about 15 core-seconds, under a different load. The two
+were never compared on a whole night on a quiet machine, so the gain is shown only for pages.
+
+The encoder is ours too, for another reason. Native builds of snappy choose matches differently, and a
+chunk that is made again on another kind of machine must have the size that the logged layout has.
+
+## Outputs
+
+An uploaded byte is dear: the client hashes it, and so does the store. Integers, dates and decimals are
+therefore DELTA_BINARY_PACKED, which needs no hash table, packs sorted keys to almost nothing, and
+leaves the codec little to do. Strings use a dictionary up to 2,048 values, and are otherwise PLAIN,
+which every reader takes. No other choice was measured.
+
+## Sharing a scan
+
+A worker keeps decompressed pages, not decoded columns: dictionary codes stay packed, at 3 to 15 bits
+against 64, and decoding is the cheap part. Chunks are kept only when two running jobs have named the
+table on that worker, so a lone job reuses one buffer for each column and keeps nothing.
+
+MB of pages asked for in one night and its warm-up, counted by temporary logging:
+
+| Table | Found decompressed | Decompressed and kept | Decompressed for one job |
+|---|---|---|---|
+| scans_day | 2,209 | 982 | 211 |
+| scans_week | 2,414 | 3,036 | 784 |
+| scans_month | 3,046 | 4,558 | 727 |
+| shipments | 901 | 883 | 134 |
+| invoices | 361 | 1,312 | 997 |
+
+So 40% is saved, and nothing was evicted. Far more was expected, since 80 jobs read the same 3.3 GB.
+The limit is placement: a job with a narrow crew reads all of a table on a few workers, so most workers
+come to load most of the smaller tables. Wider crews would move shuffle bytes to save these, and were
+not tried. In one pair of nights, turning sharing off raised the store's CPU from 19.8 to 27.0 s and
+left the pool's the same, at 190 s, though the first ran under the heavier load. Pages that are kept
+need fresh memory, which may eat what the hits save; that was not looked into.
+
+## Hiding the store's latency
+
+Reading ahead within a task, and for queued tasks, was meant to be enough. With 50 ms added to each
+request it was not. Slots were blocked for 62 of about 330 slot-seconds: 37 on chunks, 16 on uploads
+and 9 on footers. Tasks last about 120 ms, so one queued task gives less than one round trip of
+warning, and the first read of a file needs two.
+
+| Option | Outcome |
+|---|---|
+| Start a task only once its first chunks are in | Needs a deeper queue, and does nothing for uploads. Not built |
+| More threads than slots | Long tasks would share cores and memory for minutes to hide 50 ms. Not built |
+| **A waiting task lends its slot to a short task** | Chosen, in 7729cd8. One rule covers footers, chunks and uploads |
+
+The same commit measures the read-ahead in the bytes of the wanted columns, not of whole row groups.
+
+One night before and one after, both at 50 ms, took 20.8 and 19.6 s, and waiting and idle slots
+together fell from 106 to 93 slot-seconds. The machine's load moved by more than that, so this is weak
+evidence. A lent slot that nobody borrows now counts as idle, not as waiting.
+
+## Fuzzing
+
+`storage/fuzz` runs Jazzer with a 512 MB heap and a 20 s limit for each input. Besides crashes, it
+looks for a file whose two halves give other rows than the whole. Three processes for 20 minutes, 7.1
+million inputs, found nothing in the readers as they were at bb7476a. That was before our own snappy
+decoder, which a seeded test compares with the library on sound and damaged input.
