@@ -21,7 +21,7 @@ final class Machines {
   private final RealCluster cluster;
   private final Path copies;
   private final History history;
-  private final Set<Node> killed = new HashSet<>();
+  private final Set<Node> broken = new HashSet<>();
   private final Set<Node> paused = new HashSet<>();
 
   /** Old copies of disks are kept below {@code copies}. */
@@ -54,7 +54,7 @@ final class Machines {
     noteCrashes();
     nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
     for (Node node : nodes) {
-      killed.add(node);
+      broken.add(node);
       cluster.kill(node);
     }
   }
@@ -66,6 +66,18 @@ final class Machines {
 
   void wipe(Node dead) throws IOException {
     RealCluster.delete(Path.of(dead.dir()));
+  }
+
+  /** Takes a running node's disk away. It may then stop, and is restarted in any case. */
+  void wipeUnder(Node node) throws IOException, InterruptedException {
+    broken.add(node);
+    run("rm", "-rf", node.dir());
+  }
+
+  List<Path> files(Node dead) throws IOException {
+    try (Stream<Path> files = Files.walk(Files.createDirectories(Path.of(dead.dir())))) {
+      return files.filter(Files::isRegularFile).sorted().toList();
+    }
   }
 
   /** Keeps a copy of a node's disk as a crash would leave it. */
@@ -102,8 +114,9 @@ final class Machines {
     }
     paused.clear();
     noteCrashes();
-    if (!killed.isEmpty()) {
-      killed.clear();
+    if (!broken.isEmpty()) {
+      kill(List.copyOf(broken));
+      broken.clear();
       try {
         cluster.up();
       } catch (IOException e) {
@@ -114,7 +127,7 @@ final class Machines {
 
   private void noteCrashes() {
     for (Node node : all()) {
-      if (node.process().isEmpty() && killed.add(node)) {
+      if (node.process().isEmpty() && broken.add(node)) {
         history.add(new Fact.NodeFailed(node.name(), "its process had ended by itself"));
       }
     }

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /** Runs and records nights. It reaches the cluster only through its API and its store. */
 final class Nights {
-  /** How long jobs have to end once the faults have stopped. */
+  /** How long jobs have to end once only the lasting faults are left. */
   private static final Duration TO_FINISH = Duration.ofMinutes(3);
 
   /** How long nodes then have to rejoin and to clean up. */
@@ -67,6 +67,7 @@ final class Nights {
             .mapToObj(_ -> new Customer(queries, recorder, bucket, history, seeds.nextLong()))
             .toList();
     work(customers, length);
+    weather.heal();
     List<String> outputs = customers.stream().flatMap(one -> one.outputs().stream()).toList();
     settle(outputs);
     outputs.forEach(recorder::read);
@@ -106,6 +107,7 @@ final class Nights {
         for (Instant end = history.now().plus(length); history.now().isBefore(end); ) {
           weather.round();
         }
+        weather.linger();
       } finally {
         open.set(false);
         recorder.giveUpAt(history.now().plus(TO_FINISH));

@@ -24,6 +24,9 @@ final class Saboteur implements Weather {
     KILL,
     WIPE,
     OLD_DISK,
+    DAMAGED_DISK,
+    /** The disk goes while the process runs on. */
+    LIVE_WIPE,
     PAUSE
   }
 
@@ -104,8 +107,29 @@ final class Saboteur implements Weather {
         random.nextInt(LONG_HOLD_ONE_IN) == 0 ? LONG_HOLD_MS : random.nextInt(MOST_HOLD_MS));
     // Young runs are in memory. There are most files when a fault has held their jobs up.
     if (random.nextBoolean()) {
-      damageFiles(pick(List.of(Damage.values()), random), new Random(random.nextLong()));
+      Damage damage = pick(List.of(Damage.values()), random);
+      int damaged = damageHalf(machines.workerFiles(), damage, random.nextLong());
+      if (damaged > 0) {
+        history.add(new Fact.Injected(damage + " FILES", damaged + " files"));
+      }
     }
+    heal();
+  }
+
+  @Override
+  public void linger() throws IOException, InterruptedException {
+    Random random = new Random(seeds.nextLong());
+    Thread.sleep(random.nextInt(MOST_CALM_MS));
+    history.add(new Fact.Note("lasting faults"));
+    List<Harm> harms = List.of(Harm.WIPE, Harm.PAUSE);
+    for (int left = random.nextInt(machines.all(Role.WORKER).size()); left > 0; left--) {
+      harm(pick(harms, random), Victim.WORKER, random);
+    }
+    harm(pick(harms, random), pick(List.of(Victim.LEADER, Victim.FOLLOWER), random), random);
+  }
+
+  @Override
+  public void heal() throws IOException, InterruptedException {
     store.heal();
     history.add(new Fact.Note("healing"));
     machines.heal();
@@ -122,9 +146,13 @@ final class Saboteur implements Weather {
   private void harm(Harm harm, Victim victim, Random random)
       throws IOException, InterruptedException {
     List<Node> nodes = choose(victim, random.nextInt(Integer.MAX_VALUE));
+    Damage damage = pick(List.of(Damage.values()), random);
+    long seed = random.nextLong();
     String names = nodes.stream().map(Node::name).toList().toString();
-    history.add(new Fact.Injected(harm + " " + victim, names));
-    if (harm != Harm.PAUSE) {
+    history.add(
+        new Fact.Injected(
+            harm + " " + victim, harm == Harm.DAMAGED_DISK ? names + " " + damage : names));
+    if (harm != Harm.PAUSE && harm != Harm.LIVE_WIPE) {
       machines.kill(nodes);
     }
     for (Node node : nodes) {
@@ -132,6 +160,8 @@ final class Saboteur implements Weather {
         case KILL -> {}
         case WIPE -> machines.wipe(node);
         case OLD_DISK -> machines.restoreDisk(node);
+        case DAMAGED_DISK -> damageHalf(machines.files(node), damage, seed);
+        case LIVE_WIPE -> machines.wipeUnder(node);
         case PAUSE -> machines.pause(node);
       }
     }
@@ -158,15 +188,14 @@ final class Saboteur implements Weather {
     return List.of(leader, followers.get(dice % followers.size()));
   }
 
-  /** Damages about half of the workers' files, and counts as a fault only if there were any. */
-  private void damageFiles(Damage damage, Random random) throws IOException {
+  /** Returns how many it damaged. */
+  private static int damageHalf(List<Path> files, Damage damage, long seed) throws IOException {
+    Random random = new Random(seed);
     int damaged = 0;
-    for (Path file : machines.workerFiles()) {
+    for (Path file : files) {
       damaged += random.nextBoolean() && damage(file, damage, random) ? 1 : 0;
     }
-    if (damaged > 0) {
-      history.add(new Fact.Injected(damage + " FILES", damaged + " files"));
-    }
+    return damaged;
   }
 
   private static boolean damage(Path file, Damage damage, Random random) throws IOException {
