@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryStore implements ObjectStore {
   public final AtomicLong reads = new AtomicLong();
   public final AtomicLong bytesRead = new AtomicLong();
+  public volatile Runnable beforeRead = () -> {};
   private final AtomicLong versions = new AtomicLong();
   private final NavigableMap<String, ObjectContent> objects = new ConcurrentSkipListMap<>();
 
@@ -39,6 +40,7 @@ public final class MemoryStore implements ObjectStore {
 
   @Override
   public void read(String url, String etag, long offset, byte[] into, int at, int length) {
+    beforeRead.run();
     ObjectContent object =
         get(url)
             .filter(found -> found.etag().equals(etag))

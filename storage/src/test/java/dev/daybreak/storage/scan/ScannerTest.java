@@ -1,5 +1,6 @@
 package dev.daybreak.storage.scan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +102,35 @@ class ScannerTest {
 
     jobs.forEach(scanner::release);
     assertThat(pool.cachedBytes()).isZero();
+  }
+
+  /** TEZ-3582: whichever background read dies, the scan neither hangs nor ends short. */
+  @Test
+  void aFailureInAnyBackgroundReadFailsTheScan() {
+    store.put(
+        "s3://bucket/t.csv",
+        ("a,b\n" + "1,2\n".repeat(3_000_000)).getBytes(UTF_8),
+        Condition.ALWAYS);
+    for (String table : List.of(TABLE, "s3://bucket/t.csv")) {
+      reading = new Reading(store, TableSpec.of(table)).select("a", "b");
+      for (int spared = 0; spared < 3; spared++) {
+        AtomicInteger left = new AtomicInteger(spared);
+        Error error = new LinkageError("planted");
+        boolean asError = spared % 2 == 0;
+        store.beforeRead =
+            () -> {
+              if (left.getAndDecrement() > 0) {
+                return;
+              }
+              if (asError) {
+                throw error;
+              }
+              throw new IllegalStateException("planted");
+            };
+        assertThatThrownBy(() -> sum(new Scanner(store, pool, true), "a")).hasMessage("planted");
+      }
+      store.beforeRead = () -> {};
+    }
   }
 
   @Test

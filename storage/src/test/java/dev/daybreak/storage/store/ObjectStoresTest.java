@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -150,6 +151,31 @@ class ObjectStoresTest {
     String etag = store.put(url, new byte[9], Condition.ALWAYS);
     // S3Proxy 4.1.0 checks If-Match and publishes in two steps, so there they only take turns.
     assertOneWinner(url, new Condition.IfMatch(etag), ObjectStores.isLocal(url));
+  }
+
+  /** Delta #91. An interrupt makes every write to a file fail. */
+  @Test
+  void aLocalWriteThatFailsPublishesNothing() {
+    String url = folder + "/failing/out";
+    String id = store.createUpload(url, "job-1");
+    String part = store.uploadPart(url, id, 1, List.of(ByteBuffer.allocate(3)));
+    List<Runnable> writes =
+        List.of(
+            () -> store.put(url, new byte[3], Condition.IF_ABSENT),
+            // With no bytes to write, it is the sync that fails.
+            () -> store.put(url, new byte[0], Condition.IF_ABSENT),
+            () -> store.completeUpload(url, id, List.of(part), Condition.IF_ABSENT));
+    for (Runnable write : writes) {
+      Thread.currentThread().interrupt();
+      try {
+        assertThat(failureOf(write)).isEqualTo(Kind.DOUBTFUL);
+      } finally {
+        Thread.interrupted();
+      }
+      assertThat(store.head(url)).isEmpty();
+    }
+    store.abortUpload(url, id);
+    assertThat(store.list(folder + "/failing", 10)).isEmpty();
   }
 
   private static void assertOneWinner(String url, Condition condition, boolean atOnce) {

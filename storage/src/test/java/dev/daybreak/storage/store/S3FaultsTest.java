@@ -99,6 +99,7 @@ class S3FaultsTest {
     assertThat(requests).hasValueGreaterThan(1);
   }
 
+  /** Trino #14118. */
   @Test
   void aConditionalWriteIsNeverRepeatedOnceItMayHaveTakenEffect() {
     for (HttpHandler doubt :
