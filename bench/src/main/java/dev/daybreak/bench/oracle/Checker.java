@@ -95,11 +95,11 @@ public final class Checker {
     }
     return rows(
             """
-    SELECT sum(greatest(n, 0)), sum(greatest(-n, 0))
-    FROM (SELECT * EXCLUDE (_side), sum(_side) AS n
+    SELECT sum(greatest(_surplus, 0)), sum(greatest(-_surplus, 0))
+    FROM (SELECT * EXCLUDE (_side), sum(_side) AS _surplus
           FROM (SELECT *, 1 AS _side FROM (%s) UNION ALL SELECT *, -1 FROM (%s))
           GROUP BY ALL)
-    HAVING bool_or(n <> 0)"""
+    HAVING bool_or(_surplus <> 0)"""
                 .formatted(want, got))
         .stream()
         .findFirst()
