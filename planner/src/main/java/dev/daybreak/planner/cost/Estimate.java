@@ -24,12 +24,15 @@ public record Estimate(double rows, Map<Symbol, Spread> columns) {
   /** As {@link #groups}, in the tables that the columns came from. */
   public double domain(List<Symbol> keys) {
     double product = 1;
-    double tableRows = 1;
     for (Symbol key : keys) {
       product *= column(key).domain();
-      tableRows = Math.max(tableRows, column(key).tableRows());
     }
-    return Math.min(product, tableRows);
+    return Math.min(product, tableRows(keys));
+  }
+
+  /** The rows of the largest table that the columns came from. */
+  double tableRows(List<Symbol> keys) {
+    return keys.stream().mapToDouble(key -> column(key).tableRows()).reduce(1, Math::max);
   }
 
   Estimate withRows(double count) {

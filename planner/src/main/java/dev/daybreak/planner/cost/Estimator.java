@@ -215,6 +215,15 @@ public final class Estimator {
     return new Estimate(parts.stream().mapToDouble(Estimate::rows).sum(), columns);
   }
 
+  /** A row matches at most as many as a key has in the smaller table, which is usually one. */
+  private double mostMatches(Node.Join join) {
+    Estimate left = of(join.left());
+    Estimate right = of(join.right());
+    return left.tableRows(join.leftKeys()) < right.tableRows(join.rightKeys())
+        ? right.rows() * Math.max(1, left.rows() / left.domain(join.leftKeys()))
+        : left.rows() * Math.max(1, right.rows() / right.domain(join.rightKeys()));
+  }
+
   /** Takes the side with the smaller domain to hold the key that the other side refers to. */
   private Estimate join(Node.Join join) {
     Estimate left = of(join.left());
@@ -230,7 +239,9 @@ public final class Estimator {
     }
     Estimate inner =
         Selectivity.filter(
-            both.with(keys).withRows(left.rows() * right.rows() / domain), join.residual());
+            both.with(keys)
+                .withRows(Math.min(left.rows() * right.rows() / domain, mostMatches(join))),
+            join.residual());
     double matches = inner.rows();
     return switch (join.kind()) {
       case INNER -> inner;

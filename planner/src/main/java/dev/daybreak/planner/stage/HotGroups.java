@@ -42,8 +42,7 @@ final class HotGroups {
     // The union is spread by nothing, which may cost the next operator a move. So a bucket must
     // take
     // longer than the whole pool would need for all of them, and long enough to notice.
-    double worthMicros =
-        Math.max(micros / cutter.pool().slots(), cutter.sizing().minRangeMicros() / 2);
+    double worthMicros = Math.max(micros / cutter.pool().slots(), cutter.sizing().minHotMicros());
     double targetRows = cutter.estimator().rows(read) * worthMicros / micros;
     List<Node.Read.Buckets> hot = new Lanes(cutter, read, false, targetRows).hotBuckets();
     if (hot.isEmpty() || hot.size() > MAX_HOT) {

@@ -20,7 +20,12 @@ public record Sizing(long laneRows) {
 
   /** A run may always cover this much work, however few ranges that leaves its stage. */
   double minRangeMicros() {
-    return minSplitMicros() * 16;
+    return minSplitMicros() * 4;
+  }
+
+  /** Less work than this on one key is not worth a stage to spread it. */
+  double minHotMicros() {
+    return minSplitMicros() * 8;
   }
 
   /** The most work that one lost run may cost. */
