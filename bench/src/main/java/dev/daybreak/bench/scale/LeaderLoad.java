@@ -1,19 +1,18 @@
 package dev.daybreak.bench.scale;
 
-import dev.daybreak.api.JobState;
-import dev.daybreak.api.JobStatus;
+import static dev.daybreak.bench.scale.Waiting.await;
+import static dev.daybreak.bench.scale.Waiting.awaitSuccess;
+import static dev.daybreak.bench.scale.Waiting.secondsSince;
+
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.cli.io.Terminal;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,7 +24,6 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     description = "Load three real coordinators with light workers and jobs of empty splits.")
 public final class LeaderLoad implements Callable<Integer> {
-  private static final int POLL_MILLIS = 20;
   private static final int HEAP_SAMPLE_MILLIS = 100;
 
   @Parameters(paramLabel = "FOLDER", description = "A new folder for the coordinators' state.")
@@ -155,26 +153,5 @@ public final class LeaderLoad implements Callable<Integer> {
                 null,
                 List.of()))
         .id();
-  }
-
-  private static void awaitSuccess(Client client, List<String> ids) throws IOException {
-    List<String> waiting = new ArrayList<>(ids);
-    while (!waiting.isEmpty()) {
-      for (JobStatus job : client.watch(List.copyOf(waiting), Duration.ofSeconds(5))) {
-        if (job.state().ended() && waiting.remove(job.id()) && job.state() != JobState.SUCCEEDED) {
-          throw new IOException("Job %s %s: %s".formatted(job.id(), job.state(), job.reason()));
-        }
-      }
-    }
-  }
-
-  private static void await(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(POLL_MILLIS);
-    }
-  }
-
-  private static double secondsSince(long nanos) {
-    return (System.nanoTime() - nanos) / 1_000_000 / 1e3;
   }
 }

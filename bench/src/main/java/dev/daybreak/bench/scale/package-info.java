@@ -1,4 +1,4 @@
-/** Loads real coordinators with full-size counts of workers, jobs and splits, and no bytes. */
+/** Benchmarks with full-size counts of workers, jobs and splits, and few bytes. */
 @NullMarked
 package dev.daybreak.bench.scale;
 

@@ -13,6 +13,7 @@ import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.planner.Explain;
 import dev.daybreak.planner.Optimizer;
+import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.store.ObjectStore;
@@ -27,7 +28,9 @@ import java.util.concurrent.CompletableFuture;
 public final class SqlPlanning implements Planning {
   private final Tables pinner;
   private final PathGuard guard;
-  private final Stager stager = new AdaptiveStager();
+  // The property lets small tables be cut as finely as large ones, to test a pool's limits.
+  private final Stager stager =
+      new AdaptiveStager(new Sizing(Long.getLong("daybreak.laneRows", Sizing.DEFAULT.laneRows())));
 
   public SqlPlanning(ObjectStore store, PathGuard guard) {
     this.pinner = new Tables(store);
