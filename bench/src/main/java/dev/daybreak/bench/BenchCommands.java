@@ -4,9 +4,9 @@ import dev.daybreak.bench.faults.FaultCheck;
 import dev.daybreak.bench.features.FeatureTimes;
 import dev.daybreak.bench.oracle.Checker;
 import dev.daybreak.bench.oracle.Oracle;
-import dev.daybreak.bench.scale.LeaderLoad;
 import dev.daybreak.bench.scale.Burst;
 import dev.daybreak.bench.scale.Crowd;
+import dev.daybreak.bench.scale.LeaderLoad;
 import dev.daybreak.bench.scale.ManySplits;
 import dev.daybreak.bench.workload.ManyKeys;
 import dev.daybreak.bench.workload.Night;
@@ -28,7 +28,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "bench",
     description = "Prepare a benchmark's data and answers, and check outputs.",
-    subcommands = {SlowStore.class, FaultCheck.class, FeatureTimes.class, LeaderLoad.class, Burst.class, ManySplits.class, Crowd.class})
+    subcommands = {
+      SlowStore.class,
+      FaultCheck.class,
+      FeatureTimes.class,
+      LeaderLoad.class,
+      Burst.class,
+      ManySplits.class,
+      Crowd.class
+    })
 final class BenchCommands {
   private static final int DUCKDB_JOBS_AT_ONCE = 4;
 
