@@ -41,6 +41,7 @@ public final class Worker implements AutoCloseable {
   private static final int SLOTS_PER_SERVING_THREAD = 4;
   private static final int POOL_BYTES_PER_CONNECTION = 1 << 20;
   private static final int LEAST_CONNECTIONS = 64;
+  private static final int SUMMARIES_AT_ONCE = 64;
 
   private final CountDownLatch registered = new CountDownLatch(1);
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -186,6 +187,9 @@ public final class Worker implements AutoCloseable {
     for (long file : order.files()) {
       try {
         parts.add(store.summary(file));
+        if (parts.size() == SUMMARIES_AT_ONCE) {
+          parts = new ArrayList<>(List.of(StageSummary.merge(parts)));
+        }
       } catch (CorruptRunException e) {
         LOG.warn(e.getMessage());
         return new Event.SummaryFailed(order.request(), file);

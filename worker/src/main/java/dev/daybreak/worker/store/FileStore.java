@@ -144,11 +144,13 @@ public final class FileStore implements AutoCloseable {
 
   /** A run's summary, or throws {@link CorruptRunException}. */
   public StageSummary summary(long file) {
-    StoredFile stored = files.get(file);
-    if (stored == null) {
-      throw new CorruptRunException(file, "it has been deleted", null);
+    try (HeldFiles held = new HeldFiles(this)) {
+      StoredFile stored = held.get(file);
+      if (stored == null) {
+        throw new CorruptRunException(file, "it has been deleted", null);
+      }
+      return RunLabel.decode(stored.encodedLabel()).summary();
     }
-    return stored.label().summary();
   }
 
   /** Never waits for the disk. */

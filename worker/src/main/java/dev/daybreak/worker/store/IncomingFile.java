@@ -44,7 +44,7 @@ public final class IncomingFile {
     if (channel != null) {
       channel.close();
     }
-    StoredFile stored = new StoredFile(store, path, pages, runs, diskBytes, null);
+    StoredFile stored = new StoredFile(store, path, pages, runs, diskBytes, 0);
     store.add(file, stored);
     return stored;
   }

@@ -54,11 +54,12 @@ final class Pages implements RunBytes {
     }
   }
 
-  /** Views of all its bytes, in order. */
-  ByteBuffer[] views() {
-    ByteBuffer[] views = new ByteBuffer[pages.size()];
+  /** Views of its first bytes, in order. */
+  ByteBuffer[] views(long bytes) {
+    ByteBuffer[] views = new ByteBuffer[(int) Math.ceilDiv(bytes, PAGE_BYTES)];
     Arrays.setAll(
-        views, i -> pages.get(i).slice(0, Math.clamp(size - (long) i * PAGE_BYTES, 0, PAGE_BYTES)));
+        views,
+        i -> pages.get(i).slice(0, (int) Math.min(PAGE_BYTES, bytes - (long) i * PAGE_BYTES)));
     return views;
   }
 

@@ -45,11 +45,14 @@ public final class RunDraft implements BlockSink, AutoCloseable {
   StoredFile seal(RunLabel label) {
     Range range = label.run().range();
     StoredFile run;
-    if (writer == null) {
+    // On the heap, the summaries of thousands of young runs would be outside every budget.
+    byte[] encoded = label.encode();
+    if (writer == null && pages.reserve(encoded.length)) {
       var placed = Map.of(range, new StoredFile.Placed(segment.build(), 0));
-      run = new StoredFile(store, path, pages, placed, pages.size(), label);
+      run = new StoredFile(store, path, pages, placed, pages.size(), encoded.length);
+      pages.append(ByteBuffer.wrap(encoded));
     } else {
-      run = StoredFile.of(store, range, writeSegment().seal(label.encode()));
+      run = StoredFile.of(store, range, writeSegment().seal(encoded));
     }
     sealed = true;
     return run;

@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,8 @@ public final class StoredFile {
   private final @Nullable Pages pages;
   private final Map<Range, Placed> runs;
   private final long diskBytes;
-  private final @Nullable RunLabel unwrittenLabel;
+  // Of a run in memory, whose label follows its blocks. Otherwise zero.
+  private final int labelBytes;
   private final AtomicInteger references = new AtomicInteger(1);
 
   StoredFile(
@@ -38,18 +38,18 @@ public final class StoredFile {
       @Nullable Pages pages,
       Map<Range, Placed> runs,
       long diskBytes,
-      @Nullable RunLabel unwrittenLabel) {
+      int labelBytes) {
     this.store = store;
     this.path = path;
     this.pages = pages;
     this.runs = runs;
     this.diskBytes = diskBytes;
-    this.unwrittenLabel = unwrittenLabel;
+    this.labelBytes = labelBytes;
   }
 
   static StoredFile of(FileStore store, Range range, RunFile run) {
     Map<Range, Placed> runs = Map.of(range, new Placed(run.index(), 0));
-    return new StoredFile(store, run.path(), null, runs, run.index().bytes(), null);
+    return new StoredFile(store, run.path(), null, runs, run.index().bytes(), 0);
   }
 
   /** Returns false if its last user has already released it. */
@@ -78,23 +78,25 @@ public final class StoredFile {
 
   /** A whole run's label, encoded, or throws {@link CorruptRunException}. */
   public ByteBuffer encodedLabel() {
-    return unwrittenLabel == null
-        ? RunFile.load(path).label()
-        : ByteBuffer.wrap(unwrittenLabel.encode());
-  }
-
-  RunLabel label() {
-    return unwrittenLabel == null ? RunLabel.decode(encodedLabel()) : unwrittenLabel;
+    if (pages == null) {
+      return RunFile.load(path).label();
+    }
+    byte[] label = new byte[labelBytes];
+    pages.read(diskBytes, label, labelBytes);
+    return ByteBuffer.wrap(label);
   }
 
   /** Writes a run that is in memory to its file, and returns that. Returns any other as it is. */
   StoredFile writtenOut() {
-    if (unwrittenLabel == null || pages == null) {
+    if (labelBytes == 0 || pages == null) {
       return this;
     }
-    Range range = unwrittenLabel.run().range();
-    RunIndex index = Objects.requireNonNull(runs.get(range)).index;
-    return of(store, range, RunWriter.write(path, index, pages.views(), unwrittenLabel.encode()));
+    Map.Entry<Range, Placed> run = runs.entrySet().iterator().next();
+    ByteBuffer[] blocks = pages.views(diskBytes);
+    return of(
+        store,
+        run.getKey(),
+        RunWriter.write(path, run.getValue().index, blocks, encodedLabel().array()));
   }
 
   public Reader reader() {
