@@ -1,8 +1,5 @@
 package dev.daybreak.scheduler;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -11,8 +8,10 @@ import dev.daybreak.protocol.ToWorker;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks that are out on workers. Every change to one goes through here, and its counts. */
@@ -20,7 +19,7 @@ final class Attempts {
   private final State state;
   private final Map<Long, Attempt> byId = new LinkedHashMap<>();
   private final Set<Attempt> blocked = new LinkedHashSet<>();
- private int recalls;
+  private int recalls;
 
   Attempts(State state) {
     this.state = state;
@@ -35,9 +34,11 @@ final class Attempts {
     return byId.values();
   }
 
-  Set<Attempt> blocked() { return blocked; }
+  Set<Attempt> blocked() {
+    return blocked;
+  }
 
- /** How many have been asked back for their splits to be placed again, and have yet to answer. */
+  /** How many have been asked back for their splits to be placed again, and have yet to answer. */
   int recalls() {
     return recalls;
   }
@@ -112,7 +113,9 @@ final class Attempts {
     count(attempt, 1);
   }
 
-  void setBlocked(Attempt attempt, boolean waits) { count(attempt, -1); attempt.blocked = waits;
+  void setBlocked(Attempt attempt, boolean waits) {
+    count(attempt, -1);
+    attempt.blocked = waits;
     attempt.sinceMicros = state.now;
     count(attempt, 1);
   }
@@ -171,7 +174,11 @@ final class Attempts {
 
   private void count(Attempt attempt, int change) {
     Worker worker = attempt.worker;
-    if (attempt.blocked && change > 0) { blocked.add(attempt); } else if (attempt.blocked) { blocked.remove(attempt); }
+    if (attempt.blocked && change > 0) {
+      blocked.add(attempt);
+    } else if (attempt.blocked) {
+      blocked.remove(attempt);
+    }
     if (attempt.started) {
       worker.running += change;
       attempt.stage.running += change;

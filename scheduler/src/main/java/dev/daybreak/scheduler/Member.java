@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 final class Member {
   final String name;
   boolean connected;
- long disconnectedAt;
+  long disconnectedAt;
   boolean draining;
   boolean drained;
 

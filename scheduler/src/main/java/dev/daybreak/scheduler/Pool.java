@@ -40,7 +40,10 @@ final class Pool {
 
   /** Replacements may have new names, and the old ones would pile up. */
   void forgetGoneSince(long micros) {
-    members.values().removeIf(member -> !member.connected && !member.draining && member.disconnectedAt < micros);
+    members
+        .values()
+        .removeIf(
+            member -> !member.connected && !member.draining && member.disconnectedAt < micros);
   }
 
   /** Call after a change to whether the worker is live, draining or benched. */

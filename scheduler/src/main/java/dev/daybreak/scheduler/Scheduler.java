@@ -42,7 +42,7 @@ public final class Scheduler {
   private final Sessions sessions;
   private final Views views;
   private long nextTick;
- private long nextReview;
+  private long nextReview;
 
   /**
    * @param term the leader's, which workers use to turn away those before it
@@ -67,7 +67,8 @@ public final class Scheduler {
     draining = new Draining(state, attempts, copies);
     sessions = new Sessions(state, term, runs, attempts, accounts, blame, protection);
     views = new Views(state, accounts, adoption);
-    nextTick = nowMicros; nextReview = nowMicros;
+    nextTick = nowMicros;
+    nextReview = nowMicros;
   }
 
   /**
@@ -184,8 +185,8 @@ public final class Scheduler {
     }
     sessions.end(member, "disconnected");
     member.connected = false;
- member.disconnectedAt = state.now;
- state.pool.forgetGoneSince(state.now - 24 * Micros.HOUR);
+    member.disconnectedAt = state.now;
+    state.pool.forgetGoneSince(state.now - 24 * Micros.HOUR);
     ranking.invalidate();
   }
 
@@ -281,13 +282,14 @@ public final class Scheduler {
     }
     bench.releaseDue();
     blame.judgeDue();
-    
+
     copies.forgetUnanswerable();
     draining.advance();
     summaries.forgetDroppedRounds();
     attempts.blocked().forEach(attempt -> state.jobs.touch(attempt.job()));
     if (state.now >= nextReview) {
-      nextReview = state.now + Math.min(MAX_REVIEW_MICROS, attempts.all().size() * REVIEW_MICROS_PER_TASK);
+      nextReview =
+          state.now + Math.min(MAX_REVIEW_MICROS, attempts.all().size() * REVIEW_MICROS_PER_TASK);
       stragglers.duplicateLate();
       stealing.recallOvertaken();
       Preemption.makeRoomForDeadlines(state, attempts);
