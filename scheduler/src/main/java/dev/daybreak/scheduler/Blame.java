@@ -1,5 +1,8 @@
 package dev.daybreak.scheduler;
 
+import java.util.HashMap;
+import java.util.Map;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.protocol.ToLeader;
 import java.util.ArrayList;
@@ -13,7 +16,8 @@ import java.util.List;
  */
 final class Blame {
   private static final int FAILURES_ALONE = 3;
-  private static final int FAILURES_BEFORE_BENCH = 3;
+  private static final int UNANSWERED_AT_CRASH = 2;
+ private static final int FAILURES_BEFORE_BENCH = 3;
   private static final long FIRST_PAUSE_MICROS = 25 * Micros.MILLI;
   private static final int MAX_PAUSE_DOUBLINGS = 7;
 
@@ -26,7 +30,11 @@ final class Blame {
   private final State state;
   private final Bench bench;
   private final DiskPressure diskPressure;
-  private final List<Loss> losses = new ArrayList<>();
+  
+  /** The latest of each worker that has not come back, and may yet show that it had not crashed. */
+  private final Map<Member, Loss> losses = new HashMap<>();
+
+  private final List<Loss> unjudged = new ArrayList<>();
 
   Blame(State state, Bench bench, DiskPressure diskPressure) {
     this.state = state;
@@ -77,8 +85,13 @@ final class Blame {
     job.pausedUntil = Math.max(job.pausedUntil, state.now + (FIRST_PAUSE_MICROS << doublings));
   }
 
-  /** Call before the worker's attempts are removed. */
-  void lost(Worker worker) {
+  /**
+   * Call when a worker's link has closed, before its attempts are removed. A process that crashes
+   * closes its sockets at once. One that was silent first was paused or cut off, or lost its
+   * machine, and no split can do that.
+   */
+  void linkClosed(Worker worker) {
+    if (state.ping - worker.lastPingAnswered > UNANSWERED_AT_CRASH) { return; }
     // A task can bring its worker down before the news that it has started gets out.
     List<Attempt> present =
         worker.attempts.stream()
@@ -92,26 +105,28 @@ final class Blame {
         attempt.job().pausedUntil = loss.verdictMicros;
       }
     }
-    losses.add(loss);
-  }
+    losses.put(worker.member, loss);
+ unjudged.add(loss); }
 
   void registered(Worker worker) {
-    for (Loss loss : List.copyOf(losses)) {
-      if (loss.worker.member == worker.member) {
-        losses.remove(loss);
-        if (loss.worker.incarnation == worker.incarnation) {
-          loss.present.forEach(attempt -> attempt.stage.suspects.absolve(attempt.range));
-        } else {
-          convict(loss);
-        }
+    Loss loss = losses.remove(worker.member);
+    if (loss == null) { return; }
+    boolean judged = !unjudged.remove(loss);
+    if (loss.worker.incarnation != worker.incarnation) {
+      if (!judged) { convict(loss); }
+      return;
+    }
+    for (Attempt attempt : loss.present) {
+      attempt.stage.suspects.absolve(attempt.range);
+      if (judged && ranAlone(loss, attempt)) {
+        attempt.stage.suspects.retractFailure(attempt.range.start(), worker.name());
       }
     }
   }
 
   void judgeDue() {
-    while (!losses.isEmpty() && losses.getFirst().verdictMicros <= state.now) {
-      convict(losses.removeFirst());
-    }
+    while (!unjudged.isEmpty() && unjudged.getFirst().verdictMicros <= state.now) { convict(unjudged.removeFirst()); }
+    losses.values().removeIf(loss -> loss.verdictMicros <= state.now && loss.present.stream().allMatch(attempt -> attempt.job().ended));
   }
 
   private void convict(Loss loss) {

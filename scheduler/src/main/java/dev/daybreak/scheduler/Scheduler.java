@@ -80,7 +80,9 @@ public final class Scheduler {
   public List<Command> step(long nowMicros, List<Event> events) {
     accounts.elapse(Math.max(0, nowMicros - state.now));
     state.now = Math.max(state.now, nowMicros);
-    events.forEach(this::handle);
+    for (int i = 0; i < events.size(); i++) {
+      if (!isReplacedLink(events, i)) { handle(events.get(i)); }
+    }
     boolean ticks = state.now >= nextTick;
     if (ticks) {
       nextTick = state.now + TICK_MICROS;
@@ -120,6 +122,13 @@ public final class Scheduler {
   /** Why a new job of this team cannot be taken now, if it cannot. */
   public Optional<String> refusal(String team) {
     return Admission.refusal(state, team);
+  }
+
+  /** A link that is found broken only because a new one has come says nothing of a crash. */
+  private static boolean isReplacedLink(List<Event> events, int index) {
+    return events.get(index) instanceof Event.WorkerDisconnected(String worker)
+        && index + 1 < events.size()
+        && events.get(index + 1).equals(new Event.WorkerConnected(worker));
   }
 
   private void handle(Event event) {
@@ -182,6 +191,7 @@ public final class Scheduler {
     Worker worker = member.live();
     if (worker != null) {
       liveness.left(worker);
+ blame.linkClosed(worker);
     }
     sessions.end(member, "disconnected");
     member.connected = false;

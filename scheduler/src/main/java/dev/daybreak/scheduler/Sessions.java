@@ -66,7 +66,7 @@ final class Sessions {
     if (worker == null) {
       return;
     }
-    blame.lost(worker);
+    
     worker.live = false;
     state.pool.statusChanged(worker);
     newlyLost.add(member.name);

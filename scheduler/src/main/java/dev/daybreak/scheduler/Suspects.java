@@ -44,6 +44,11 @@ final class Suspects {
     return workers.size();
   }
 
+  void retractFailure(int split, String worker) {
+    List<String> workers = failedAloneOn.get(split);
+    if (workers != null) { workers.remove(worker); }
+  }
+
   void succeeded(Range range) {
     if (!crashes.isEmpty()) {
       crashes.subMap(range.start(), range.end()).clear();

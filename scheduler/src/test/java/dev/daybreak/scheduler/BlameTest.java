@@ -113,6 +113,37 @@ class BlameTest {
     assertThat(rig.tasks).singleElement().matches(task -> !task.order().alone());
   }
 
+  @Test
+  void machinesThatGoSilentUseUpNoRetries() {
+    Rig rig = withOneSplit(12);
+    for (int i = 0; i < 10; i++) {
+      Held task = rig.tasks.removeFirst();
+      assertThat(task.order().alone()).isFalse();
+      rig.silent.add(task.worker());
+      rig.pass(10 * SECOND);
+      rig.kill(task.worker());
+    }
+    rig.finishAll();
+
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
+  }
+
+  @Test
+  void aWorkerThatShowsLateThatItHadNotCrashedTakesBackTheCharge() {
+    Rig rig = withOneSplit(1);
+    for (int i = 0; i < 2; i++) {
+      rig.fail(rig.tasks.getFirst(), ErrorCode.INTERNAL_ERROR);
+    }
+    for (int i = 0; i < 5; i++) {
+      rig.kill("w0");
+      rig.pass(MINUTE);
+      rig.tell(new Event.WorkerConnected("w0"));
+    }
+    rig.finishAll();
+
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
+  }
+
   /** SPARK-29965. */
   @Test
   void aSilentWorkerIsRoutedAroundAndALateHeartbeatDoesNotReviveIt() {

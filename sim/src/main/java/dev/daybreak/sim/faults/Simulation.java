@@ -40,18 +40,27 @@ public final class Simulation {
    * @param tracer is given a line for each event
    */
   public static Outcome run(long seed, @Nullable Consumer<String> tracer) {
-    return new Simulation(new World(seed, tracer)).run();
+    Simulation simulation = new Simulation(new World(seed, tracer));
+    simulation.drawFaults();
+    return simulation.run(true);
   }
 
-  private Outcome run() {
-    drawFaults();
+  /** Runs a seed's jobs with no faults but those of a script, which starts with the cluster. */
+  static Outcome runScripted(long seed, Fault kind, Consumer<World> script) {
+    World world = new World(seed, null);
+    world.faults.add(kind);
+    world.time.after(0, () -> script.accept(world));
+    return new Simulation(world).run(false);
+  }
+
+  private Outcome run(boolean atRandom) {
     long stormMicros = world.between(2 * SECOND, 20 * SECOND);
     for (int job = 0, jobs = (int) world.between(1, 12); job < jobs; job++) {
       world.recipes.add(Recipe.draw(world, job));
       clients.submitAfter(world.random.nextLong(stormMicros / 2), world.recipes.getLast());
     }
     startCluster();
-    int strikes = world.faults.isEmpty() ? 0 : (int) world.between(1, 40);
+    int strikes = !atRandom || world.faults.isEmpty() ? 0 : (int) world.between(1, 40);
     for (int strike = 0; strike < strikes; strike++) {
       world.time.after(world.random.nextLong(stormMicros), nemesis::strike);
     }
