@@ -4,6 +4,7 @@ import dev.daybreak.engine.aggregate.Aggregation;
 import dev.daybreak.engine.block.BlockReader;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.column.StreamSequence;
 import dev.daybreak.engine.expr.ExpandOperator;
 import dev.daybreak.engine.expr.FilterOperator;
@@ -75,6 +76,10 @@ final class Pipelines {
   }
 
   private BatchStream open(Node node, Lane lane) {
+    return LongTextSplitter.over(node.outputs(), operator(node, lane));
+  }
+
+  private BatchStream operator(Node node, Lane lane) {
     return switch (node) {
       case Node.Scan scan ->
           scanner.open(task.job(), scan, schema(task, scan), lane.pieces(scan), context);

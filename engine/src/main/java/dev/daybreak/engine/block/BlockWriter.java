@@ -1,6 +1,8 @@
 package dev.daybreak.engine.block;
 
 import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchGatherer;
+import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.pack.FieldRanges;
@@ -41,6 +43,7 @@ public final class BlockWriter implements AutoCloseable {
   private final WaitingStrings[] strings;
   private final Unpacker[] codeReaders;
   private final Fields fields;
+  private final BatchGatherer slicer;
   private final PackingChooser chooser;
   private final BlockOutput shape = new BlockOutput();
   private final BlockOutput out = new BlockOutput();
@@ -62,6 +65,7 @@ public final class BlockWriter implements AutoCloseable {
     Arrays.setAll(strings, i -> new WaitingStrings(stringColumns[i], buckets));
     Arrays.setAll(codeReaders, i -> new Unpacker(stringColumns[i]));
     fields = new Fields(types.size());
+    slicer = new BatchGatherer(types.size());
     chooser = new PackingChooser(types.size(), buckets);
     maxBlockRows = Math.clamp(WANTED_ROWS_IN_ALL / buckets, WANTED_BLOCK_ROWS, Batch.MAX_ROWS);
     int blockRows = Math.clamp(FIRST_ROWS_IN_ALL / buckets, MIN_BLOCK_ROWS, maxBlockRows);
@@ -69,8 +73,18 @@ public final class BlockWriter implements AutoCloseable {
   }
 
   /** Adds each row to the bucket that {@code bucketOfRow} gives for it. */
-  @SuppressWarnings("ReferenceEquality")
   public void write(Batch batch, int[] bucketOfRow) {
+    for (int from = 0; from < batch.rows(); ) {
+      int count = LongTextSplitter.rowsThatFit(batch, from);
+      writeFitting(
+          slicer.slice(batch.columns(), from, count),
+          from == 0 ? bucketOfRow : Arrays.copyOfRange(bucketOfRow, from, from + count));
+      from += count;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void writeFitting(Batch batch, int[] bucketOfRow) {
     int rows = batch.rows();
     loadFields(batch);
     Packing packing = chooser.choose(fields, rows);

@@ -16,8 +16,9 @@ import java.util.Arrays;
  * Between {@link #start} and {@link #finish}, each row must be set, and a row set to null stays so.
  */
 public final class Result {
-  /** Bounds what one expression can take of a worker's memory. */
-  private static final int MAX_TEXT_BYTES = 64 << 20;
+  /** The pool does not count this text, so several slots' worth must fit beside it in any heap. */
+  private static final int MAX_TEXT_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 40, 4 << 20, 64 << 20);
 
   private final Type type;
   private final boolean single;

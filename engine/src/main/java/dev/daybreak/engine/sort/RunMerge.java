@@ -55,9 +55,13 @@ final class RunMerge implements BatchStream {
   private final BatchGatherer slicer;
   private final Reservation memory;
   private final long bytesPerCursor;
+  private final int wantedRows;
   private @Nullable BatchStream sorted;
 
-  RunMerge(List<SpillFile> runs, List<Type> types, RowOrder order, TaskContext task) {
+  /** It sorts at least {@code wantedRows} at a time. */
+  RunMerge(
+      List<SpillFile> runs, List<Type> types, RowOrder order, int wantedRows, TaskContext task) {
+    this.wantedRows = wantedRows;
     runs.forEach(run -> cursors.add(new Cursor(run.read())));
     this.order = order;
     // A reader holds a block, its words and its columns.
@@ -76,7 +80,7 @@ final class RunMerge implements BatchStream {
       return batch;
     }
     stretch.clear();
-    while (stretch.rowCount() < Batch.MAX_ROWS) {
+    while (stretch.rowCount() < wantedRows) {
       cursors.removeIf(cursor -> !cursor.refill());
       if (cursors.isEmpty()) {
         break;

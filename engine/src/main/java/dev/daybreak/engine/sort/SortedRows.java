@@ -42,6 +42,10 @@ public sealed interface SortedRows {
     }
   }
 
-  /** Rows that are merged from disk as they are read. */
-  record Merged(BatchStream stream, long rowCount) implements SortedRows {}
+  /**
+   * Rows that are merged from disk as they are read.
+   *
+   * @param batchRows how many of them are small enough to copy at once
+   */
+  record Merged(BatchStream stream, long rowCount, int batchRows) implements SortedRows {}
 }

@@ -6,6 +6,7 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.hash.KeyTable;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
@@ -37,6 +38,9 @@ public final class Sorter implements AutoCloseable {
   private @Nullable BatchStream merge;
   private long rowCount;
   private int fanIn = MIN_FAN_IN;
+
+  /** How many of the rows may be copied at once: fewer than a batch if they are very long. */
+  private int batchRows = Batch.MAX_ROWS;
 
   /**
    * An empty sorter.
@@ -70,8 +74,8 @@ public final class Sorter implements AutoCloseable {
     while (runs.size() > fanIn) {
       mergeShortestRuns(Math.min(fanIn, runs.size() - fanIn + 1));
     }
-    merge = new RunMerge(runs, types, order, task);
-    return new SortedRows.Merged(merge, rowCount);
+    merge = new RunMerge(runs, types, order, batchRows, task);
+    return new SortedRows.Merged(merge, rowCount, batchRows);
   }
 
   void add(Batch batch) {
@@ -125,8 +129,10 @@ public final class Sorter implements AutoCloseable {
 
   private void spill() {
     if (space.rows.rowCount() > 0) {
+      long rowBytes = 1 + space.rows.retainedBytes() / space.rows.rowCount();
+      batchRows = Math.clamp(4L * LongTextSplitter.MAX_BATCH_BYTES / rowBytes, 1, batchRows);
       // A merge holds about two batches of each run, in the memory that one run took.
-      fanIn = Math.clamp(space.rows.rowCount() / (2 * Batch.MAX_ROWS), fanIn, MAX_FAN_IN);
+      fanIn = Math.clamp(space.rows.rowCount() / (2 * batchRows), fanIn, MAX_FAN_IN);
       Column[] columns = space.rows.columns();
       writeRun(new SortedRows.InMemory(columns, space.sort(order, columns)).stream());
     }
@@ -136,7 +142,7 @@ public final class Sorter implements AutoCloseable {
 
   private void mergeShortestRuns(int count) {
     runs.sort(Comparator.comparingLong(SpillFile::rowCount));
-    writeRun(new RunMerge(runs.subList(0, count), types, order, task));
+    writeRun(new RunMerge(runs.subList(0, count), types, order, batchRows, task));
     runs.subList(0, count).forEach(SpillFile::close);
     runs.subList(0, count).clear();
   }

@@ -9,7 +9,7 @@ import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Type;
 import java.util.List;
 
-/** Rows on disk, in order, in pages of {@link Batch#MAX_ROWS} that can be read in any order. */
+/** Rows on disk, in order, in pages of equally many that can be read in any order. */
 public final class PagedSpill implements AutoCloseable {
   private static final int[] ONLY_BUCKET = new int[Batch.MAX_ROWS];
 
@@ -19,10 +19,11 @@ public final class PagedSpill implements AutoCloseable {
   private int pagesWritten;
 
   /** Writes a stream that has {@code rowCount} rows. */
-  public PagedSpill(TaskContext task, List<Type> types, BatchStream rows, long rowCount) {
+  public PagedSpill(
+      TaskContext task, List<Type> types, BatchStream rows, long rowCount, int pageRows) {
     this.task = task;
     this.types = types;
-    this.file = new BlockFile(task, Math.toIntExact(Math.ceilDiv(rowCount, Batch.MAX_ROWS)));
+    this.file = new BlockFile(task, Math.toIntExact(Math.ceilDiv(rowCount, pageRows)));
     BatchGatherer slicer = new BatchGatherer(types.size());
     try (BlockWriter writer =
         new BlockWriter(
@@ -31,7 +32,7 @@ public final class PagedSpill implements AutoCloseable {
             (_, count, bytes, offset, length) ->
                 file.append(pagesWritten, count, bytes, offset, length),
             task)) {
-      int room = Batch.MAX_ROWS;
+      int room = pageRows;
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         for (int from = 0; from < batch.rows(); ) {
           int count = Math.min(room, batch.rows() - from);
@@ -41,7 +42,7 @@ public final class PagedSpill implements AutoCloseable {
           if (room == 0) {
             writer.flush();
             pagesWritten++;
-            room = Batch.MAX_ROWS;
+            room = pageRows;
           }
         }
       }

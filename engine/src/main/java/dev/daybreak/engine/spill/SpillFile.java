@@ -2,6 +2,7 @@ package dev.daybreak.engine.spill;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Type;
 import java.util.List;
@@ -29,9 +30,10 @@ public final class SpillFile implements AutoCloseable {
     return rows.rows(0);
   }
 
-  /** The size on disk of a full batch, on average. */
+  /** About the most that a reader holds of the file at once. */
   public long bytesPerBatch() {
-    return rows.bytes() / Math.max(1, rowCount() / Batch.MAX_ROWS);
+    long fullBatches = Math.max(1, rowCount() / Batch.MAX_ROWS);
+    return Math.min(rows.bytes() / fullBatches, 2L * LongTextSplitter.MAX_BATCH_BYTES);
   }
 
   /** The rows, not in the batches that were written. Several streams may be open at once. */

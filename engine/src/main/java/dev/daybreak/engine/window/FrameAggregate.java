@@ -40,6 +40,7 @@ final class FrameAggregate implements WindowKernel {
   // The accumulator's groups are the frames, the frames' tails, the carry and the pages.
   private final int carry;
   private final int firstTail;
+  private final int batchRows;
   private final int firstPage;
   private final BitSet pagesKnown = new BitSet();
   private int capacity;
@@ -68,6 +69,7 @@ final class FrameAggregate implements WindowKernel {
     fixedStart = call.frame().start().side() == Side.UNBOUNDED_PRECEDING;
     args = outline.rows().reader(call.args());
     states = accumulator(call);
+    batchRows = outline.rows().batchRows();
     firstTail = (int) Math.min(Batch.MAX_ROWS, outline.rows().count());
     carry = fixedStart ? firstTail : 2 * firstTail;
     firstPage = carry + 1;
@@ -226,7 +228,7 @@ final class FrameAggregate implements WindowKernel {
     for (long position = from; position < to; position++) {
       positions[waitingRows] = position;
       groups[waitingRows] = group;
-      if (++waitingRows == Batch.MAX_ROWS) {
+      if (++waitingRows == batchRows) {
         flushRows();
       }
     }

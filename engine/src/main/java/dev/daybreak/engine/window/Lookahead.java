@@ -1,6 +1,5 @@
 package dev.daybreak.engine.window;
 
-import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.plan.Expr;
@@ -10,6 +9,7 @@ import java.util.List;
 final class Lookahead {
   private final RowReader reader;
   private final long rowCount;
+  private final int batchRows;
   private Column column = new LongColumn(new long[0], null);
   private long first;
   private int count;
@@ -17,13 +17,14 @@ final class Lookahead {
   Lookahead(OrderedRows rows, Expr expr) {
     reader = rows.reader(List.of(expr));
     rowCount = rows.count();
+    batchRows = rows.batchRows();
   }
 
   /** Returns the row of {@link #column} that has a position. */
   int seek(long position) {
     if (position < first || position >= first + count) {
       first = position;
-      count = (int) Math.min(Batch.MAX_ROWS, rowCount - position);
+      count = (int) Math.min(batchRows, rowCount - position);
       column = reader.range(first, count)[0];
     }
     return (int) (position - first);

@@ -7,6 +7,7 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.engine.expr.Projection;
+import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.sort.SortedRows;
 import dev.daybreak.engine.spill.PagedSpill;
@@ -25,24 +26,34 @@ final class OrderedRows implements AutoCloseable {
   private final SortedRows sorted;
   private final @Nullable PagedSpill pages;
   private final long count;
+  private final int batchRows;
+  private final Reservation memory;
 
   OrderedRows(List<Symbol> layout, SortedRows sorted, TaskContext task) {
     this.layout = layout;
     this.sorted = sorted;
+    this.memory = task.newReservation();
     switch (sorted) {
       case SortedRows.InMemory rows -> {
         count = rows.order().length;
+        batchRows = Batch.MAX_ROWS;
         pages = null;
       }
       case SortedRows.Merged rows -> {
         count = rows.rowCount();
-        pages = new PagedSpill(task, Columns.types(layout), rows.stream(), count);
+        batchRows = rows.batchRows();
+        pages = new PagedSpill(task, Columns.types(layout), rows.stream(), count, batchRows);
       }
     }
   }
 
   long count() {
     return count;
+  }
+
+  /** How many rows should be read at once. Reading from disk copies them, and they may be long. */
+  int batchRows() {
+    return batchRows;
   }
 
   /** A reader of some columns, or literals, that is independent of all others. */
@@ -71,6 +82,7 @@ final class OrderedRows implements AutoCloseable {
     if (pages != null) {
       pages.close();
     }
+    memory.close();
   }
 
   private static final class InMemory extends RowReader {
@@ -101,12 +113,13 @@ final class OrderedRows implements AutoCloseable {
   }
 
   /** Keeps the last odd and the last even page, which is enough for reads that move forward. */
-  private static final class OnDisk extends RowReader {
+  private final class OnDisk extends RowReader {
     private final PagedSpill pages;
     private final int[] positions;
     private final RowBuffer[] loaded;
     private final int[] loadedPages = {-1, -1};
     private final RowBuffer result;
+    private long reservedBytes;
     private final int[] picked = new int[Batch.MAX_ROWS];
 
     OnDisk(PagedSpill pages, int[] positions, List<Type> types) {
@@ -120,12 +133,15 @@ final class OrderedRows implements AutoCloseable {
     Column[] pick(long[] rows, int count) {
       result.clear();
       for (int i = 0; i < count && positions.length > 0; ) {
-        long page = rows[i] / Batch.MAX_ROWS;
+        long page = rows[i] / batchRows;
         int taken = 0;
-        for (; i < count && rows[i] / Batch.MAX_ROWS == page; i++) {
-          picked[taken++] = (int) (rows[i] % Batch.MAX_ROWS);
+        for (; i < count && rows[i] / batchRows == page; i++) {
+          picked[taken++] = (int) (rows[i] % batchRows);
         }
         result.appendRows(load((int) page), picked, taken);
+        long held = result.retainedBytes() + loaded[0].retainedBytes() + loaded[1].retainedBytes();
+        memory.resize(memory.bytes() + held - reservedBytes);
+        reservedBytes = held;
       }
       return result.columns();
     }

@@ -21,6 +21,7 @@ final class Runs {
 
   private final RowReader keys;
   private final long rowCount;
+  private final int scanRows;
   private final long[] differs = new long[Batch.MAX_ROWS];
   private final long[] boundaries = new long[Batch.MAX_ROWS];
   private int boundaryCount;
@@ -35,6 +36,7 @@ final class Runs {
   Runs(OrderedRows rows, List<Symbol> keySymbols) {
     keys = rows.reader(keySymbols);
     rowCount = rows.count();
+    scanRows = Math.max(2, rows.batchRows());
     scanned = keySymbols.isEmpty() ? rowCount : 0;
   }
 
@@ -63,7 +65,7 @@ final class Runs {
   }
 
   private void scan() {
-    int count = (int) Math.min(Batch.MAX_ROWS, rowCount - scanned);
+    int count = (int) Math.min(scanRows, rowCount - scanned);
     Arrays.fill(differs, 0, count, 0);
     for (Column column : keys.range(scanned, count)) {
       markChanges(column, count);

@@ -71,7 +71,8 @@ public final class WindowOperator implements BatchStream {
     long end = prepared.outline.rows().count() - around.after().neighbours();
     while (emitted < end) {
       int skipped = Math.clamp(around.before().neighbours() - emitted, 0, Batch.MAX_ROWS);
-      Batch batch = compute(prepared, (int) Math.min(Batch.MAX_ROWS, end - emitted));
+      Batch batch =
+          compute(prepared, (int) Math.min(prepared.outline.rows().batchRows(), end - emitted));
       if (skipped < batch.rows()) {
         return slicer.slice(batch.columns(), skipped, batch.rows() - skipped);
       }
