@@ -44,8 +44,11 @@ JIT compiler, with a quarter; the loop itself took 1.4 of 33 CPU-seconds. Nothin
 ## Wrong guesses
 
 - Setting Ratis's minimum wait between appends to zero looked like a free millisecond. The call ids in
-  its log then rose by 128,000 in 14 s towards a follower that was restarting, which looks like a
-  spin. The default is back.
+  its log then rose by 128,000 in 14 s towards a follower that was restarting, so the default went
+  back. That was not the cause: such bursts happen with the default too. They do not last, and the
+  leader used under 15% of a core with a follower paused or dead.
+- A cancelled job's upload was aborted at once. In 1 of 28 cancellations on MinIO a part landed 20 to
+  60 ms after the abort, and stayed listed for good. The abort now waits 2 s if parts may be on the way.
 - Snapshots were first written on Ratis's applying thread, which would stop all commits for as long as
   a month of history takes to encode. They are written aside, and Ratis is told on a later call.
 - A profile lived in the leader's memory until the job ended, so a failover blanked the early stages.

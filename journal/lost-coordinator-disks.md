@@ -71,6 +71,7 @@ folder must hold the succeeded jobs' outputs and nothing else.
 |---|---|---|---|---|---|---|---|
 | 1 | 240 | 29 | 11 | 9 | 2,213 | 695 | 0 |
 | 2 | 300 | 26 | 11 | 8 | 2,620 | 794 | 0 |
+| 3 | 150 | 12 | 5 | 4 | 1,831 | 585 | 0 |
 
 The count of old disks is an upper bound: a node's first such fault only saves the copy. In the second
 run one leader stepped down saying that it could not use a store that was healthy, probably on waking

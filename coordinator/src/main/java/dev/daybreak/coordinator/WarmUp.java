@@ -32,6 +32,7 @@ import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.wire.Codec;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -61,6 +62,7 @@ final class WarmUp {
   private final LeaderCore leader = new LeaderCore(JOB, 1, new JobLog(), Policy.DEFAULT, now());
   private final Deque<Input> inputs = new ArrayDeque<>();
   private int tasks;
+  private long micros;
 
   WarmUp(Path folder) {
     this.folder = folder.toAbsolutePath();
@@ -95,6 +97,9 @@ final class WarmUp {
     var submitted = new Change.Submitted(JOB, parsed, "", null, now().wall());
     runOut(new Input.Proposed(1, List.of(submitted)));
     runOut(new Input.CancelAsked(2, JOB, ""));
+    // The leader cleans up after a pause.
+    micros += Duration.ofMinutes(1).toNanos() / 1000;
+    runOut(new Input.FromPool(new Event.WorkerDisconnected(JOB)));
 
     Reports reports = leader.reports();
     var _ = Api.JSON.writeValueAsBytes(reports.detail(reports.log().get(JOB)));
@@ -146,7 +151,7 @@ final class WarmUp {
     }
   }
 
-  private static Moment now() {
-    return new Moment(0, Instant.EPOCH);
+  private Moment now() {
+    return new Moment(micros, Instant.EPOCH);
   }
 }

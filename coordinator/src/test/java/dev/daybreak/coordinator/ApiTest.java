@@ -166,6 +166,14 @@ class ApiTest {
         () -> operator.submit(job("SELECT 2").withKey("tonight")));
   }
 
+  /** SPARK-33402 */
+  @Test
+  void jobsSubmittedAtOnceGetDifferentIds() {
+    assertThat(
+            IntStream.range(0, 64).parallel().mapToObj(_ -> operator.submit(job("SELECT 1")).id()))
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void jobsCannotReachClosedFoldersOrTheClustersOwn() throws IOException {
     Path closed = root.resolve("closed");

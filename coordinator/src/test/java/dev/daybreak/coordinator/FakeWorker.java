@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.Program;
@@ -14,10 +15,12 @@ import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Speaks the worker's protocol, and does each task at once. A job's output is the job's id. */
 public final class FakeWorker {
@@ -27,6 +30,7 @@ public final class FakeWorker {
   private final ObjectStore store;
   private final Map<StageId, Program> programs = new HashMap<>();
   private final Map<RunId, String> etags = new LinkedHashMap<>();
+  private final List<Supplier<String>> partsSent = new ArrayList<>();
   private int scansDone;
   private long term;
 
@@ -36,6 +40,24 @@ public final class FakeWorker {
 
   public synchronized int scansDone() {
     return scansDone;
+  }
+
+  public synchronized int partsSent() {
+    return partsSent.size();
+  }
+
+  /** Sends the first part again, as a paused process would on waking. */
+  public synchronized void resendFirstPart() {
+    try {
+      var _ = partsSent.getFirst().get();
+    } catch (StoreException e) {
+      assertThat(e.kind()).isEqualTo(StoreException.Kind.UPLOAD_GONE);
+    }
+  }
+
+  public synchronized void wipe() {
+    programs.clear();
+    etags.clear();
   }
 
   public synchronized int runsHeld() {
@@ -85,10 +107,12 @@ public final class FakeWorker {
     String etag = "";
     if (programs.get(task.run().stage()).sink() instanceof Sink.Upload upload) {
       ByteBuffer content = UTF_8.encode(task.run().stage().job());
+      partsSent.add(
+          () ->
+              store.uploadPart(
+                  upload.target().url(), upload.target().uploadId(), 1, List.of(content)));
       try {
-        etag =
-            store.uploadPart(
-                upload.target().url(), upload.target().uploadId(), 1, List.of(content));
+        etag = partsSent.getLast().get();
       } catch (StoreException e) {
         boolean gone = e.kind() == StoreException.Kind.UPLOAD_GONE;
         ErrorCode code = gone ? ErrorCode.UPLOAD_GONE : ErrorCode.STORE_UNAVAILABLE;

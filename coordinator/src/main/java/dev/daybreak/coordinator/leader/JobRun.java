@@ -41,7 +41,7 @@ final class JobRun implements Commit.Context {
 
     void propose(Change change);
 
-    void run(Errand errand, int failures);
+    void run(Errand errand, long pauseMicros);
 
     void schedule(Event event);
 
@@ -62,6 +62,12 @@ final class JobRun implements Commit.Context {
   }
 
   private static final int MAX_REDOS_KEPT = 200;
+
+  private static final long FIRST_RETRY_MICROS = 50_000;
+  private static final long LAST_RETRY_MICROS = 5_000_000;
+
+  /** A part that lands after its upload's abort can stay in the store, so workers stop first. */
+  private static final long PARTS_LAND_MICROS = 2_000_000;
 
   private final String id;
   private final Context leader;
@@ -165,7 +171,10 @@ final class JobRun implements Commit.Context {
           !published
               || Stream.concat(Stream.ofNullable(job.query()), job.steps().stream())
                   .anyMatch(blob -> blob.bytes() == null);
-      run(new Errand.Clean(id, job.output(), published ? null : job.upload().id(), stored));
+      boolean mayBeUploading =
+          !published && !job.steps().isEmpty() && (staging == null || staging.hasLayout());
+      var clean = new Errand.Clean(id, job.output(), published ? null : job.upload().id(), stored);
+      runAfter(mayBeUploading ? PARTS_LAND_MICROS : 0, clean);
     }
   }
 
@@ -275,13 +284,18 @@ final class JobRun implements Commit.Context {
 
   @Override
   public void run(Errand errand) {
-    runAfterFailures(errand, 0);
+    runAfter(0, errand);
   }
 
   @Override
   public void runAfterFailures(Errand errand, int count) {
+    long pause = count == 0 ? 0 : FIRST_RETRY_MICROS << Math.min(count - 1, 10);
+    runAfter(Math.min(pause, LAST_RETRY_MICROS), errand);
+  }
+
+  private void runAfter(long pauseMicros, Errand errand) {
     errandsOut++;
-    leader.run(errand, count);
+    leader.run(errand, pauseMicros);
   }
 
   @Override

@@ -41,8 +41,7 @@ import org.jspecify.annotations.Nullable;
  * decisions, acts on them once they are committed, and hosts the scheduler.
  */
 public final class LeaderCore {
-  private static final long FIRST_RETRY_MICROS = 50_000;
-  private static final long LAST_RETRY_MICROS = 5_000_000;
+
   private static final long TALLY_EVERY_MICROS = 1_000_000;
   private static final long FORGET_EVERY_MICROS = 60_000_000;
 
@@ -358,12 +357,12 @@ public final class LeaderCore {
     }
 
     @Override
-    public void run(Errand errand, int failures) {
-      if (failures == 0) {
+    public void run(Errand errand, long pauseMicros) {
+      if (pauseMicros == 0) {
         effects.add(new Effect.Run(errand));
       } else {
-        long pause = Math.min(LAST_RETRY_MICROS, FIRST_RETRY_MICROS << Math.min(failures - 1, 10));
-        retries.add(new Retry(now.micros() + pause, retriesMade++, errand));
+
+        retries.add(new Retry(now.micros() + pauseMicros, retriesMade++, errand));
       }
     }
 

@@ -92,6 +92,10 @@ final class Staging {
     }
   }
 
+  boolean hasLayout() {
+    return layout != null;
+  }
+
   boolean canAdvance() {
     return hasNews && layout == null;
   }

@@ -88,6 +88,7 @@ class CommitTest {
     assertThat(world.worker.runsHeld()).isZero();
   }
 
+  /** MAPREDUCE-4819, MAPREDUCE-4832 */
   @ParameterizedTest
   @EnumSource
   void theNextLeaderPublishesOnce(Crash crash) {
@@ -181,6 +182,36 @@ class CommitTest {
     assertOutcome(world, JobState.SUCCEEDED, JOB);
   }
 
+  /** SPARK-39195, SPARK-24589 */
+  @Test
+  void anUploaderThatWasGivenUpMayWakeAtAnyStep() {
+    boolean more = true;
+    for (int moves = 0; more; moves++) {
+      World world = start(store, false);
+      world.loseWorkerBetweenUploadAndReport();
+      world.run(moves);
+      more = !world.isSettled();
+      world.worker.resendFirstPart();
+      world.settle();
+      assertOutcome(world, JobState.SUCCEEDED, JOB);
+      assertThat(world.worker.partsSent()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aCancelledJobsWorkersStopBeforeItsUploadIsAborted() {
+    World world = start(store, false);
+    world.runUntil(() -> world.logged(JOB).steps().size() == 2);
+    world.askToCancel(JOB);
+    world.runUntil(() -> world.reported.containsKey(JOB));
+    long cancelledAt = world.micros();
+    world.runUntil(() -> store.listUploads(output.toString()).isEmpty());
+    assertThat(world.micros() - cancelledAt).isGreaterThanOrEqualTo(2_000_000);
+    world.settle();
+    assertOutcome(world, JobState.CANCELLED, null);
+  }
+
+  /** Trino #14118 */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anyRunOfStoreCallsMayFail(boolean takesEffect) {

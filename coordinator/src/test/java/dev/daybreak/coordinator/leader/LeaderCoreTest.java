@@ -92,6 +92,13 @@ class LeaderCoreTest {
     assertThat(world.status("a").deadline()).isEqualTo(six);
   }
 
+  /** SPARK-33402. Ids are random, and every submission here has the same time. */
+  @Test
+  void twoJobsNeverShareAnId() {
+    assertThat(List.of(submit("a", null), submit("b", null))).containsOnly(Verdict.ACCEPTED);
+    assertThat(world.submit("a", World.job(out("c")), null)).isInstanceOf(Verdict.Refused.class);
+  }
+
   @Test
   void oneLiveJobOwnsAnOutput() {
     world.workerIsUp(false);

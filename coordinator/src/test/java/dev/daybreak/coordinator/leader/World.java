@@ -114,6 +114,33 @@ final class World {
     return left;
   }
 
+  /** Runs until the worker has uploaded a part, and replaces it before it can say so. */
+  void loseWorkerBetweenUploadAndReport() {
+    while (worker.partsSent() == 0) {
+      if (pending.peek() instanceof Effect.Send send) {
+        pending.remove();
+        send.messages().stream()
+            .flatMap(message -> worker.answer(message).stream())
+            .toList()
+            .forEach(
+                reply -> {
+                  if (worker.partsSent() == 0) {
+                    tell(new Input.FromPool(new Event.Received(send.worker(), reply)));
+                  }
+                });
+      } else {
+        move();
+      }
+    }
+    worker.wipe();
+    workerIsUp(false);
+    workerIsUp(true);
+  }
+
+  long micros() {
+    return micros;
+  }
+
   /** Does an errand for a leader that has been replaced, as its host would on waking. */
   void wake(Errand errand) {
     if (errands.run(errand) instanceof Errand.Opened(String uploadId)) {
