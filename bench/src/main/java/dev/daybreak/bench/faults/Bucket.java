@@ -1,5 +1,7 @@
 package dev.daybreak.bench.faults;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import java.net.URI;
 import java.nio.file.Path;
@@ -27,7 +29,7 @@ final class Bucket implements AutoCloseable {
     s3 =
         S3Client.builder()
             .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(Duration.ofMinutes(2)))
-            .endpointOverride(URI.create(store.get("AWS_ENDPOINT_URL")))
+            .endpointOverride(endpoint(store))
             .region(Region.of(store.get("AWS_REGION")))
             .credentialsProvider(
                 StaticCredentialsProvider.create(
@@ -38,6 +40,10 @@ final class Bucket implements AutoCloseable {
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .build();
     s3.createBucket(request -> request.bucket(name));
+  }
+
+  static URI endpoint(Map<String, String> store) {
+    return URI.create(requireNonNull(store.get("AWS_ENDPOINT_URL")));
   }
 
   String url(String key) {

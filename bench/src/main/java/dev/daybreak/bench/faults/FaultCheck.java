@@ -6,10 +6,10 @@ import dev.daybreak.bench.oracle.Oracle;
 import dev.daybreak.bench.workload.Night;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.Terminal;
+import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.testkit.DuckDb;
 import dev.daybreak.testkit.EmbeddedS3;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,11 +24,8 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** The command that sets up a store and a cluster, runs nights under faults, and judges them. */
 @Command(
@@ -39,8 +36,6 @@ public final class FaultCheck implements Callable<Integer> {
   private static final List<String> STORE_VARIABLES =
       List.of("AWS_ENDPOINT_URL", "AWS_REGION", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY");
   private static final int DATA_SEEDS = 100_000;
-
-  @Spec CommandSpec spec;
 
   @Parameters(paramLabel = "FOLDER", description = "A new folder for the history and the logs.")
   Path folder;
@@ -87,7 +82,7 @@ public final class FaultCheck implements Callable<Integer> {
   public Integer call() throws Exception {
     folder = folder.toAbsolutePath();
     if (Files.exists(folder)) {
-      throw new ParameterException(spec.commandLine(), folder + " exists. Name a new folder.");
+      throw UserFiles.invalid(folder + " exists. Name a new folder.");
     }
     Files.createDirectories(folder);
     if (ownStore || clusterFile != null) {
@@ -103,7 +98,7 @@ public final class FaultCheck implements Callable<Integer> {
     for (String name : STORE_VARIABLES) {
       String value = System.getenv(name);
       if (value == null) {
-        throw new ParameterException(spec.commandLine(), "Set %s for the store.".formatted(name));
+        throw UserFiles.invalid("Set %s for the store.".formatted(name));
       }
       store.put(name, value);
     }
@@ -123,7 +118,7 @@ public final class FaultCheck implements Callable<Integer> {
         return judge(
             new Nights(client, bucket, queries, history, elsewhere, List::of, seed), history);
       }
-      try (StoreProxy proxy = new StoreProxy(URI.create(store.get("AWS_ENDPOINT_URL")), seed);
+      try (StoreProxy proxy = new StoreProxy(Bucket.endpoint(store), seed);
           RealCluster cluster = new RealCluster(folder.resolve("cluster"), via(proxy, store))) {
         cluster.up("--workers", workers, "--memory", memory, "--state", bucket.url("state"));
         Machines machines = new Machines(cluster, folder.resolve("old-disks"), history);

@@ -100,8 +100,7 @@ final class Machines {
     return all(Role.WORKER).stream()
         .flatMap(
             worker -> Stream.of(new File(worker.dir(), "runs"), new File(worker.dir(), "spill")))
-        .map(File::listFiles)
-        .flatMap(files -> files == null ? Stream.empty() : Stream.of(files))
+        .flatMap(folder -> Stream.ofNullable(folder.listFiles()).flatMap(Stream::of))
         .map(File::toPath)
         .sorted()
         .toList();

@@ -100,7 +100,7 @@ final class Nights {
                   for (int job = 0; open.get(); job++) {
                     customer.runOne(prefix + job);
                   }
-                  return null;
+                  return customer;
                 }));
       }
       try {

@@ -1,6 +1,7 @@
 package dev.daybreak.bench.faults;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -91,7 +92,7 @@ final class StoreProxy implements AutoCloseable {
       InputStream in = new BufferedInputStream(client.getInputStream());
       String head = readHead(in).replaceAll("(?im)^connection:.*\r\n", "");
       Matcher length = CONTENT_LENGTH.matcher(head);
-      byte[] body = new byte[length.find() ? Integer.parseInt(length.group(1)) : 0];
+      byte[] body = new byte[length.find() ? Integer.parseInt(requireNonNull(length.group(1))) : 0];
       if (in.readNBytes(body, 0, body.length) == body.length) {
         answer(head.strip() + "\r\nConnection: close\r\n\r\n", body, client.getOutputStream());
       }
