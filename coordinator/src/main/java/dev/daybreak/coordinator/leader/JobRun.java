@@ -69,6 +69,11 @@ final class JobRun implements Commit.Context {
   /** A part that lands after its upload's abort can stay in the store, so workers stop first. */
   private static final long PARTS_LAND_MICROS = 2_000_000;
 
+  /** A request that stalled, and was given up and repeated, may yet open an upload of its own. */
+  private static final long STALLED_OPEN_MICROS = 2_000_000;
+
+  private static final long SWEEP_AGAIN_MICROS = 30_000_000;
+
   private final String id;
   private final Context leader;
   private final Commit commit;
@@ -82,6 +87,8 @@ final class JobRun implements Commit.Context {
 
   private Errand.@Nullable PlannedStep proposedStep;
   private int errandsOut;
+  private long openingSinceMicros;
+  private boolean sweepTwice;
   private int failures;
   private @Nullable String trouble;
   private @Nullable Instant deadline;
@@ -193,6 +200,12 @@ final class JobRun implements Commit.Context {
 
   void errandDone(Errand errand, Errand.Result result) {
     errandsOut--;
+    if (errand instanceof Errand.Open) {
+      sweepTwice |=
+          leader.now().micros() - openingSinceMicros > STALLED_OPEN_MICROS
+              || (result instanceof Errand.Failed failed
+                  && failed.code() == ErrorCode.STORE_UNAVAILABLE);
+    }
     LoggedJob job = logged();
     if (job.ending() != null && !(errand instanceof Errand.Clean)) {
       return;
@@ -216,6 +229,10 @@ final class JobRun implements Commit.Context {
       case Errand.Unpublished unpublished -> {
         trouble = unpublished.cause();
         commit.unpublished(job.upload(), unpublished.etag());
+      }
+      case Errand.Cleaned() when sweepTwice -> {
+        sweepTwice = false;
+        runAfter(SWEEP_AGAIN_MICROS, errand);
       }
       case Errand.Cleaned() -> log(new Change.Cleaned(id));
       case Errand.Failed failed -> errandFailed(job, errand, failed);
@@ -295,6 +312,9 @@ final class JobRun implements Commit.Context {
 
   private void runAfter(long pauseMicros, Errand errand) {
     errandsOut++;
+    if (errand instanceof Errand.Open) {
+      openingSinceMicros = leader.now().micros() + pauseMicros;
+    }
     leader.run(errand, pauseMicros);
   }
 

@@ -12,12 +12,14 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,6 +211,28 @@ class CommitTest {
     assertThat(world.micros() - cancelledAt).isGreaterThanOrEqualTo(2_000_000);
     world.settle();
     assertOutcome(world, JobState.CANCELLED, null);
+  }
+
+  @Test
+  void anUploadThatAStalledRequestOpensAfterTheEndIsAborted() {
+    List<Supplier<Object>> stalled = new ArrayList<>();
+    var sweeps = new AtomicInteger();
+    ObjectStore stalling =
+        FaultyStore.of(
+            store,
+            (method, _, real) -> {
+              if (method.equals("createUpload") && stalled.isEmpty()) {
+                stalled.add(real);
+                throw new StoreException(StoreException.Kind.TRY_AGAIN, "Timed out.");
+              }
+              sweeps.addAndGet(method.equals("listUploads") ? 1 : 0);
+              return real.get();
+            });
+    World world = start(stalling, false);
+    world.runUntil(() -> sweeps.get() == 1);
+    var _ = stalled.getFirst().get();
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB);
   }
 
   /** Trino #14118 */
