@@ -11,7 +11,7 @@ final class Hurry {
   /** More short jobs are expected for this part of the night after the last one. */
   private static final double RECENT_FRACTION = 0.1;
 
-  private static final double GAIN = 0.05;
+  private static final double GAIN = 0.002;
   private static final int WAITS_PER_JOB = 3;
 
   private @Nullable Long lastShortJobAt;
@@ -25,7 +25,9 @@ final class Hurry {
         least = Math.min(least, Deadlines.slackPerBarrier(job, now));
       } else if (job.tier == Tier.SHORT && job.remainingMicros > 0) {
         lastShortJobAt = now;
-        shortJobMicros += GAIN * (job.sizeMicros() / slots - shortJobMicros);
+        // It follows the smallest, which a wait slows down most, and forgets them slowly.
+ double alone = job.sizeMicros() / slots;
+ shortJobMicros = Math.min(alone, shortJobMicros + GAIN * (alone - shortJobMicros));
       }
     }
     if (lastShortJobAt != null && now - lastShortJobAt < RECENT_FRACTION * nightMicros / slots) {

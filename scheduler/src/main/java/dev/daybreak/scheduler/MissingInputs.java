@@ -1,13 +1,14 @@
 package dev.daybreak.scheduler;
 
-import dev.daybreak.protocol.Range;
-import dev.daybreak.protocol.ToLeader;
-import dev.daybreak.protocol.ToWorker;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import dev.daybreak.protocol.Range;
 import java.util.Set;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
 
 /**
  * Answers tasks that cannot find some of their inputs. They wait with no slot and keep what they
@@ -17,14 +18,27 @@ import java.util.Set;
  * complaint is answered the same way twice: something is repaired, dropped or moved in between.
  */
 final class MissingInputs {
+  /** One loss makes thousands of tasks complain, so their complaints are not read at every step. */
+  private static final long REREAD_MICROS = 50 * Micros.MILLI;
+
   /**
    * A task's report that it lacks these ranges of a stage.
    *
    * @param version the stage's when it came
    * @param ping the last one sent when it came; an answer to a later one shows that a holder lives
    */
-  record Complaint(
+  private record Complaint(
       Attempt attempt, List<Range> ranges, List<String> unreachable, int version, long ping) {}
+
+  /** The unanswered complaints about one stage. */
+  static final class Complaints {
+    private final Map<Attempt, Complaint> open = new LinkedHashMap<>();
+    private int versionRead = -1;
+    private long readAt;
+  }
+
+  /** The runs that cover what a task lacks, and their holders. */
+  private record Lacked(List<Run> runs, Set<Worker> holders) {}
 
   private final State state;
   private final Runs runs;
@@ -43,8 +57,11 @@ final class MissingInputs {
     if (stage == null || attempt.cancelled) {
       return;
     }
-    stage.complaints.removeIf(old -> old.attempt == attempt);
-    stage.complaints.add(
+    if (stage.complaints.open.isEmpty()) {
+      stage.complaints.versionRead = -1;
+    }
+    stage.complaints.open.put(
+        attempt,
         new Complaint(attempt, report.ranges(), report.unreachable(), stage.version, state.ping));
     attempt.lacking.add(stage);
     attempts.setBlocked(attempt, true);
@@ -53,16 +70,31 @@ final class MissingInputs {
 
   /** Answers the complaints about a stage, once nothing of it is known to be missing. */
   void answer(StageState stage) {
-    if (stage.complaints.isEmpty() || !stage.satisfied() || stage.failed) {
+    Complaints complaints = stage.complaints;
+    if (complaints.open.isEmpty()
+        || !stage.satisfied()
+        || stage.failed
+        || stage.job.lineageStale
+        || (complaints.versionRead == stage.version && state.now - complaints.readAt < REREAD_MICROS)) {
       return;
     }
+    complaints.versionRead = stage.version;
+    complaints.readAt = state.now;
+    Map<List<Range>, Lacked> known = new HashMap<>();
     Map<Worker, Set<Worker>> toAskAgain = new LinkedHashMap<>();
-    for (Complaint complaint : List.copyOf(stage.complaints)) {
-      if (stage.job.lineageStale) {
-        break;
-      }
-      if (settle(stage, complaint, toAskAgain)) {
-        stage.complaints.removeIf(other -> other.attempt == complaint.attempt);
+    for (Complaint complaint : List.copyOf(complaints.open.values())) {
+      Attempt attempt = complaint.attempt;
+      if (attempt.started || attempt.cancelled || !attempt.stage.attempts.contains(attempt)) {
+        complaints.open.remove(attempt);
+      } else if (!stage.job.lineageStale && !awaitsSignOfLife(stage, complaint)) {
+        Lacked lacked = known.computeIfAbsent(complaint.ranges, ranges -> lacked(stage, ranges));
+        if (!removeCause(stage, complaint, lacked)) {
+          complaints.open.remove(attempt);
+          attempt.askedAgainAt.put(stage, stage.version);
+          attempt.lacking.remove(stage);
+          attempts.setBlocked(attempt, !attempt.lacking.isEmpty());
+          toAskAgain.computeIfAbsent(attempt.worker, _ -> new LinkedHashSet<>()).addAll(lacked.holders);
+        }
       }
     }
     toAskAgain.forEach(
@@ -72,41 +104,43 @@ final class MissingInputs {
                 new ToWorker.Holders(stage.id, holders.stream().map(h -> h.peer).toList())));
   }
 
-  /** Returns whether the complaint is done with. */
-  private boolean settle(
-      StageState stage, Complaint complaint, Map<Worker, Set<Worker>> toAskAgain) {
-    Attempt attempt = complaint.attempt;
-    if (attempt.started || attempt.cancelled || !attempt.stage.attempts.contains(attempt)) {
+  /** A holder that did not answer may just have died, which the leader is about to learn. */
+  private boolean awaitsSignOfLife(StageState stage, Complaint complaint) {
+    if (complaint.version == stage.version) {
+      for (String name : complaint.unreachable.reversed()) {
+        Worker holder = state.pool.live(name);
+        if (holder != null && holder.lastPingAnswered <= complaint.ping) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static Lacked lacked(StageState stage, List<Range> ranges) {
+    List<Run> found =
+        ranges.stream().flatMap(range -> stage.runsOverlapping(range).stream()).distinct().toList();
+    Set<Worker> holders = new LinkedHashSet<>();
+    found.forEach(run -> holders.addAll(run.holders));
+    return new Lacked(found, holders);
+  }
+
+  /** Drops or moves something if asking again would not help, and returns whether it did. */
+  private boolean removeCause(StageState stage, Complaint complaint, Lacked lacked) {
+    if (complaint.version != stage.version || lacked.runs.isEmpty()) {
+      return false;
+    }
+    List<Worker> accused =
+        lacked.holders.stream().filter(h -> complaint.unreachable.contains(h.name())).toList();
+    if (!accused.isEmpty()) {
+      accused.forEach(holder -> partWorkers(complaint.attempt, holder, lacked.runs));
       return true;
     }
-    List<Run> lacked =
-        complaint.ranges.stream()
-            .flatMap(range -> stage.runsOverlapping(range).stream())
-            .distinct()
-            .toList();
-    Set<Worker> holders = new LinkedHashSet<>();
-    lacked.forEach(run -> holders.addAll(run.holders));
-    if (complaint.version == stage.version) {
-      List<Worker> accused =
-          holders.stream().filter(h -> complaint.unreachable.contains(h.name())).toList();
-      if (accused.stream().anyMatch(holder -> holder.lastPingAnswered <= complaint.ping)) {
-        // It may just have died, which the leader is about to learn.
-        return false;
-      }
-      if (!accused.isEmpty()) {
-        accused.forEach(holder -> partWorkers(attempt, holder, lacked));
-        return false;
-      }
-      if (attempt.askedAgainAt.getOrDefault(stage, -1) == stage.version && !lacked.isEmpty()) {
-        holders.forEach(holder -> dropFrom(holder, lacked));
-        return false;
-      }
+    if (complaint.attempt.askedAgainAt.getOrDefault(stage, -1) == stage.version) {
+      lacked.holders.forEach(holder -> dropFrom(holder, lacked.runs));
+      return true;
     }
-    attempt.askedAgainAt.put(stage, stage.version);
-    attempt.lacking.remove(stage);
-    attempts.setBlocked(attempt, !attempt.lacking.isEmpty());
-    toAskAgain.computeIfAbsent(attempt.worker, _ -> new LinkedHashSet<>()).addAll(holders);
-    return true;
+    return false;
   }
 
   /**

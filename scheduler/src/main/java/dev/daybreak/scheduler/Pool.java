@@ -1,5 +1,7 @@
 package dev.daybreak.scheduler;
 
+import org.jspecify.annotations.Nullable;
+
 import dev.daybreak.plan.stage.PoolShape;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +34,11 @@ final class Pool {
 
   Member member(String name) {
     return members.computeIfAbsent(name, Member::new);
+  }
+
+  @Nullable Worker live(String name) {
+    Member member = members.get(name);
+    return member == null ? null : member.live();
   }
 
   Collection<Member> members() {

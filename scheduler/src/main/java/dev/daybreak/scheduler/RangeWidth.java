@@ -14,7 +14,7 @@ final class RangeWidth {
   private static final long BRIEF_TASK_MICROS = 400 * Micros.MILLI;
 
   /** How short tasks are made, at most, for the sake of jobs in a hurry. */
-  private static final long YIELDING_TASK_MICROS = 120 * Micros.MILLI;
+  private static final long YIELDING_TASK_MICROS = 90 * Micros.MILLI;
 
   private static final double NIGHT_FRACTION = 1.0 / 300;
 

@@ -271,7 +271,7 @@ public final class Scheduler {
   }
 
   private void runsLost(ToLeader.RunsLost report) {
-    Worker holder = state.pool.member(report.holder()).live();
+    Worker holder = state.pool.live(report.holder());
     if (holder == null) {
       return;
     }

@@ -63,7 +63,7 @@ final class StageState {
   final Map<Worker, Integer> told = new HashMap<>();
 
   /** Consumers that lack some of it. */
-  final List<MissingInputs.Complaint> complaints = new ArrayList<>();
+  final MissingInputs.Complaints complaints = new MissingInputs.Complaints();
 
   boolean wanted;
   boolean reported;

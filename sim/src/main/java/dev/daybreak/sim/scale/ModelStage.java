@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The truth about one stage: which of its splits some live machine holds. */
 final class ModelStage {
@@ -19,6 +20,7 @@ final class ModelStage {
   /** The machines that died holding some of it. */
   final List<String> deadHolders = new ArrayList<>();
 
+  private @Nullable List<Range> gaps;
   private final int[] copies;
   private final BitSet absent = new BitSet();
 
@@ -36,6 +38,7 @@ final class ModelStage {
   }
 
   void count(ModelWorker holder, Range range, int change) {
+    gaps = null;
     for (int split = range.start(); split < range.end(); split++) {
       copies[split] += change;
       absent.set(split, copies[split] == 0);
@@ -49,7 +52,10 @@ final class ModelStage {
   }
 
   List<Range> gaps() {
-    List<Range> gaps = new ArrayList<>();
+    if (gaps != null) {
+      return gaps;
+    }
+    gaps = new ArrayList<>();
     for (int start = absent.nextSetBit(0); start >= 0; ) {
       int end = absent.nextClearBit(start);
       gaps.add(new Range(start, end));
