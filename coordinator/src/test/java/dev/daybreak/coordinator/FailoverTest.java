@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real coordinators, on real Ratis, whose processes and disks come and go. */
@@ -130,12 +132,21 @@ class FailoverTest {
     assertAllSucceed(ids);
   }
 
-  @Test
-  void aDiskThatLacksItsSnapshotIsNotTrusted() {
+  @ParameterizedTest
+  @CsvSource({"snapshot., true", "raft-meta, true", "raft-meta, false"})
+  void aDiskWithAMissingOrTruncatedFileIsNotTrusted(String prefix, boolean missing)
+      throws IOException {
     List<String> ids = submit("job", 2);
     int leader = cluster.leader();
     cluster.stop(leader);
-    filesOf(leader, "snapshot.").forEach(file -> cluster.store.delete(file.url()));
+    for (ObjectInfo found : filesOf(leader, prefix)) {
+      Path file = Path.of(found.url());
+      if (missing) {
+        Files.delete(file);
+      } else {
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 10));
+      }
+    }
     cluster.start(leader);
     assertThat(cluster.generation().number()).isEqualTo(2);
     assertAllSucceed(ids);

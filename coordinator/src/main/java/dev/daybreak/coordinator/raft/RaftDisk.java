@@ -18,6 +18,8 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.StorageImplUtils;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.SizeInBytes;
@@ -62,6 +64,7 @@ public final class RaftDisk {
   private static Optional<Mark> lastEntry(Path folder) throws IOException {
     List<Mark> ends = new ArrayList<>();
     for (Path group : children(folder)) {
+      readTermAndVote(group);
       for (Path file : children(group.resolve("sm"))) {
         String name = String.valueOf(file.getFileName());
         if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(name).matches()) {
@@ -89,6 +92,18 @@ public final class RaftDisk {
       }
     }
     return ends.stream().max(Comparator.naturalOrder());
+  }
+
+  private static void readTermAndVote(Path group) throws IOException {
+    try (RaftStorage storage =
+        StorageImplUtils.newRaftStorage(
+            group.toFile(),
+            SizeInBytes.ZERO,
+            RaftStorage.StartupOption.RECOVER,
+            RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION)) {
+      storage.initialize();
+      var _ = storage.getMetadataFile().getMetadata();
+    }
   }
 
   /** Deletes the files of all other generations. */
