@@ -88,7 +88,7 @@ final class Demo implements Callable<Integer> {
       victim =
           client.nodes().stream()
               .filter(node -> node.storedBytes() > 0 && node.tasksRunning() > 0)
-              .max(Comparator.comparing(NodeStatus::storedBytes));
+              .max(Comparator.comparingLong(NodeStatus::storedBytes));
     }
     if (victim.isEmpty()) {
       Terminal.note("The night ended before any worker had work to lose. Try a larger --scale.");

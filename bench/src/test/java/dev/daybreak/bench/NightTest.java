@@ -88,7 +88,7 @@ class NightTest {
     List<String> fullestFirst =
         client.nodes().stream()
             .filter(node -> node.role() == Role.WORKER)
-            .sorted(Comparator.comparing(NodeStatus::storedBytes).reversed())
+            .sorted(Comparator.comparingLong(NodeStatus::storedBytes).reversed())
             .map(NodeStatus::name)
             .toList();
     for (ClusterFile.Node worker : cluster.nodes(Role.WORKER)) {

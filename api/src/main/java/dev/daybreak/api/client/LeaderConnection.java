@@ -39,6 +39,7 @@ final class LeaderConnection {
   private static final Duration FIRST_REPLY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
   private record Reply(int status, byte[] body) {}
 
   private final List<String> coordinators;
