@@ -40,6 +40,25 @@ Now the writer keeps up to a slot's guarantee whatever the pool says, and repack
 when a value outgrows its field, where it used to cut every bucket's block short. The same night then
 passed, with at most 176 MB live after a full collection.
 
+That night still spends much of its time in the collector, because the pool and its caches fill the old
+generation. One run each, on a busy machine:
+
+| Collector | Night, s | Pauses in each worker, s | Most live after a full collection, MB |
+|---|--:|--:|--:|
+| Parallel (kept) | 37 | 14 | 182 |
+| Parallel, with a fifth of the heap young | 38 | 14 | 185 |
+| G1 | 28 | 7 | 230 |
+
+G1 is faster here, but its large arrays round up to whole regions, which left it 26 MB from the end of
+its 256 MB heap. One run is too little to trade that margin for.
+
+## Long rows
+
+Strings are views, so a join can emit 2,048 rows of 100 KB for nothing. The next operator copies them
+before it asks for memory: 200 MB in one step. Every operator's output is now cut at 1 MiB of text, and
+merges and windows on disk read fewer rows at once. Ten queries over 600 MB of such rows (grouping,
+joining, windows, output) then gave DuckDB's answers in a 256 MB heap.
+
 ## Spare arrays
 
 A task builds its pipeline again for each bucket. Keeping a group table or sort buffer for the next one
