@@ -139,7 +139,8 @@ final class FooterReader {
     require(about.getNum_values() == group.getNum_rows(), DAMAGED);
     boolean typeOrder =
         leaf < metadata.getColumn_ordersSize()
-            && required(metadata.getColumn_orders()).get(leaf).isSetTYPE_ORDER();
+            && required(metadata.getColumn_orders()).get(leaf).isSetTYPE_ORDER()
+            && !misorders(columns.get(column));
     return new Footer.Chunk(
         start,
         length,
@@ -150,6 +151,12 @@ final class FooterReader {
             ? Math.clamp(
                 required(about.getStatistics()).getDistinct_count(), 0, group.getNum_rows())
             : 0);
+  }
+
+  /** Arrow before 4.0, which signed its files so, compared each byte of a decimal as signed. */
+  private boolean misorders(FileColumn column) {
+    return column.storage() == Storage.DECIMAL_BYTES
+        && String.valueOf(metadata.getCreated_by()).startsWith("parquet-cpp version");
   }
 
   private static ColumnMetaData aboutOf(ColumnChunk chunk) {
