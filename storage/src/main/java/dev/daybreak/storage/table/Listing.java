@@ -108,13 +108,18 @@ record Listing(String root, List<PinnedFile> files) {
     }
   }
 
-  /** Hadoop's {@code x_$folder$} objects mark folders, and have no bytes, so they drop out too. */
+  /** A folder such as {@code _day=1} holds a partition, and is not hidden. */
   private static boolean isHidden(String url, int from) {
     for (int at = from; at > 0 && at < url.length(); at = url.indexOf('/', at) + 1) {
-      if (url.charAt(at) == '_' || url.charAt(at) == '.') {
+      if (url.charAt(at) == '.' || (url.charAt(at) == '_' && !isPartition(url, at))) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean isPartition(String url, int name) {
+    int equals = url.indexOf('=', name);
+    return equals >= 0 && equals < url.indexOf('/', name);
   }
 }

@@ -86,6 +86,15 @@ class TablesTest {
   }
 
   @Test
+  void aPartitionWhoseNameStartsWithAnUnderscoreIsNotHidden() throws IOException {
+    write("t/_day=1/a.csv", "n\n1\n");
+    write("t/_day=1/_temporary/a.csv", "n\n2\n");
+    write("t/_day=1/_x=1.csv", "n\n3\n");
+    write("t/.staging=1/a.csv", "n\n4\n");
+    assertThat(Reading.of(folder.resolve("t")).csv()).isEqualTo("n,_day\n1,1\n");
+  }
+
+  @Test
   void declarationsOverrideExtensionsAndInference() throws IOException {
     write("t/p=01/000000_0", "n\n1\n");
     assertThatThrownBy(() -> Reading.of(folder.resolve("t")))
