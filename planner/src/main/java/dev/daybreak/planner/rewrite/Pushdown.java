@@ -1,5 +1,6 @@
 package dev.daybreak.planner.rewrite;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.JoinKind;
@@ -11,6 +12,9 @@ import java.util.List;
 
 /** Moves each condition as near to the tables as it can go, simplifying expressions on the way. */
 public final class Pushdown {
+  /** A condition stops above a projection whose expressions would give it more calls than this. */
+  private static final int MAX_GROWN_CALLS = 1000;
+
   private Pushdown() {}
 
   public static Node apply(Node root) {
@@ -48,10 +52,26 @@ public final class Pushdown {
 
   private static Node project(Node.Project node, List<Expr> above) {
     List<Expr> exprs = Simplifier.simplify(node.exprs());
-    Node input = push(node.input(), Exprs.substitute(above, node.outputs(), exprs));
-    return exprs.equals(node.outputs())
-        ? Nodes.select(input, node.outputs())
-        : new Node.Project(input, node.outputs(), exprs);
+    List<Expr> inlined = Exprs.substitute(above, node.outputs(), exprs);
+    // Each level that names a column twice doubles a condition on it. Those after one that stops
+    // must stop too, since it may guard them.
+    int moved = 0;
+    while (moved < above.size()
+        && calls(inlined.get(moved)) <= Math.max(MAX_GROWN_CALLS, calls(above.get(moved)))) {
+      moved++;
+    }
+    Node input = push(node.input(), inlined.subList(0, moved));
+    return Nodes.filter(
+        exprs.equals(node.outputs())
+            ? Nodes.select(input, node.outputs())
+            : new Node.Project(input, node.outputs(), exprs),
+        above.subList(moved, above.size()));
+  }
+
+  private static long calls(Expr expr) {
+    return expr instanceof Call call
+        ? 1 + call.args().stream().mapToLong(Pushdown::calls).sum()
+        : 0;
   }
 
   private static Node.Window simplified(Node.Window node) {
