@@ -2,14 +2,28 @@ package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.stage.Stager;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.planner.Explain;
+import dev.daybreak.planner.Optimizer;
 import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
@@ -19,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -152,6 +167,89 @@ class StagingTest {
     assertThat(many.getLast().splits()).hasSizeGreaterThan(1);
     assertThat(one).hasSize(1);
     assertThat(Files.mismatch(spread, serial)).isEqualTo(-1);
+  }
+
+  /**
+   * Each level names the one below three times, so a filter pushed to the bottom has 3^40 terms.
+   */
+  @Test
+  void aFilterOverManyLevelsOfExpressionsDoesNotGrowWithoutBound() {
+    String level = "SELECT CASE WHEN tag > 30 THEN tag - 7 ELSE tag + 1 END AS tag FROM (";
+    Path output =
+        write(
+            "SELECT max(tag) AS tag FROM ("
+                + level.repeat(40)
+                + "SELECT tag FROM tags"
+                + ")".repeat(41)
+                + " WHERE tag < 28",
+            "csv",
+            SMALL,
+            new ArrayList<>());
+    assertThat(output).hasContent("tag\n27");
+  }
+
+  @Test
+  void equalRowsThatOneSplitEncodesAreUploadedInSeveralParts() throws IOException {
+    List<Stage> stages = new ArrayList<>();
+    Path output =
+        write(
+            "SELECT repeat('x', 99) AS x FROM facts, tags WHERE tags.tag < 2",
+            "csv",
+            SMALL,
+            stages);
+    assertThat(stages.getLast().splits()).hasSize(24_000_000 / ObjectStore.MIN_PART_BYTES);
+    assertThat(Files.readString(output).equals("x\n" + ("x".repeat(99) + "\n").repeat(2 * FACTS)))
+        .isTrue();
+  }
+
+  /** No statistic shows that every row matches every other, or that the text is long. */
+  @Test
+  void anOutputThatOutgrowsItsEstimateAndTheMemoryIsStillWritten() throws IOException {
+    Path output = dir.resolve("large.csv");
+    List<Stage> stages = new ArrayList<>();
+    Reference.run(
+        "SELECT repeat('x', 249999) AS x FROM tags a JOIN tags b ON a.tag * 0 = b.tag * 0",
+        TABLES,
+        output.toString(),
+        ObjectStores.fromEnvironment(),
+        Reference.Options.defaults()
+            .withPool(1, 1, 64 << 20)
+            .withSizing(Sizing.DEFAULT)
+            .withOnStage(stages::add));
+    assertThat(stages).hasSize(1);
+    assertThat(
+            duck.rows(
+                "SELECT x = repeat('x', 249999), count(*) FROM "
+                    + DuckDb.quote(output)
+                    + " GROUP BY ALL"))
+        .containsExactly(List.of("true", "400"));
+  }
+
+  @Test
+  void aTableOfManyTinyFilesIsSharedAmongManySplits() {
+    List<PinnedFile> files =
+        IntStream.range(0, 300_000)
+            .mapToObj(i -> new PinnedFile("s3://b/t/" + i + ".parquet", 300, "e"))
+            .toList();
+    TableSchema schema = new TableSchema(List.of(new Field("n", Type.BIGINT)), 0);
+    Map<String, PinnedTable> tables =
+        Map.of("t", new PinnedTable(schema, files, files.size(), Map.of()));
+    Select select =
+        SqlCompiler.compile(
+            "SELECT sum(n) FROM t",
+            Map.of("t", schema),
+            Reference.Options.defaults().environment());
+    Query query = new Query(Optimizer.optimize(select, tables), tables, OutputFormat.CSV);
+    Stager stager = new AdaptiveStager();
+    List<Split> splits =
+        stager
+            .advance(query, stager.start(query), Map.of(), new PoolShape(8, 64, 1 << 28))
+            .stages()
+            .getFirst()
+            .splits();
+    assertThat(splits.size()).isBetween(4 * 64, files.size() / 100);
+    assertThat(splits.stream().mapToInt(split -> split.parts().getFirst().pieces().size()).sum())
+        .isEqualTo(files.size());
   }
 
   private static void table(String name, String query) {

@@ -68,7 +68,8 @@ public final class MemoryStore implements ObjectStore {
   }
 
   @Override
-  public String uploadPart(String url, String uploadId, int partNumber, List<ByteBuffer> content) {
+  public String uploadPart(
+      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
     throw new UnsupportedOperationException();
   }
 

@@ -7,7 +7,6 @@ import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.memory.Reservation;
-import dev.daybreak.engine.memory.Slot;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
@@ -29,10 +28,7 @@ final class OutputParts {
   private final Task task;
   private final Split split;
   private final ObjectStore store;
-  private final Slot slot;
-  private final Reservation memory;
-  private final List<ByteBuffer> part = new ArrayList<>();
-  private long partBytes;
+  private final TaskContext context;
 
   OutputParts(Task task, TaskContext context, ObjectStore store) {
     if (task.splits().size() != 1) {
@@ -42,13 +38,11 @@ final class OutputParts {
     this.task = task;
     this.store = store;
     split = task.splits().getFirst();
-    slot = context.slot();
-    memory = context.newReservation();
+    this.context = context;
   }
 
   /** Writes the split's rows to a run, as chunks and their metadata. */
   StageSummary encode(Sink.Encode sink, BatchStream rows, BlockSink run) {
-
     long[] bytes = new long[sink.buckets()];
     write(
         sink.layout(),
@@ -57,7 +51,6 @@ final class OutputParts {
           for (int bucket = 0; bucket < sink.buckets(); bucket++) {
             byte[] block = bucket == Sink.Encode.CHUNKS ? chunk.bytes() : chunk.metadata();
             run.append(bucket, 1, block, 0, block.length);
-
             bytes[bucket] += block.length;
           }
         });
@@ -69,83 +62,83 @@ final class OutputParts {
 
   /** Uploads all the rows as the only part. */
   StageSummary uploadRows(Sink.Upload sink, BatchStream rows) {
-    List<byte[]> metadata = new ArrayList<>();
-    add(encoder(sink.layout()).header());
-    write(
-        sink.layout(),
-        rows,
-        chunk -> {
-          add(chunk.bytes());
-          metadata.add(chunk.metadata());
-        });
-    add(encoder(sink.layout()).footer(metadata));
-    return upload(sink);
+    try (PartContent part = new PartContent(context)) {
+      List<byte[]> metadata = new ArrayList<>();
+      part.add(encoder(sink.layout()).header());
+      write(
+          sink.layout(),
+          rows,
+          chunk -> {
+            part.add(chunk.bytes());
+            metadata.add(chunk.metadata());
+          });
+      part.add(encoder(sink.layout()).footer(metadata));
+      return upload(sink, part);
+    }
   }
 
   /** Uploads chunks that encoders wrote. The split that reads their metadata is the last. */
   StageSummary uploadChunks(Sink.Upload sink, Inputs inputs) {
-    if (task.firstSplit() == 0) {
-      add(encoder(sink.layout()).header());
-    }
-    for (Slice slice : split.slices()) {
-      if (slice.fromBucket() == Sink.Encode.CHUNKS) {
-        read(inputs, slice, this::add);
-      } else {
-        List<byte[]> metadata = new ArrayList<>();
-        read(inputs, slice, metadata::add);
-        add(encoder(sink.layout()).footer(metadata));
+    try (PartContent part = new PartContent(context)) {
+      if (task.firstSplit() == 0) {
+        part.add(encoder(sink.layout()).header());
       }
+      for (Slice slice : split.slices()) {
+        if (slice.fromBucket() == Sink.Encode.CHUNKS) {
+          read(inputs, slice, new Portion(split.rows()), part::add);
+        } else {
+          List<byte[]> metadata = new ArrayList<>();
+          read(inputs, slice, new Portion(null), metadata::add);
+          part.add(encoder(sink.layout()).footer(metadata));
+        }
+      }
+      return upload(sink, part);
     }
-    return upload(sink);
   }
 
   private void write(Sink.Layout layout, BatchStream rows, Consumer<Chunk> chunks) {
-    Split.Rows wanted = Objects.requireNonNullElse(split.rows(), new Split.Rows(0, Long.MAX_VALUE));
     int[] positions = Columns.positions(layout.columns(), task.program().root().outputs());
     BatchGatherer gatherer = new BatchGatherer(positions.length);
     ChunkWriter writer = encoder(layout).writer(chunks);
-    long skip = wanted.skip();
-    long take = wanted.take();
-    for (Batch batch; take > 0 && (batch = rows.next()) != null; ) {
-      int from = (int) Math.min(skip, batch.rows());
-      int count = (int) Math.min(take, batch.rows() - from);
-      if (count > 0) {
-        writer.append(gatherer.slice(Columns.pick(batch.columns(), positions), from, count));
+    Portion portion = new Portion(split.rows());
+    try (Reservation buffers = context.newReservation()) {
+      for (Batch batch; portion.wantsMore() && (batch = rows.next()) != null; ) {
+        int from = portion.skip(batch.rows());
+        int count = portion.take(batch.rows() - from);
+        if (count > 0) {
+          writer.append(gatherer.slice(Columns.pick(batch.columns(), positions), from, count));
+          buffers.resize(writer.retainedBytes());
+        }
       }
-      skip -= from;
-      take -= count;
+      portion.requireComplete();
+      writer.finish();
     }
-    if (split.rows() != null && take > 0) {
-      throw new IllegalStateException(
-          "The output's split " + task.firstSplit() + " lacks " + take + " of its rows");
-    }
-    writer.finish();
   }
 
-  private static void read(Inputs inputs, Slice slice, Consumer<byte[]> blocks) {
+  private static void read(Inputs inputs, Slice slice, Portion portion, Consumer<byte[]> blocks) {
     try (BlockSource source = inputs.open(slice)) {
-      for (ByteBuffer block = source.next(); block != null; block = source.next()) {
-        byte[] bytes = new byte[block.remaining()];
-        block.get(bytes);
+      for (ByteBuffer block; portion.wantsMore() && (block = source.next()) != null; ) {
+        int from = portion.skip(block.remaining());
+        byte[] bytes = new byte[portion.take(block.remaining() - from)];
+        block.get(block.position() + from, bytes);
         blocks.accept(bytes);
       }
+      portion.requireComplete();
     }
   }
 
-  private void add(byte[] bytes) {
-    part.add(ByteBuffer.wrap(bytes));
-    partBytes += bytes.length;
-    memory.resize(partBytes);
-  }
-
-  private StageSummary upload(Sink.Upload sink) {
+  private StageSummary upload(Sink.Upload sink, PartContent part) {
     Sink.Target target = Objects.requireNonNull(sink.target(), "The upload is not open");
-    try (memory) {
+    try {
       String etag =
-          slot.lendDuring(
-              () -> store.uploadPart(target.url(), target.uploadId(), task.firstSplit() + 1, part));
+          context
+              .slot()
+              .lendDuring(
+                  () ->
+                      store.uploadPart(
+                          target.url(), target.uploadId(), task.firstSplit() + 1, part));
       return summary(
-          new long[1], new long[1], new StageSummary.Result(task.firstSplit(), partBytes, etag));
+          new long[1], new long[1], new StageSummary.Result(task.firstSplit(), part.bytes(), etag));
     } catch (StoreException e) {
       throw e.asJobException();
     }

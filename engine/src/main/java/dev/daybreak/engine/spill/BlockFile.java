@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * crash leaves nothing behind and a wiped folder loses nothing. Where each block lies and its
  * checksum stay in memory, so a damaged or shortened file is an error, never fewer rows.
  */
-final class BlockFile implements BlockSink, Closeable {
+public final class BlockFile implements BlockSink, Closeable {
   private static final int WRITE_BUFFER_BYTES = 1 << 16;
 
   private record Extent(long offset, int length, int checksum) {}
@@ -37,7 +37,7 @@ final class BlockFile implements BlockSink, Closeable {
   private @Nullable FileChannel channel;
   private long size;
 
-  BlockFile(TaskContext task, int buckets) {
+  public BlockFile(TaskContext task, int buckets) {
     this.task = task;
     this.rows = new long[buckets];
     for (int bucket = 0; bucket < buckets; bucket++) {
@@ -71,7 +71,7 @@ final class BlockFile implements BlockSink, Closeable {
   }
 
   /** A bucket's blocks. Any number of sources may be open at once. */
-  BlockSource read(int bucket) {
+  public BlockSource read(int bucket) {
     return new BlockSource() {
       private byte[] buffer = {};
       private int next;

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param lanes how many equal parts of its buckets the split takes in turn, so that each fits a
  *     cache
  * @param costMicros an estimate of the slot time that it takes
- * @param rows for the output's encoders: the part of the sorted rows that is this split's
+ * @param rows the part of its input that is this split's: sorted rows for an encoder of the output,
+ *     and encoded bytes for an uploader
  */
 public record Split(
     List<TablePart> parts, List<Slice> slices, int lanes, long costMicros, @Nullable Rows rows) {

@@ -143,8 +143,8 @@ public final class OutputStages {
   }
 
   /**
-   * Each part is the chunks of neighbouring encoders. The last also has the footer, which needs all
-   * their metadata.
+   * Each part is the chunks of neighbouring encoders, or a range of their bytes if they are too
+   * many for one part. The last also has the footer, which needs all their metadata.
    */
   private Step upload(Node.Read read) {
     List<StageSummary.Result> encoded = cutter.summary(read).results();
@@ -160,8 +160,7 @@ public final class OutputStages {
     for (int to = 1; to <= encoded.size(); to++) {
       bytes += encoded.get(to - 1).bytes();
       if (bytes >= partBytes || to == encoded.size()) {
-        List<Slice> slices = new ArrayList<>();
-        slices.add(
+        Slice chunks =
             new Slice(
                 read.id(),
                 read.stage(),
@@ -170,13 +169,24 @@ public final class OutputStages {
                 from,
                 to,
                 false,
-                bytes));
-        if (to == encoded.size()) {
-          slices.add(cutter.slice(read, Sink.Encode.METADATA, Sink.Encode.METADATA + 1));
+                bytes);
+        long parts = Math.max(1, bytes / Math.max(partBytes, cutter.sizing().largePartBytes()));
+        for (long part = 1; part <= parts; part++) {
+          long skip = bytes / parts * (part - 1);
+          long take = part < parts ? bytes / parts : bytes - skip;
+          List<Slice> slices =
+              to == encoded.size() && part == parts
+                  ? List.of(
+                      chunks, cutter.slice(read, Sink.Encode.METADATA, Sink.Encode.METADATA + 1))
+                  : List.of(chunks);
+          splits.add(
+              new Split(
+                  List.of(),
+                  slices,
+                  1,
+                  1 + take / Costs.UPLOAD_BYTES_PER_MICRO,
+                  new Split.Rows(skip, take)));
         }
-        splits.add(
-            new Split(
-                List.of(), List.copyOf(slices), 1, 1 + bytes / Costs.UPLOAD_BYTES_PER_MICRO, null));
         from = to;
         bytes = 0;
       }

@@ -46,6 +46,11 @@ public record Sizing(long laneRows) {
     return laneRows * 192;
   }
 
+  /** No part of an output is twice this size, which is 1 GiB by default, unless all must be. */
+  long largePartBytes() {
+    return laneRows * 8192;
+  }
+
   /** A join table of more rows than this is probed at the speed of memory, not of a cache. */
   long cachedCopyRows() {
     return laneRows * 4;

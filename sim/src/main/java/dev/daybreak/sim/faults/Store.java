@@ -165,8 +165,8 @@ final class Store {
     }
 
     @Override
-    public String uploadPart(String url, String id, int number, List<ByteBuffer> content) {
-      byte[] part = content.getFirst().array();
+    public String uploadPart(String url, String id, int number, Iterable<ByteBuffer> content) {
+      byte[] part = content.iterator().next().array();
       return call(
           () -> {
             open(id).parts.put(number, part);

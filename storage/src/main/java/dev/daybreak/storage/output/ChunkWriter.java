@@ -15,6 +15,9 @@ public final class ChunkWriter {
   /** Wide rows end a chunk early, at the row that reaches this size, which bounds the memory. */
   static final long CHUNK_BYTES = 16 << 20;
 
+  /** A chunk is held as values, as a page and compressed. */
+  private static final int COPIES_HELD = 3;
+
   /** One chunk in the making. Strings come as {@link StringColumn}s. */
   interface Builder {
     void append(Column[] columns, int from, int to);
@@ -32,6 +35,7 @@ public final class ChunkWriter {
   private int rowsToBoundary = OutputEncoder.CHUNK_ROWS;
   private int rows;
   private long bytes;
+  private long mostBytes;
 
   ChunkWriter(List<Field> fields, Builder builder, Consumer<Chunk> sink) {
     this.builder = builder;
@@ -50,6 +54,7 @@ public final class ChunkWriter {
       while (to < limit && bytes < CHUNK_BYTES) {
         bytes += rowBytes[to++];
       }
+      mostBytes = Math.max(mostBytes, bytes);
       builder.append(flat, from, to);
       rows += to - from;
       rowsToBoundary -= to - from;
@@ -58,6 +63,11 @@ public final class ChunkWriter {
       }
       from = to;
     }
+  }
+
+  /** An estimate of the writer's buffers, which keep the size of the largest chunk so far. */
+  public long retainedBytes() {
+    return COPIES_HELD * mostBytes;
   }
 
   /** Emits the rows that are still held. */

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
@@ -49,7 +48,7 @@ final class LocalFiles {
   }
 
   /** Writes a new file, without syncing it. */
-  static void write(Path file, List<ByteBuffer> content) throws IOException {
+  static void write(Path file, Iterable<ByteBuffer> content) throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
       for (ByteBuffer buffer : content) {
         for (int at = buffer.position(); at < buffer.limit(); ) {

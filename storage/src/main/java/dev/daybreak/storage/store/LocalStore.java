@@ -166,7 +166,8 @@ final class LocalStore implements ObjectStore {
   }
 
   @Override
-  public String uploadPart(String url, String uploadId, int partNumber, List<ByteBuffer> content) {
+  public String uploadPart(
+      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
     try {
       return new LocalUpload(pathOf(url), uploadId).writePart(partNumber, content);
     } catch (NoSuchFileException e) {

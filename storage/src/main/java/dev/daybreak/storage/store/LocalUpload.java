@@ -79,7 +79,7 @@ final class LocalUpload {
     return ids;
   }
 
-  String writePart(int number, List<ByteBuffer> content) throws IOException {
+  String writePart(int number, Iterable<ByteBuffer> content) throws IOException {
     CRC32C checksum = new CRC32C();
     content.forEach(buffer -> checksum.update(buffer.duplicate()));
     String etag = Long.toHexString(checksum.getValue());

@@ -14,6 +14,9 @@ public interface ObjectStore {
   /** The least size of every part of an upload but the last. */
   int MIN_PART_BYTES = 5 << 20;
 
+  /** The greatest size of a part. */
+  long MAX_PART_BYTES = 5L << 30;
+
   /** The most parts that one upload can have. */
   int MAX_PARTS = 10_000;
 
@@ -49,10 +52,13 @@ public interface ObjectStore {
   String createUpload(String url, String owner);
 
   /**
-   * Stores the remaining bytes of {@code content}, which are heap buffers and are left unchanged,
-   * as one part. Parts are numbered from 1. Returns the part's ETag.
+   * Stores the remaining bytes of {@code content} as one part, and returns its ETag. Parts are
+   * numbered from 1.
+   *
+   * @param content heap buffers, which are left unchanged. It is iterated several times, and each
+   *     buffer is used up before the next is asked for
    */
-  String uploadPart(String url, String uploadId, int partNumber, List<ByteBuffer> content);
+  String uploadPart(String url, String uploadId, int partNumber, Iterable<ByteBuffer> content);
 
   /**
    * Publishes parts 1 to n in one atomic step. After any failure, call {@link #abortUpload} and

@@ -44,7 +44,7 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   private synchronized S3Store s3() {
     if (s3 == null) {
-      s3 = S3Store.connect(settings);
+      s3 = new S3Store(settings);
     }
     return s3;
   }
@@ -85,7 +85,8 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public String uploadPart(String url, String uploadId, int partNumber, List<ByteBuffer> content) {
+  public String uploadPart(
+      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
     return storeOf(url).uploadPart(url, uploadId, partNumber, content);
   }
 

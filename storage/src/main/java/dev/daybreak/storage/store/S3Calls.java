@@ -101,7 +101,7 @@ final class S3Calls {
     Kind kind;
     if (status == 429 || IGNORED_FOR_NOW.contains(code)) {
       kind = Kind.TRY_AGAIN;
-    } else if (status >= 500
+    } else if ((status >= 500 && status != 501)
         || status < 300
         || status == 408
         || status == 409
@@ -122,6 +122,7 @@ final class S3Calls {
       case 301 -> " Set AWS_REGION to the bucket's region.";
       case 403 -> " Check the nodes' AWS credentials, permissions and clocks.";
       case 404 -> " Check the bucket's name.";
+      case 501 -> " Use a store that has conditional writes and multipart uploads.";
       default -> "";
     };
   }

@@ -9,8 +9,9 @@ import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.Enumeration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,24 +43,33 @@ final class S3Store implements ObjectStore {
   /** An upload slower than this is given up, since a socket's timeout does not cover writes. */
   private static final long SLOWEST_UPLOAD_BYTES_PER_SECOND = 1 << 20;
 
-  private final S3Client client;
-  private final Duration stallTimeout;
+  /** A store joins so few parts well within the stall timeout. */
+  private static final int FEW_PARTS = 16;
 
-  private S3Store(S3Client client, Duration stallTimeout) {
-    this.client = client;
-    this.stallTimeout = stallTimeout;
+  /** Joining more can take minutes, during which a store need not send anything. */
+  private static final Duration JOINING_TIMEOUT = Duration.ofMinutes(10);
+
+  private final @Nullable S3Settings settings;
+  private final Duration stallTimeout;
+  private final S3Client client;
+
+  /** Without settings, finds S3 as AWS tools do. */
+  S3Store(@Nullable S3Settings settings) {
+    this.settings = settings;
+    stallTimeout = settings == null ? S3Settings.DEFAULT_STALL_TIMEOUT : settings.stallTimeout();
+    client = connect(settings, stallTimeout, stallTimeout);
   }
 
-  static S3Store connect(@Nullable S3Settings settings) {
-    Duration stall = settings == null ? S3Settings.DEFAULT_STALL_TIMEOUT : settings.stallTimeout();
+  private static S3Client connect(
+      @Nullable S3Settings settings, Duration connecting, Duration silence) {
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .maxConnections(MAX_CONNECTIONS)
                     .expectContinueEnabled(false)
-                    .connectionTimeout(stall)
-                    .socketTimeout(stall))
+                    .connectionTimeout(connecting)
+                    .socketTimeout(silence))
             .forcePathStyle(true)
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -68,7 +78,7 @@ final class S3Store implements ObjectStore {
       settings.applyTo(builder);
     }
     try {
-      return new S3Store(builder.build(), stall);
+      return builder.build();
     } catch (SdkClientException e) {
       throw new StoreException(
           Kind.REFUSED, "Cannot set up S3. Set AWS_REGION. " + e.getMessage(), e);
@@ -94,7 +104,14 @@ final class S3Store implements ObjectStore {
           found.add(new ObjectInfo(at.urlOf(object.key()), object.size(), object.eTag(), null));
         }
       }
-      token = Boolean.TRUE.equals(page.isTruncated()) ? page.nextContinuationToken() : null;
+      boolean truncated = Boolean.TRUE.equals(page.isTruncated());
+      token = truncated ? page.nextContinuationToken() : null;
+      if (truncated && token == null) {
+        throw new StoreException(
+            Kind.REFUSED,
+            "The store broke off its list of %s, and gave no way to go on. It must support ListObjectsV2."
+                .formatted(folderUrl));
+      }
     } while (token != null && found.size() < limit);
     found.sort(Comparator.comparing(ObjectInfo::url));
     return found;
@@ -196,7 +213,7 @@ final class S3Store implements ObjectStore {
                             .ifNoneMatch(ifNoneMatch(condition))
                             .ifMatch(ifMatch(condition))
                             .overrideConfiguration(timeoutFor(content.length)),
-                    bodyOf(List.of(ByteBuffer.wrap(content))))
+                    bodyOf(List.of(ByteBuffer.wrap(content)), content.length))
                 .eTag());
   }
 
@@ -223,7 +240,9 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public String uploadPart(String url, String uploadId, int partNumber, List<ByteBuffer> content) {
+  public String uploadPart(
+      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
+    long bytes = sizeOf(content);
     S3Location at = S3Location.parse(url);
     return S3Calls.repeatable(
             url,
@@ -235,14 +254,26 @@ final class S3Store implements ObjectStore {
                             .key(at.key())
                             .uploadId(uploadId)
                             .partNumber(partNumber)
-                            .overrideConfiguration(timeoutFor(sizeOf(content))),
-                    bodyOf(content)))
+                            .overrideConfiguration(timeoutFor(bytes)),
+                    bodyOf(content, bytes)))
         .eTag();
   }
 
   @Override
   public void completeUpload(
       String url, String uploadId, List<String> partEtags, Condition condition) {
+    if (partEtags.size() <= FEW_PARTS) {
+      complete(client, url, uploadId, partEtags, condition);
+      return;
+    }
+    // The SDK sets a socket's timeout for a whole client, not for a request.
+    try (S3Client patient = connect(settings, stallTimeout, JOINING_TIMEOUT)) {
+      complete(patient, url, uploadId, partEtags, condition);
+    }
+  }
+
+  private static void complete(
+      S3Client client, String url, String uploadId, List<String> partEtags, Condition condition) {
     S3Location at = S3Location.parse(url);
     List<CompletedPart> parts =
         IntStream.range(0, partEtags.size())
@@ -329,22 +360,32 @@ final class S3Store implements ObjectStore {
         .build();
   }
 
-  private static long sizeOf(List<ByteBuffer> content) {
-    return content.stream().mapToLong(ByteBuffer::remaining).sum();
+  private static long sizeOf(Iterable<ByteBuffer> content) {
+    long bytes = 0;
+    for (ByteBuffer buffer : content) {
+      bytes += buffer.remaining();
+    }
+    return bytes;
   }
 
-  private static RequestBody bodyOf(List<ByteBuffer> content) {
-    return RequestBody.fromContentProvider(
-        () -> {
-          List<InputStream> streams = new ArrayList<>();
-          for (ByteBuffer buffer : content) {
-            streams.add(
-                new ByteArrayInputStream(
-                    buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining()));
+  private static InputStream streamOf(Iterator<ByteBuffer> content) {
+    return new SequenceInputStream(
+        new Enumeration<InputStream>() {
+          @Override
+          public boolean hasMoreElements() {
+            return content.hasNext();
           }
-          return new SequenceInputStream(Collections.enumeration(streams));
-        },
-        sizeOf(content),
-        BINARY);
+
+          @Override
+          public InputStream nextElement() {
+            ByteBuffer buffer = content.next();
+            return new ByteArrayInputStream(
+                buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
+          }
+        });
+  }
+
+  private static RequestBody bodyOf(Iterable<ByteBuffer> content, long bytes) {
+    return RequestBody.fromContentProvider(() -> streamOf(content.iterator()), bytes, BINARY);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 /** The S3 client against a server that plays a script of replies. */
 class S3FaultsTest {
   private static final String URL = "s3://bucket/key";
+  private static final Duration STALL = Duration.ofSeconds(3);
   private static final HttpHandler LOST_REPLY = HttpExchange::close;
   private static final HttpHandler SILENCE = _ -> {};
 
@@ -46,7 +49,7 @@ class S3FaultsTest {
         });
     server.start();
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    store = ObjectStores.of(new S3Settings(endpoint, "key", "top-secret", Duration.ofSeconds(3)));
+    store = ObjectStores.of(new S3Settings(endpoint, "key", "top-secret", STALL));
   }
 
   @AfterEach
@@ -121,6 +124,32 @@ class S3FaultsTest {
     assertThat(store.put(URL, new byte[1], Condition.IF_ABSENT)).isEqualTo("\"1\"");
     play(LOST_REPLY, reply(200, "", -1, ""));
     assertThat(store.uploadPart(URL, "id", 1, List.of(ByteBuffer.allocate(9)))).isEqualTo("\"1\"");
+  }
+
+  @Test
+  void aStoreMayBeSilentWhileItJoinsManyParts() {
+    String body = "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>";
+    play(
+        exchange -> {
+          Uninterruptibles.sleepUninterruptibly(STALL.plusSeconds(1));
+          reply(200, "", body.length(), body).handle(exchange);
+        });
+    store.completeUpload(URL, "id", Collections.nCopies(100, "e"), Condition.IF_ABSENT);
+    assertThat(requests).hasValue(1);
+  }
+
+  @Test
+  void aStoreWithoutConditionalWritesIsRefused() {
+    play(error(501, "NotImplemented"));
+    assertThat(failureOf(() -> store.put(URL, new byte[1], Condition.IF_ABSENT)))
+        .isEqualTo(Kind.REFUSED);
+  }
+
+  @Test
+  void aListingThatBreaksOffIsNotTakenForTheWhole() {
+    String body = "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>";
+    play(reply(200, "", body.length(), body));
+    assertThat(failureOf(() -> store.list(URL, 10))).isEqualTo(Kind.REFUSED);
   }
 
   @Test
