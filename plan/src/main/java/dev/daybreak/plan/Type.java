@@ -67,6 +67,22 @@ public record Type(Kind kind, int precision, int scale) {
         || kind == Kind.BIGINT;
   }
 
+  /** Whether it is an integer or a decimal. */
+  public boolean exact() {
+    return integral() || kind == Kind.DECIMAL;
+  }
+
+  /** The most digits that a value of an exact type has before the point. */
+  public int wholeDigits() {
+    return switch (kind) {
+      case TINYINT -> 3;
+      case SMALLINT -> 5;
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      default -> precision - scale;
+    };
+  }
+
   public boolean floating() {
     return kind == Kind.FLOAT || kind == Kind.DOUBLE;
   }

@@ -9,8 +9,8 @@ import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.planner.cost.Costs;
 import dev.daybreak.planner.cost.Estimator;
+import dev.daybreak.planner.rewrite.ColumnPruning;
 import dev.daybreak.planner.rewrite.JoinOrder;
-import dev.daybreak.planner.rewrite.Pruning;
 import dev.daybreak.planner.stage.Cutter;
 import dev.daybreak.planner.stage.Distributor;
 import dev.daybreak.planner.stage.OutputStages;
@@ -52,7 +52,7 @@ public final class AdaptiveStager implements Stager {
     if (remainder.inputs().stream()
         .anyMatch(input -> surprises(input, complete.get(input.stage())))) {
       node =
-          Pruning.apply(
+          ColumnPruning.apply(
               new JoinOrder(cutter.estimator(), cutter.ids()).apply(node), node.outputs());
     }
     return new OutputStages(query, cutter).finish(new Distributor(cutter).visit(node));

@@ -8,9 +8,9 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.planner.cost.Estimator;
+import dev.daybreak.planner.rewrite.ColumnPruning;
 import dev.daybreak.planner.rewrite.DistinctAggregates;
 import dev.daybreak.planner.rewrite.JoinOrder;
-import dev.daybreak.planner.rewrite.Pruning;
 import dev.daybreak.planner.rewrite.Pushdown;
 import dev.daybreak.planner.rewrite.RankFilters;
 import dev.daybreak.planner.rewrite.SharedQueries;
@@ -38,10 +38,10 @@ public final class Optimizer {
     node = Pushdown.apply(node);
     node = Nodes.rewrite(node, RankFilters::rewrite);
     node = Nodes.rewrite(node, WindowMerging::rewrite);
-    node = Pruning.apply(node, needed);
+    node = ColumnPruning.apply(node, needed);
     node = Nodes.rewrite(node, each -> DistinctAggregates.rewrite(each, ids));
     node = new JoinOrder(new Estimator(tables, node), ids).apply(node);
-    node = Pruning.apply(node, needed);
+    node = ColumnPruning.apply(node, needed);
     return new Select(node, select.columns(), select.names(), select.order(), ids.next());
   }
 }

@@ -31,6 +31,10 @@ public record TableSchema(
     this(columns, partitionColumnCount, "", null, Origin.DECLARED);
   }
 
+  public boolean isPartition(String column) {
+    return partitionColumns().stream().anyMatch(field -> field.name().equals(column));
+  }
+
   public List<Field> partitionColumns() {
     return columns.subList(columns.size() - partitionColumnCount, columns.size());
   }

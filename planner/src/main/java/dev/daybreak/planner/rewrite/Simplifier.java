@@ -139,21 +139,11 @@ final class Simplifier {
   /** Whether a cast keeps every value distinct and in order. */
   private static boolean widens(Type from, Type to) {
     if (from.integral() && to.integral()) {
-      return wholeDigits(from) <= wholeDigits(to);
+      return from.wholeDigits() <= to.wholeDigits();
     }
-    if (to.kind() == Type.Kind.DECIMAL && (from.integral() || from.kind() == Type.Kind.DECIMAL)) {
-      return wholeDigits(from) <= wholeDigits(to) && from.scale() <= to.scale();
+    if (to.kind() == Type.Kind.DECIMAL && from.exact()) {
+      return from.wholeDigits() <= to.wholeDigits() && from.scale() <= to.scale();
     }
     return from.kind() == Type.Kind.DATE && to.kind() == Type.Kind.TIMESTAMP;
-  }
-
-  private static int wholeDigits(Type type) {
-    return switch (type.kind()) {
-      case TINYINT -> 3;
-      case SMALLINT -> 5;
-      case INTEGER -> 10;
-      case BIGINT -> 19;
-      default -> type.precision() - type.scale();
-    };
   }
 }

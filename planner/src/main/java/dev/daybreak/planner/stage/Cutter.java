@@ -207,6 +207,16 @@ public final class Cutter {
     return new Node.Read(ids.fresh(), read.stage(), false, read.outputs(), read.only());
   }
 
+  /** Another leaf that reads only some of the same stage's buckets. */
+  Node.Read only(Node.Read read, int fromBucket, int toBucket) {
+    return new Node.Read(
+        ids.fresh(),
+        read.stage(),
+        false,
+        read.outputs(),
+        new Node.Read.Buckets(fromBucket, toBucket));
+  }
+
   /** The stages cut so far, with this much of the query still to come. */
   Step step(Node rest) {
     List<Remainder.Input> needed =

@@ -40,8 +40,7 @@ final class HotGroups {
     Node inPlace = Nodes.withInput(node, input.node());
     double micros = cutter.costs().micros(inPlace);
     // The union is spread by nothing, which may cost the next operator a move. So a bucket must
-    // take
-    // longer than the whole pool would need for all of them, and long enough to notice.
+    // take longer than the whole pool would need for all of them, and long enough to notice.
     double worthMicros = Math.max(micros / cutter.pool().slots(), cutter.sizing().minHotMicros());
     double targetRows = cutter.estimator().rows(read) * worthMicros / micros;
     List<Node.Read.Buckets> hot = new Lanes(cutter, read, false, targetRows).hotBuckets();
@@ -70,7 +69,7 @@ final class HotGroups {
         input.node(),
         each ->
             each instanceof Node.Read read
-                ? new Node.Read(cutter.ids().fresh(), read.stage(), false, read.outputs(), buckets)
+                ? cutter.only(read, buckets.from(), buckets.to())
                 : each);
   }
 }

@@ -93,7 +93,7 @@ final class HotWindows {
     for (var entry : hot.entrySet()) {
       addCold(branches, read, next, entry.getKey());
       next = entry.getKey() + 1;
-      branches.add(inPieces(only(read, entry.getKey(), next), entry.getValue()));
+      branches.add(inPieces(cutter.only(read, entry.getKey(), next), entry.getValue()));
     }
     addCold(branches, read, next, sink.buckets());
     return new Node.Union(branches, window.outputs());
@@ -159,17 +159,12 @@ final class HotWindows {
             Flow.spread(new Node.CutWindow(bucket, pieces, hot)),
             new Sink.Range(List.of(SortKey.ascending(pieces.piece())), numbers));
     // Naming the buckets makes each a lane of its own.
-    return new Node.WindowPiece(only(moved, 0, hotPieces + 1), pieces, hotPieces);
+    return new Node.WindowPiece(cutter.only(moved, 0, hotPieces + 1), pieces, hotPieces);
   }
 
   private void addCold(List<Node> branches, Node.Read read, int from, int to) {
     if (from < to) {
-      branches.add(Nodes.withInput(window, only(read, from, to)));
+      branches.add(Nodes.withInput(window, cutter.only(read, from, to)));
     }
-  }
-
-  private Node.Read only(Node.Read read, int from, int to) {
-    return new Node.Read(
-        cutter.ids().fresh(), read.stage(), false, read.outputs(), new Node.Read.Buckets(from, to));
   }
 }

@@ -103,8 +103,8 @@ final class JoinStaging {
       return byCopy(join, large);
     }
     if (join.keys().isEmpty()) {
-      return Flow.single(
-          join); // A full join: one split must see every row to know what is unmatched.
+      // A full join: one split must see every row to know what is unmatched.
+      return Flow.single(join);
     }
     if (!largeKeys.isEmpty()) {
       return waiting(join, large.node(), storeRight(join, small, largeKeys));

@@ -6,9 +6,7 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.memory.TaskContext;
-import dev.daybreak.plan.Call;
-import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
@@ -66,19 +64,13 @@ final class ScanStream implements BatchStream {
     predicate = scan.filters().isEmpty() ? null : Predicate.of(scan.filters(), symbols);
     inSource = symbols.stream().mapToInt(request.columns()::indexOf).toArray();
     filtered = new boolean[symbols.size()];
-    scan.filters().forEach(this::markFiltered);
+    for (Symbol column : Exprs.symbols(scan.filters())) {
+      filtered[symbols.indexOf(column)] = true;
+    }
     gatherers = symbols.stream().map(_ -> new Gatherer()).toArray(Gatherer[]::new);
     early = new Column[symbols.size()];
     outputs = scan.outputs().stream().mapToInt(symbols::indexOf).toArray();
     result = new Column[outputs.length];
-  }
-
-  private void markFiltered(Expr expr) {
-    if (expr instanceof Symbol symbol) {
-      filtered[symbols.indexOf(symbol)] = true;
-    } else if (expr instanceof Call call) {
-      call.args().forEach(this::markFiltered);
-    }
   }
 
   @Override
@@ -112,8 +104,7 @@ final class ScanStream implements BatchStream {
       folder = Partitions.folderOf(url);
       for (int i = 0; i < early.length; i++) {
         if (inSource[i] < 0) {
-          Field column = new Field(symbols.get(i).name(), symbols.get(i).type());
-          early[i] = ConstantColumns.of(Partitions.valueOf(column, folder));
+          early[i] = ConstantColumns.of(Partitions.valueOf(symbols.get(i), folder));
         }
       }
     }

@@ -89,12 +89,7 @@ public final class Scanner {
 
   private static ScanRequest requestOf(Node.Scan scan, TableSchema schema) {
     List<Symbol> inFiles =
-        scan.columns().stream()
-            .filter(
-                column ->
-                    schema.partitionColumns().stream()
-                        .noneMatch(partition -> partition.name().equals(column.name())))
-            .toList();
+        scan.columns().stream().filter(column -> !schema.isPartition(column.name())).toList();
     return new ScanRequest(schema, inFiles, scan.filters(), scan.outputs());
   }
 }

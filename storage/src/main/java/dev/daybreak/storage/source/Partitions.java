@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.net.URLDecoder;
 import java.util.LinkedHashMap;
@@ -42,7 +42,7 @@ public final class Partitions {
   }
 
   /** A partition column's value for the files of a folder; null if no folder names it. */
-  public static Literal valueOf(Field column, String folder) {
+  public static Literal valueOf(Symbol column, String folder) {
     String text = NULL;
     for (var entry : in(folder).entrySet()) {
       text = entry.getKey().equalsIgnoreCase(column.name()) ? entry.getValue() : text;

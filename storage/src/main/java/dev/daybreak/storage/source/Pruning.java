@@ -1,17 +1,18 @@
 package dev.daybreak.storage.source;
 
-import static dev.daybreak.storage.source.Widening.isExact;
 import static dev.daybreak.storage.source.Widening.isMoment;
 
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +66,10 @@ public final class Pruning {
       }
       case EQUAL, NOT_EQUAL, LESS, LESS_EQUAL, GREATER, GREATER_EQUAL ->
           args.getFirst() instanceof Literal
-              ? compare(mirrored(function), boundsOf(args.getLast(), statistics), args.getFirst())
+              ? compare(
+                  Objects.requireNonNull(Exprs.mirrored(function)),
+                  boundsOf(args.getLast(), statistics),
+                  args.getFirst())
               : compare(function, boundsOf(args.getFirst(), statistics), args.getLast());
       default -> Verdict.SOME;
     };
@@ -111,7 +115,7 @@ public final class Pruning {
     if (from.equals(to)) {
       return bounds;
     }
-    boolean keepsOrder = (isExact(from) && isExact(to)) || (isMoment(from) && isMoment(to));
+    boolean keepsOrder = (from.exact() && to.exact()) || (isMoment(from) && isMoment(to));
     return new Bounds(
         keepsOrder ? cast(bounds.min(), to) : null,
         keepsOrder ? cast(bounds.max(), to) : null,
@@ -133,15 +137,5 @@ public final class Pruning {
 
   private static Verdict most(List<Verdict> verdicts) {
     return verdicts.stream().max(Verdict::compareTo).orElse(Verdict.NONE);
-  }
-
-  private static Function mirrored(Function comparison) {
-    return switch (comparison) {
-      case LESS -> Function.GREATER;
-      case LESS_EQUAL -> Function.GREATER_EQUAL;
-      case GREATER -> Function.LESS;
-      case GREATER_EQUAL -> Function.LESS_EQUAL;
-      default -> comparison;
-    };
   }
 }

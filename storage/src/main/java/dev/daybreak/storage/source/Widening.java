@@ -22,11 +22,11 @@ public final class Widening {
       return Type.TIMESTAMP;
     }
     if (a.integral() && b.integral()) {
-      return digitsOf(a) > digitsOf(b) ? a : b;
+      return a.wholeDigits() > b.wholeDigits() ? a : b;
     }
-    if (isExact(a) && isExact(b)) {
+    if (a.exact() && b.exact()) {
       int scale = Math.max(a.scale(), b.scale());
-      int precision = Math.max(digitsOf(a), digitsOf(b)) + scale;
+      int precision = Math.max(a.wholeDigits(), b.wholeDigits()) + scale;
       return Type.decimal(Math.min(precision, Type.MAX_PRECISION), scale);
     }
     return isNumber(a) && isNumber(b) ? Type.DOUBLE : null;
@@ -35,7 +35,7 @@ public final class Widening {
   /** Whether a cast only widens, or else fails for a value that does not fit. */
   public static boolean keepsValues(Type from, Type to) {
     return to.equals(common(from, to))
-        || (isExact(from) && isExact(to) && from.scale() <= to.scale());
+        || (from.exact() && to.exact() && from.scale() <= to.scale());
   }
 
   /** Whether the engine has a cast between these types. */
@@ -46,26 +46,11 @@ public final class Widening {
         || (from.equals(Type.TIMESTAMP) && to.equals(Type.TIME));
   }
 
-  static boolean isExact(Type type) {
-    return type.integral() || type.kind() == Type.Kind.DECIMAL;
-  }
-
   static boolean isMoment(Type type) {
     return type.equals(Type.DATE) || type.equals(Type.TIMESTAMP);
   }
 
   private static boolean isNumber(Type type) {
-    return isExact(type) || type.floating();
-  }
-
-  /** Digits before the point. */
-  private static int digitsOf(Type type) {
-    return switch (type.kind()) {
-      case TINYINT -> 3;
-      case SMALLINT -> 5;
-      case INTEGER -> 10;
-      case BIGINT -> 19;
-      default -> type.precision() - type.scale();
-    };
+    return type.exact() || type.floating();
   }
 }

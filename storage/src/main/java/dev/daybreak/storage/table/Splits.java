@@ -60,7 +60,7 @@ public final class Splits {
     Map<Integer, List<Layout.Group>> layout = Layout.unpack(table);
     long tableBytes = table.files().stream().mapToLong(PinnedFile::size).sum();
     double rowsPerByte = (double) Math.max(1, table.rows()) / Math.max(1, tableBytes);
-    PartitionFilter partitions = new PartitionFilter(table.schema(), scan.filters());
+    PartitionFilter partitions = new PartitionFilter(table.schema(), scan);
     Splits splits = new Splits(targetRows);
     for (int i = 0; i < table.files().size(); i++) {
       PinnedFile file = table.files().get(i);
