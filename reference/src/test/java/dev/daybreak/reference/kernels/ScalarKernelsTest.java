@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.testkit.DuckDb;
@@ -51,8 +52,7 @@ class ScalarKernelsTest {
     boolean approximate = line.startsWith("~");
     String expr = approximate ? line.substring(1) : line;
     Select select = table.compile("SELECT " + expr + " FROM t");
-    List<List<String>> oracle =
-        db.rows("SELECT TRY(%s), t::VARCHAR FROM t ORDER BY id".formatted(expr));
+    List<List<String>> oracle = oracle(expr, 0, table.rows().size());
     List<List<Literal>> passing = new ArrayList<>();
     List<List<String>> values = new ArrayList<>();
     List<String> ids = new ArrayList<>(List.of("-1"));
@@ -84,6 +84,22 @@ class ScalarKernelsTest {
       assertThat(many.run(table.compile("SELECT id FROM t WHERE " + expr), null))
           .isEqualTo(
               repeated(db.rows("SELECT id FROM ok WHERE (" + expr + ") IS TRUE ORDER BY id")));
+    }
+  }
+
+  /**
+   * For a range of ids: DuckDB's value, or null where it fails, and the row as text. Failing rows
+   * are found by halving, because DuckDB's own TRY can read out of bounds and crash the JVM.
+   */
+  private static List<List<String>> oracle(String expr, int from, int to) {
+    String query = "SELECT %s, t::VARCHAR FROM t WHERE id >= %d AND id < %d ORDER BY id";
+    try {
+      return db.rows(query.formatted(expr, from, to));
+    } catch (IllegalStateException _) {
+      int middle = (from + to) / 2;
+      return middle == from
+          ? db.rows(query.formatted("NULL", from, to))
+          : Nodes.concat(oracle(expr, from, middle), oracle(expr, middle, to));
     }
   }
 
