@@ -33,7 +33,12 @@ Real pages of the night, of 500,000 values each. CPU ns a value, median of 15, o
 The last two are level on numbers, and the last wins on strings. The native version is in 8fa7dda,
 and 3de5e6c replaces it. The other rows were throw-away programs. The next profiled night did not
 show the gain: snappy was again about 15 core-seconds, under a different load. The two
-were never compared on a whole night on a quiet machine, so the gain is shown only for pages.
+were never compared on a whole night on a quiet machine.
+
+Whole scans were compared later, to decide whether the decoder earns its lines. Decoding every column
+of `scans_week`, `shipments` and `invoices` at scale 1.25, 48 million rows, took the scanning thread
+1,973, 1,771 and 1,929 CPU ms with ours, and 2,663, 2,409 and 2,893 with snappy-java in its place. The
+runs alternated, each in a warm JVM on a busy machine. That is 28% off a scan, so it stays.
 
 The encoder is ours too, for another reason. Native builds of snappy choose matches differently, and a
 chunk that is made again on another kind of machine must have the size that the logged layout has.

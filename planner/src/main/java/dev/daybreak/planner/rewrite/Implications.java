@@ -56,7 +56,7 @@ final class Implications {
   }
 
   /** The column that a condition compares with constants, which can never raise an error. */
-  private static @Nullable Symbol testedColumn(Expr condition) {
+  static @Nullable Symbol testedColumn(Expr condition) {
     return condition instanceof Call(var function, var args, _)
             && (function == Function.IN || Exprs.mirrored(function) != null)
             && args.getFirst() instanceof Symbol column

@@ -9,6 +9,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Folds constants, and puts conditions in the form that pushdown and pruning recognise. */
@@ -73,10 +74,13 @@ final class Simplifier {
         Exprs.operands(Function.OR, expr).stream()
             .map(branch -> Exprs.operands(Function.AND, branch))
             .toList();
-    List<Expr> common =
-        branches.getFirst().stream()
-            .filter(term -> branches.stream().allMatch(other -> other.contains(term)))
-            .toList();
+    List<Expr> common = new ArrayList<>();
+    for (Expr term : branches.getFirst()) {
+      if (branches.stream()
+          .allMatch(branch -> branch.contains(term) && mayLead(term, branch, common))) {
+        common.add(term);
+      }
+    }
     if (branches.size() == 1 || common.isEmpty()) {
       return expr;
     }
@@ -93,6 +97,18 @@ final class Simplifier {
         rests.contains(Exprs.TRUE)
             ? common
             : Nodes.concat(common, List.of(Exprs.connect(Function.OR, rests))));
+  }
+
+  /**
+   * Whether a term may leave its branch, and go after those that have left. One that could fail
+   * stays behind the terms that may guard it, unless a join could use it as a key.
+   */
+  private static boolean mayLead(Expr term, List<Expr> branch, List<Expr> leading) {
+    return leading.containsAll(branch.subList(0, branch.indexOf(term)))
+        || Implications.testedColumn(term) != null
+        || (term instanceof Call(var function, var args, _)
+            && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
+            && args.stream().noneMatch(Literal.class::isInstance));
   }
 
   /** Puts a comparison's constant on the right, and compares a column as it is stored. */

@@ -22,3 +22,5 @@ SELECT i < s FROM few;
 SELECT i, k FROM few UNION SELECT i FROM few;
 -- fails UNKNOWN_NAME
 SELECT g, (SELECT count(*) FROM few b WHERE b.i = a.i) FROM mid a GROUP BY g;
+-- same as SELECT id FROM few WHERE id IN (1, 2)
+SELECT id FROM few WHERE (id = 1 AND id::INTEGER + 2147483645 > 0) OR (id = 2 AND id::INTEGER + 2147483645 > 0);
