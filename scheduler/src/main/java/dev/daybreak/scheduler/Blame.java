@@ -1,12 +1,11 @@
 package dev.daybreak.scheduler;
 
-import java.util.HashMap;
-import java.util.Map;
-
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.protocol.ToLeader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides whose fault a failure is.
@@ -17,7 +16,7 @@ import java.util.List;
 final class Blame {
   private static final int FAILURES_ALONE = 3;
   private static final int UNANSWERED_AT_CRASH = 2;
- private static final int FAILURES_BEFORE_BENCH = 3;
+  private static final int FAILURES_BEFORE_BENCH = 3;
   private static final long FIRST_PAUSE_MICROS = 25 * Micros.MILLI;
   private static final int MAX_PAUSE_DOUBLINGS = 7;
 
@@ -30,7 +29,7 @@ final class Blame {
   private final State state;
   private final Bench bench;
   private final DiskPressure diskPressure;
-  
+
   /** The latest of each worker that has not come back, and may yet show that it had not crashed. */
   private final Map<Member, Loss> losses = new HashMap<>();
 
@@ -91,7 +90,9 @@ final class Blame {
    * machine, and no split can do that.
    */
   void linkClosed(Worker worker) {
-    if (state.ping - worker.lastPingAnswered > UNANSWERED_AT_CRASH) { return; }
+    if (state.ping - worker.lastPingAnswered > UNANSWERED_AT_CRASH) {
+      return;
+    }
     // A task can bring its worker down before the news that it has started gets out.
     List<Attempt> present =
         worker.attempts.stream()
@@ -106,14 +107,19 @@ final class Blame {
       }
     }
     losses.put(worker.member, loss);
- unjudged.add(loss); }
+    unjudged.add(loss);
+  }
 
   void registered(Worker worker) {
     Loss loss = losses.remove(worker.member);
-    if (loss == null) { return; }
+    if (loss == null) {
+      return;
+    }
     boolean judged = !unjudged.remove(loss);
     if (loss.worker.incarnation != worker.incarnation) {
-      if (!judged) { convict(loss); }
+      if (!judged) {
+        convict(loss);
+      }
       return;
     }
     for (Attempt attempt : loss.present) {
@@ -125,8 +131,15 @@ final class Blame {
   }
 
   void judgeDue() {
-    while (!unjudged.isEmpty() && unjudged.getFirst().verdictMicros <= state.now) { convict(unjudged.removeFirst()); }
-    losses.values().removeIf(loss -> loss.verdictMicros <= state.now && loss.present.stream().allMatch(attempt -> attempt.job().ended));
+    while (!unjudged.isEmpty() && unjudged.getFirst().verdictMicros <= state.now) {
+      convict(unjudged.removeFirst());
+    }
+    losses
+        .values()
+        .removeIf(
+            loss ->
+                loss.verdictMicros <= state.now
+                    && loss.present.stream().allMatch(attempt -> attempt.job().ended));
   }
 
   private void convict(Loss loss) {

@@ -26,8 +26,8 @@ final class Hurry {
       } else if (job.tier == Tier.SHORT && job.remainingMicros > 0) {
         lastShortJobAt = now;
         // It follows the smallest, which a wait slows down most, and forgets them slowly.
- double alone = job.sizeMicros() / slots;
- shortJobMicros = Math.min(alone, shortJobMicros + GAIN * (alone - shortJobMicros));
+        double alone = job.sizeMicros() / slots;
+        shortJobMicros = Math.min(alone, shortJobMicros + GAIN * (alone - shortJobMicros));
       }
     }
     if (lastShortJobAt != null && now - lastShortJobAt < RECENT_FRACTION * nightMicros / slots) {

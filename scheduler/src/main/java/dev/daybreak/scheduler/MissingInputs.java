@@ -1,14 +1,14 @@
 package dev.daybreak.scheduler;
 
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import dev.daybreak.protocol.Range;
 import java.util.Set;
-import dev.daybreak.protocol.ToLeader;
-import dev.daybreak.protocol.ToWorker;
 
 /**
  * Answers tasks that cannot find some of their inputs. They wait with no slot and keep what they
@@ -75,7 +75,8 @@ final class MissingInputs {
         || !stage.satisfied()
         || stage.failed
         || stage.job.lineageStale
-        || (complaints.versionRead == stage.version && state.now - complaints.readAt < REREAD_MICROS)) {
+        || (complaints.versionRead == stage.version
+            && state.now - complaints.readAt < REREAD_MICROS)) {
       return;
     }
     complaints.versionRead = stage.version;
@@ -93,7 +94,9 @@ final class MissingInputs {
           attempt.askedAgainAt.put(stage, stage.version);
           attempt.lacking.remove(stage);
           attempts.setBlocked(attempt, !attempt.lacking.isEmpty());
-          toAskAgain.computeIfAbsent(attempt.worker, _ -> new LinkedHashSet<>()).addAll(lacked.holders);
+          toAskAgain
+              .computeIfAbsent(attempt.worker, _ -> new LinkedHashSet<>())
+              .addAll(lacked.holders);
         }
       }
     }

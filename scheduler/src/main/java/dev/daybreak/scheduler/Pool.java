@@ -1,7 +1,5 @@
 package dev.daybreak.scheduler;
 
-import org.jspecify.annotations.Nullable;
-
 import dev.daybreak.plan.stage.PoolShape;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The workers, indexed by how full they are, so that placement never looks at all of them. */
 final class Pool {

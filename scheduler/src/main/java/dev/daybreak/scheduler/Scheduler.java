@@ -81,7 +81,9 @@ public final class Scheduler {
     accounts.elapse(Math.max(0, nowMicros - state.now));
     state.now = Math.max(state.now, nowMicros);
     for (int i = 0; i < events.size(); i++) {
-      if (!isReplacedLink(events, i)) { handle(events.get(i)); }
+      if (!isReplacedLink(events, i)) {
+        handle(events.get(i));
+      }
     }
     boolean ticks = state.now >= nextTick;
     if (ticks) {
@@ -191,7 +193,7 @@ public final class Scheduler {
     Worker worker = member.live();
     if (worker != null) {
       liveness.left(worker);
- blame.linkClosed(worker);
+      blame.linkClosed(worker);
     }
     sessions.end(member, "disconnected");
     member.connected = false;

@@ -66,7 +66,7 @@ final class Sessions {
     if (worker == null) {
       return;
     }
-    
+
     worker.live = false;
     state.pool.statusChanged(worker);
     newlyLost.add(member.name);

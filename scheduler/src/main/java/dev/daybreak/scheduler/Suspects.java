@@ -46,7 +46,9 @@ final class Suspects {
 
   void retractFailure(int split, String worker) {
     List<String> workers = failedAloneOn.get(split);
-    if (workers != null) { workers.remove(worker); }
+    if (workers != null) {
+      workers.remove(worker);
+    }
   }
 
   void succeeded(Range range) {

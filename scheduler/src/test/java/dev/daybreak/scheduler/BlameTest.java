@@ -197,7 +197,7 @@ class BlameTest {
     Held consumer = rig.tasks.getFirst();
     Held producer = remoteProducer(rig, consumer);
     rig.complain(consumer, 0, producer.range());
- rig.complain(consumer, 0, producer.range());
+    rig.complain(consumer, 0, producer.range());
 
     assertThat(rig.tasks).anyMatch(task -> task.order().run().equals(producer.order().run()));
   }
