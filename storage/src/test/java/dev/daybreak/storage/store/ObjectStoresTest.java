@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.collect.Iterables;
 import dev.daybreak.storage.store.StoreException.Kind;
 import dev.daybreak.testkit.EmbeddedS3;
 import java.nio.ByteBuffer;
@@ -124,6 +125,24 @@ class ObjectStoresTest {
     assertThat(Arrays.equals(store.get(url).orElseThrow().bytes(), content)).isTrue();
     assertThat(store.listUploads(url)).isEmpty();
     assertThat(store.list(root + "/upload", 10)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("roots")
+  void aPartMayComeThroughOneBufferThatIsFilledAgainAndAgain(String root) {
+    String url = root + "/refilled/out";
+    byte[] content = new byte[1 << 20];
+    new Random(2).nextBytes(content);
+    ByteBuffer buffer = ByteBuffer.allocate(1 << 12);
+    int size = buffer.capacity();
+    Iterable<ByteBuffer> blocks =
+        Iterables.transform(
+            IntStream.range(0, content.length / size).boxed().toList(),
+            block -> buffer.put(0, content, block * size, size));
+    String id = store.createUpload(url, "job-1");
+    store.completeUpload(
+        url, id, List.of(store.uploadPart(url, id, 1, blocks)), Condition.IF_ABSENT);
+    assertThat(Arrays.equals(store.get(url).orElseThrow().bytes(), content)).isTrue();
   }
 
   @ParameterizedTest
