@@ -195,7 +195,7 @@ final class Placement {
       return false;
     }
     for (StageState stage : job.runnable) {
-      if (stage.splits.pendingCost() == 0 || !allowed.test(stage)) {
+      if (stage.splits.pendingCost() == 0 || !allowed.test(stage) || worker.isBlockedOn(stage)) {
         continue;
       }
       int split = chooseSplit(stage, worker);

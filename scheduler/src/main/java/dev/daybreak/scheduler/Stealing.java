@@ -7,7 +7,9 @@ final class Stealing {
   /** A queue that is expected to be this short empties before a task could be moved. */
   private static final long BRIEF_MICROS = 10 * Micros.MILLI;
 
-  /** A look takes in every idle and backlogged worker, so a large pool does not have one each step. */
+  /**
+   * A look takes in every idle and backlogged worker, so a large pool does not have one each step.
+   */
   private static final int FEW_WORKERS = 64;
 
   private static final long MICROS_PER_WORKER = 100;
@@ -15,7 +17,7 @@ final class Stealing {
   private final State state;
   private final Attempts attempts;
   private final Placement placement;
- private long nextLook = Long.MIN_VALUE;
+  private long nextLook = Long.MIN_VALUE;
 
   Stealing(State state, Attempts attempts, Placement placement) {
     this.state = state;
@@ -25,7 +27,9 @@ final class Stealing {
 
   void steal() {
     Pool pool = state.pool;
-    if (pool.idle.isEmpty() || pool.backlogged.isEmpty() || state.now < nextLook) { return; }
+    if (pool.idle.isEmpty() || pool.backlogged.isEmpty() || state.now < nextLook) {
+      return;
+    }
     int workers = pool.idle.size() + pool.backlogged.size();
     nextLook = state.now + (workers > FEW_WORKERS ? workers * MICROS_PER_WORKER : 0);
     int wanted = pool.idle.stream().mapToInt(Worker::idleSlots).sum() - attempts.recalls();

@@ -108,6 +108,12 @@ final class Worker {
     return slots - running;
   }
 
+  /** A blocked task frees its place, and another of its stage would only take it and block too. */
+  boolean isBlockedOn(StageState stage) {
+    return attempts.size() > active
+        && attempts.stream().anyMatch(attempt -> attempt.blocked && attempt.stage == stage);
+  }
+
   /** Its tasks that have no slot and have not been asked back, oldest first. */
   List<Attempt> unstarted() {
     return attempts.stream().filter(attempt -> !attempt.started && !attempt.recalled).toList();

@@ -142,6 +142,16 @@ class LineageTest {
     assertThat(rig.sent("w0", ToWorker.Holders.class)).hasSizeGreaterThan(announcements);
   }
 
+  @Test
+  void aHolderThatHasNotBeenGivenUpYetDoesNotDrawOutTheWholeStage() {
+    Rig rig = atThirdStage(2);
+    rig.silent.add("w1");
+    List<Held> waiting = rig.on("w0");
+    waiting.forEach(task -> rig.complain(task, 1, new Range(0, 12), "w1"));
+
+    assertThat(rig.on("w0")).isEqualTo(waiting);
+  }
+
   /** SPARK-13931. */
   @Test
   void losingTheWinnerOfADuplicateDoesNotHangTheStage() {
