@@ -6,6 +6,7 @@ import dev.daybreak.coordinator.http.ApiServer;
 import dev.daybreak.coordinator.leader.Errands;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.raft.RaftDisk;
+import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.submit.SqlPlanning;
 import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.coordinator.witness.Member;
@@ -74,8 +75,8 @@ public final class Coordinator implements AutoCloseable {
       credentials.requireTlsOffLoopback(new InetSocketAddress(member.host(), member.raftPort()));
     }
 
-    var errands = new Errands(store, config.state(), planning);
-
+    PathGuard guard = config.guard();
+    var errands = new Errands(store, config.state(), planning, guard::recheck);
     var links = new WorkerLinks();
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
@@ -91,7 +92,7 @@ public final class Coordinator implements AutoCloseable {
             errands,
             links);
     closers.push(supervisor::close);
-    var submitter = new Submitter(store, config.guard(), planning, errands);
+    var submitter = new Submitter(store, guard, planning, errands);
     var api = new ApiServer(self, credentials.tls(), config.operatorToken(), supervisor, submitter);
     closers.push(api::close);
     supervisor.start();

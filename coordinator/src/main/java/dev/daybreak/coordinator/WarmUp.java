@@ -67,7 +67,8 @@ final class WarmUp {
   WarmUp(Path folder) {
     this.folder = folder.toAbsolutePath();
     var guard = new PathGuard(List.of(this.folder.toString()), List.of());
-    errands = new Errands(store, this.folder.toString(), new SqlPlanning(store, guard));
+    errands =
+        new Errands(store, this.folder.toString(), new SqlPlanning(store, guard), guard::recheck);
   }
 
   static void inBackground(Path folder) {

@@ -18,8 +18,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -226,6 +228,17 @@ class FailoverTest {
     assertThat(cluster.client().pool().teams()).anyMatch(team -> team.weight() == 7);
 
     assertThat(cluster.generation().number()).isOne();
+
+    // Ratis would pass over this snapshot, and load one that the purged log no longer follows.
+    cluster.stop(0);
+    for (ObjectInfo file : filesOf(0, "snapshot.")) {
+      if (file.url().matches(".*_\\d{4}\\.md5")) {
+        Files.delete(Path.of(file.url()));
+      }
+    }
+    cluster.start(0);
+    assertThat(cluster.generation().number()).isEqualTo(2);
+    ids.forEach(cluster::assertSucceeds);
   }
 
   /** Entry 1 is the generation's base, so the log begins at 2. */
@@ -250,5 +263,72 @@ class FailoverTest {
       secure.stop(secure.leader());
       secure.assertSucceeds(secure.submit("b"));
     }
+  }
+
+  /** After one failed write, Ratis stays up and refuses every entry. */
+  @Test
+  void membersWhoseLogsFailedOnceComeBack() throws IOException {
+    List<String> ids = new ArrayList<>(submit("early", 2));
+    int leader = cluster.leader();
+    for (int follower : List.of((leader + 1) % 3, (leader + 2) % 3)) {
+      Path current = Path.of(filesOf(follower, "raft-meta").getFirst().url()).getParent();
+      // The next term's segment cannot be opened, at whichever entry it starts.
+      for (int entry = 5; entry < 200; entry++) {
+        Path segment = current.resolve("log_inprogress_" + entry);
+        if (!Files.exists(segment)) {
+          Files.createSymbolicLink(segment, root.resolve("missing/segment"));
+        }
+      }
+    }
+    cluster.stop(leader);
+    ids.addAll(submit("late", 2));
+    assertAllSucceed(ids);
+  }
+
+  @Test
+  void aMemberThatCannotWriteToItsDiskLeavesTheOthersInPeace() throws IOException {
+    List<String> ids = submit("job", 2);
+    int leader = cluster.leader();
+    cluster.stop(leader);
+    wipe(leader);
+    Files.createFile(cluster.dir(leader));
+    assertThatThrownBy(() -> cluster.start(leader)).hasMessageContaining("its folder");
+    assertThat(cluster.generation().number()).isOne();
+    assertAllSucceed(ids);
+  }
+
+  @Test
+  void aLeaderWhoseLogStallsHandsOver() {
+    int first = cluster.leader();
+    String hook = "RaftServerImpl.appendTransaction";
+    var stall = new CompletableFuture<Boolean>();
+    CodeInjectionForTesting.put(
+        hook, (member, _, _) -> member.toString().equals("c" + first) && stall.join());
+    try {
+      assertAllSucceed(submit("job", 2));
+      assertThat(cluster.leader()).isNotEqualTo(first);
+    } finally {
+      CodeInjectionForTesting.remove(hook);
+      stall.complete(true);
+    }
+  }
+
+  @Test
+  void fiveCoordinatorsOutliveTwoLeadersAndAnEmptyDisk() throws IOException {
+    cluster.close();
+    cluster = new TestCluster(root.resolve("five"), false, 5);
+    List<String> ids = new ArrayList<>();
+    int stopped = -1;
+    for (String round : List.of("first", "second")) {
+      ids.addAll(submit(round, 2));
+      stopped = cluster.leader();
+      cluster.stop(stopped);
+    }
+    ids.addAll(submit("third", 2));
+    cluster.stop(cluster.leader());
+    wipe(stopped);
+    cluster.start(stopped);
+    assertAllSucceed(ids);
+    assertThat(cluster.generation().number()).isEqualTo(2);
   }
 }

@@ -34,7 +34,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** Three real coordinators in this process, on loopback, with a fake worker. */
+/** Real coordinators in this process, on loopback, with a fake worker. */
 final class TestCluster implements AutoCloseable {
   static final String TOKEN = "the operator's token".replace(' ', '-');
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -48,10 +48,14 @@ final class TestCluster implements AutoCloseable {
   private Transport worker;
 
   TestCluster(Path root, boolean tls) {
+    this(root, tls, 3);
+  }
+
+  TestCluster(Path root, boolean tls, int size) {
     this.root = root;
     credentials =
         NodeCredentials.create(root.resolve("credentials"), tls ? List.of("127.0.0.1") : List.of());
-    IntStream.range(0, 3).forEach(i -> members.add(newMember("c" + i)));
+    IntStream.range(0, size).forEach(i -> members.add(newMember("c" + i)));
     startAll();
   }
 

@@ -87,4 +87,9 @@ public final class MemoryStore implements ObjectStore {
   public List<String> listUploads(String url) {
     return List.of();
   }
+
+  @Override
+  public boolean hasParts(String url, String uploadId) {
+    return false;
+  }
 }

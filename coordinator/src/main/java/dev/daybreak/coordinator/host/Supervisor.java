@@ -13,6 +13,7 @@ import dev.daybreak.scheduler.Policy;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -78,6 +79,8 @@ public final class Supervisor implements AutoCloseable {
       if (e.kind() == StoreException.Kind.REFUSED) {
         throw e.asJobException();
       }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
     thread.start();
     Thread.ofPlatform().name("lookout").daemon().start(this::lookOut);
@@ -101,8 +104,22 @@ public final class Supervisor implements AutoCloseable {
 
   private boolean canStayIn(Testimony last) {
     // A coordinator that has been replaced must not disturb those that go on without it.
-    return !last.generation().members().contains(self)
-        || (last.generation().number() > over.get() && disk.bearsOut(last, self.name()));
+    if (!last.generation().members().contains(self)) {
+      return true;
+    }
+    if (last.generation().number() <= over.get()) {
+      return false;
+    }
+    if (disk.bearsOut(last, self.name())) {
+      return true;
+    }
+    // Nor may one whose disk is full or broken: it would end one generation after another.
+    try {
+      disk.requireWritable();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return false;
   }
 
   private void supervise() {
@@ -129,17 +146,22 @@ public final class Supervisor implements AutoCloseable {
     leave("it is shutting down");
   }
 
-  private void check(RaftNode node) {
+  private void check(RaftNode node) throws IOException {
     int generation = node.generation().number();
     Leadership current = leadership;
     Leadership.Stop stop = current == null ? null : current.stopped();
     if (stop != null && stop.standing() == Testifier.Standing.UNSOUND) {
       over.accumulateAndGet(generation, Math::max);
     }
-    if (over.get() >= generation || !node.isAlive()) {
-      leave("generation " + generation + " is over for it");
+    if (over.get() >= generation) {
+      leave("generation " + generation + " is over");
       changed.release();
       return;
+    }
+    if (!node.isAlive()) {
+      leave("its log has failed");
+      changed.drainPermits();
+      throw new IOException("its Raft log has failed, and is started again. Check its disk.");
     }
     long epoch = node.leadingEpoch();
     if (current != null && (stop != null || current.epoch() != epoch)) {
@@ -197,7 +219,7 @@ public final class Supervisor implements AutoCloseable {
           }
           storeSeenNanos = System.nanoTime();
           trouble = null;
-        } catch (StoreException e) {
+        } catch (RuntimeException e) {
           trouble = "It cannot read the state store: " + e.getMessage();
         }
       }

@@ -13,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  * Upload} alone, so a new leader carries on from wherever the last one stopped.
  *
  * <pre>
- * open -> log the id -> workers upload -> log the decision -> witness -> publish -> log success
- *   ^                         | upload gone                                | any failure
- *   +---- log the drop <------+------------ abort, then look at the key <--+
+ * open -> log the id -> workers upload -> log the decision -> publish -> log success
+ *   ^                         | upload gone                      | any failure
+ *   +---- log the drop <------+-- abort, then look at the key <--+
  * </pre>
+ *
+ * <p>Invariant: the witness holds the submission before an upload is opened, the id before workers
+ * hear of it, and the decision before anything is published. Otherwise an old disk could forget an
+ * upload, or let a job be cancelled with its output in place.
  */
 final class Commit {
   /** What the protocol can do. */
@@ -33,12 +37,17 @@ final class Commit {
     void fail(ErrorCode code, String message);
   }
 
+  /** One refusal can be a passing fault, or a race with a deposed leader's call. */
+  private static final int MAX_REFUSALS = 3;
+
   private final String job;
   private final String url;
   private final Context context;
 
   /** The logged state that has been acted on. Nothing more is done until the log moves on. */
   private @Nullable Upload handled;
+
+  private int refusals;
 
   Commit(String job, String url, Context context) {
     this.job = job;
@@ -49,19 +58,17 @@ final class Commit {
   /**
    * Makes the next move, if it is the leader's.
    *
-   * @param witnessed whether the witness holds this state of the upload
+   * @param upload a state that the witness holds
    * @param keyIsClean whether no ended job has yet to abort its uploads to the same key
    */
-  void advance(Upload upload, boolean witnessed, boolean keyIsClean) {
+  void advance(Upload upload, boolean keyIsClean) {
     if (upload.equals(handled)) {
       return;
     }
     if (upload.id() == null && keyIsClean) {
       handled = upload;
       context.runAfterFailures(new Errand.Open(job, url), upload.attempt());
-    } else if (upload.publishable() && witnessed) {
-      // Invariant: nothing is published before the witness holds the decision. Otherwise an old
-      // disk could forget it, and the job be cancelled with its output in place.
+    } else if (upload.publishable()) {
       handled = upload;
       context.run(new Errand.Publish(job, url, upload));
     }
@@ -91,7 +98,8 @@ final class Commit {
     context.succeed();
   }
 
-  void unpublished(Upload upload, @Nullable String etagAtKey) {
+  void unpublished(Upload upload, Errand.Unpublished result) {
+    String etagAtKey = result.etag();
     context.log(new Change.UploadDropped(job, upload.attempt(), etagAtKey == null));
     if (etagAtKey != null && !etagAtKey.equals(upload.replaces())) {
       context.fail(
@@ -100,6 +108,13 @@ final class Commit {
           Cannot write %s: another writer put an object there while the job ran. \
           Choose another output, or submit again with --overwrite."""
               .formatted(url));
+    } else if (result.cause().code() == ErrorCode.ACCESS_DENIED && !outlivesRefusal()) {
+      context.fail(result.cause().code(), result.cause().message());
     }
+  }
+
+  /** Counts a refusal at a time when nothing can be published, and says whether to try again. */
+  boolean outlivesRefusal() {
+    return ++refusals < MAX_REFUSALS;
   }
 }

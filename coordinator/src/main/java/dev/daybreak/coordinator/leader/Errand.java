@@ -5,6 +5,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Remainder;
@@ -47,8 +48,17 @@ public sealed interface Errand {
   /** Aborts the upload, so that it can no longer be published, then looks at the key. */
   record Settle(String job, String url, String uploadId) implements Errand {}
 
-  /** Removes an ended job's open uploads, logged or not, and its plans from the state store. */
-  record Clean(String job, String url, @Nullable String uploadId, boolean hasStoredPlans)
+  /**
+   * Aborts an ended job's open uploads, and removes its plans from the state store.
+   *
+   * @param mayHaveStrays whether it may have opened an upload whose id was never logged
+   */
+  record Clean(
+      String job,
+      String url,
+      @Nullable String uploadId,
+      boolean mayHaveStrays,
+      boolean hasStoredPlans)
       implements Errand {}
 
   /** What came of an errand. */
@@ -70,12 +80,17 @@ public sealed interface Errand {
    * The upload is aborted, and the key does not hold this job's output.
    *
    * @param etag of what it holds, if anything
+   * @param cause why the upload was not completed
    */
-  record Unpublished(@Nullable String etag, String cause) implements Result {}
+  record Unpublished(@Nullable String etag, Failed cause) implements Result {}
 
   record Cleaned() implements Result {}
 
-  record Failed(ErrorCode code, String message) implements Result {}
+  record Failed(ErrorCode code, String message) implements Result {
+    static Failed of(JobException failure) {
+      return new Failed(failure.code(), failure.getMessage());
+    }
+  }
 
   /**
    * A step, with what the log and people see of it.

@@ -17,6 +17,7 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +25,18 @@ import org.slf4j.LoggerFactory;
 public final class Errands {
   private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
   private static final int MAX_LOGGED_BYTES = 64 << 10;
+  private static final Errand.Failed ENDED_BY_ANOTHER =
+      new Errand.Failed(ErrorCode.UPLOAD_GONE, "The upload was ended by someone else.");
 
   private final ObjectStore store;
   private final String stateUrl;
   private final Planning planning;
+  private final Consumer<String> outputCheck;
 
-  public Errands(ObjectStore store, String stateUrl, Planning planning) {
+  /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
+  public Errands(
+      ObjectStore store, String stateUrl, Planning planning, Consumer<String> outputCheck) {
+    this.outputCheck = outputCheck;
     this.store = store;
     this.stateUrl = stateUrl;
     this.planning = planning;
@@ -43,18 +50,17 @@ public final class Errands {
             new Errand.Pinned(keep(pin.job(), planning.compile(pin.submission(), pin.at())));
         case Errand.Load load -> load(load);
         case Errand.Advance advance -> advance(advance);
-        case Errand.Open(String job, String url) -> new Errand.Opened(store.createUpload(url, job));
+        case Errand.Open(String job, String url) -> open(job, url);
         case Errand.Publish publish -> publish(publish);
         case Errand.Settle(String job, String url, String uploadId) ->
-            settle(job, url, uploadId, "The upload was ended by someone else.");
+            settle(job, url, uploadId, ENDED_BY_ANOTHER);
         case Errand.Clean clean -> clean(clean);
       };
     } catch (JobException e) {
-      return new Errand.Failed(e.code(), e.getMessage());
+      return Errand.Failed.of(e);
     } catch (StoreException e) {
-      JobException failure = e.asJobException();
-      return new Errand.Failed(failure.code(), failure.getMessage());
-    } catch (RuntimeException | StackOverflowError | AssertionError e) {
+      return Errand.Failed.of(e.asJobException());
+    } catch (RuntimeException | Error e) {
       LOG.error("Job {}: {} failed", errand.job(), errand.getClass().getSimpleName(), e);
       return new Errand.Failed(ErrorCode.INTERNAL_ERROR, "A fault in the coordinator: " + e);
     }
@@ -130,6 +136,20 @@ public final class Errands {
     return new Errand.PlannedStep(logged, blob, outlines);
   }
 
+  // A local upload is a folder beside its output. A link that is made later leads away from that
+  // folder, so the upload is found to be gone, and the next one comes through these checks again.
+  private Errand.Opened open(String job, String url) {
+    outputCheck.accept(url);
+    String uploadId = store.createUpload(url, job);
+    try {
+      outputCheck.accept(url);
+    } catch (JobException e) {
+      store.abortUpload(url, uploadId);
+      throw e;
+    }
+    return new Errand.Opened(uploadId);
+  }
+
   private Errand.Result publish(Errand.Publish publish) {
     Upload upload = publish.upload();
     String id = requireNonNull(upload.id());
@@ -140,15 +160,27 @@ public final class Errands {
       return new Errand.Published();
     } catch (StoreException e) {
       // Even a refusal proves nothing: this call, or an earlier leader's, may have published.
-      return settle(publish.job(), publish.url(), id, String.valueOf(e.getMessage()));
+      return settle(publish.job(), publish.url(), id, Errand.Failed.of(e.asJobException()));
     }
   }
 
-  private Errand.Result settle(String job, String url, String uploadId, String cause) {
-    store.abortUpload(url, uploadId);
+  private Errand.Result settle(String job, String url, String uploadId, Errand.Failed cause) {
+    StoreException refusal = null;
+    try {
+      store.abortUpload(url, uploadId);
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.REFUSED) {
+        throw e;
+      }
+      refusal = e;
+    }
     ObjectInfo found = store.head(url).orElse(null);
     if (found != null && job.equals(found.owner())) {
       return new Errand.Published();
+    }
+    if (refusal != null) {
+      // The upload can still be completed, so a key without it proves nothing.
+      throw refusal;
     }
     return new Errand.Unpublished(found == null ? null : found.etag(), cause);
   }
@@ -160,8 +192,13 @@ public final class Errands {
     if (clean.uploadId() != null) {
       store.abortUpload(clean.url(), clean.uploadId());
     }
-    // A lost reply or a crash leaves an upload whose id was never logged.
-    store.listUploads(clean.url()).forEach(id -> store.abortUpload(clean.url(), id));
+    if (clean.mayHaveStrays()) {
+      // S3 does not tell whose an open upload is. But workers hear only of ids that are witnessed,
+      // so one with parts is another writer's.
+      store.listUploads(clean.url()).stream()
+          .filter(id -> !store.hasParts(clean.url(), id))
+          .forEach(id -> store.abortUpload(clean.url(), id));
+    }
     return new Errand.Cleaned();
   }
 }

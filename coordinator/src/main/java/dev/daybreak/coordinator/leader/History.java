@@ -9,6 +9,7 @@ import dev.daybreak.coordinator.log.LoggedJob;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how much of the past the log keeps. */
@@ -20,6 +21,7 @@ final class History {
 
   private static final long MAX_BYTES = 256 << 20;
   private static final int BYTES_OF_ANY_JOB = 1500;
+  private static final int BYTES_OF_ANY_TEXT = 16;
 
   private History() {}
 
@@ -54,13 +56,22 @@ final class History {
 
   /** Roughly what the parts of a submission that can be large take. */
   static long bytesOf(Submission submission) {
-    long bytes = submission.sql().length();
+    long bytes =
+        submission.sql().length()
+            + bytesOf(submission.after())
+            + bytesOf(submission.parameters())
+            + bytesOf(submission.tables().keySet());
     for (TableDefinition table : submission.tables().values()) {
-      bytes += table.path().length() + 40L * table.columns().size();
-    }
-    for (String value : submission.parameters().values()) {
-      bytes += value.length();
+      bytes += table.path().length() + bytesOf(table.columns()) + bytesOf(table.partitionColumns());
     }
     return bytes;
+  }
+
+  private static long bytesOf(Map<String, String> pairs) {
+    return bytesOf(pairs.keySet()) + bytesOf(pairs.values());
+  }
+
+  private static long bytesOf(Collection<String> texts) {
+    return texts.stream().mapToLong(text -> BYTES_OF_ANY_TEXT + text.length()).sum();
   }
 }

@@ -69,9 +69,7 @@ final class JobRun implements Commit.Context {
   /** A part that lands after its upload's abort can stay in the store, so workers stop first. */
   private static final long PARTS_LAND_MICROS = 2_000_000;
 
-  /** A request that stalled, and was given up and repeated, may yet open an upload of its own. */
-  private static final long STALLED_OPEN_MICROS = 2_000_000;
-
+  /** A request that stalled and was given up may yet open an upload. */
   private static final long SWEEP_AGAIN_MICROS = 30_000_000;
 
   private final String id;
@@ -87,7 +85,13 @@ final class JobRun implements Commit.Context {
 
   private Errand.@Nullable PlannedStep proposedStep;
   private int errandsOut;
-  private long openingSinceMicros;
+
+  /** The log's version when this leader last changed the upload, or took the submission. */
+  private long uploadVersion;
+
+  /** Calls to open an upload whose id is not in the log. Earlier leaders count for one. */
+  private int unloggedOpens;
+
   private boolean sweepTwice;
   private int failures;
   private @Nullable String trouble;
@@ -98,12 +102,14 @@ final class JobRun implements Commit.Context {
 
   private boolean endProposed;
 
-  JobRun(LoggedJob job, Context leader) {
+  JobRun(LoggedJob job, boolean inherited, Context leader) {
     this.id = job.id();
     this.leader = leader;
     this.commit = new Commit(id, job.output(), this);
     this.phase = job.ending() == null ? Phase.WAITING : Phase.ENDED;
     this.deadline = job.submission().deadline();
+    this.uploadVersion = job.version();
+    this.unloggedOpens = inherited ? 1 : 0;
   }
 
   LoggedJob logged() {
@@ -139,18 +145,24 @@ final class JobRun implements Commit.Context {
       phase = Phase.LOADING;
       run(new Errand.Load(id, query, job.steps()));
     }
+    boolean witnessed = uploadVersion <= leader.witnessed();
     if (staging != null) {
-      stage(job, staging);
+      stage(job, staging, witnessed);
     }
-    boolean witnessed = job.version() <= leader.witnessed();
-    if (job.upload().publishable() && !witnessed) {
+    if (witnessed) {
+      commit.advance(job.upload(), leader.keyIsClean(job.output()));
+    } else if (job.upload().id() == null
+        || job.upload().publishable()
+        || (staging != null && staging.hasLayout())) {
+      // Otherwise nothing needs the upload yet, and the witness catches up in its own time.
       leader.awaitWitness(this);
     }
-    commit.advance(job.upload(), witnessed, leader.keyIsClean(job.output()));
   }
 
-  private void stage(LoggedJob job, Staging plan) {
-    plan.aimAt(job.output(), job.upload());
+  private void stage(LoggedJob job, Staging plan, boolean uploadIsWitnessed) {
+    if (uploadIsWitnessed) {
+      plan.aimAt(job.output(), job.upload());
+    }
     Event.StagesAdded news = plan.news(job.upload());
     if (news != null) {
       leader.schedule(news);
@@ -180,7 +192,9 @@ final class JobRun implements Commit.Context {
                   .anyMatch(blob -> blob.bytes() == null);
       boolean mayBeUploading =
           !published && !job.steps().isEmpty() && (staging == null || staging.hasLayout());
-      var clean = new Errand.Clean(id, job.output(), published ? null : job.upload().id(), stored);
+      var clean =
+          new Errand.Clean(
+              id, job.output(), published ? null : job.upload().id(), unloggedOpens > 0, stored);
       runAfter(mayBeUploading ? PARTS_LAND_MICROS : 0, clean);
     }
   }
@@ -195,16 +209,18 @@ final class JobRun implements Commit.Context {
     } else if (change instanceof Change.Ended(_, Ending ending)
         && ending.state() != JobState.CANCELLED) {
       endProposed = accepted;
+    } else if (accepted && !(change instanceof Change.Pinned)) {
+      uploadVersion = logged().version();
+      unloggedOpens -= change instanceof Change.UploadOpened ? 1 : 0;
     }
   }
 
   void errandDone(Errand errand, Errand.Result result) {
     errandsOut--;
     if (errand instanceof Errand.Open) {
+      unloggedOpens++;
       sweepTwice |=
-          leader.now().micros() - openingSinceMicros > STALLED_OPEN_MICROS
-              || (result instanceof Errand.Failed failed
-                  && failed.code() == ErrorCode.STORE_UNAVAILABLE);
+          result instanceof Errand.Failed failed && failed.code() == ErrorCode.STORE_UNAVAILABLE;
     }
     LoggedJob job = logged();
     if (job.ending() != null && !(errand instanceof Errand.Clean)) {
@@ -227,8 +243,8 @@ final class JobRun implements Commit.Context {
       case Errand.Opened(String uploadId) -> commit.opened(job.upload(), uploadId);
       case Errand.Published() -> commit.published();
       case Errand.Unpublished unpublished -> {
-        trouble = unpublished.cause();
-        commit.unpublished(job.upload(), unpublished.etag());
+        trouble = unpublished.cause().message();
+        commit.unpublished(job.upload(), unpublished);
       }
       case Errand.Cleaned() when sweepTwice -> {
         sweepTwice = false;
@@ -247,11 +263,10 @@ final class JobRun implements Commit.Context {
   }
 
   private void errandFailed(LoggedJob job, Errand errand, Errand.Failed failed) {
-    boolean ofCommit =
-        errand instanceof Errand.Publish
-            || errand instanceof Errand.Settle
-            || (errand instanceof Errand.Open && job.upload().committing());
-    if (ofCommit || failed.code().fault() == ErrorCode.Fault.ENVIRONMENT) {
+    // After a failure to publish, the output may be in place or may yet appear.
+    if (errand instanceof Errand.Publish
+        || failed.code().fault() == ErrorCode.Fault.ENVIRONMENT
+        || (job.state() == JobState.COMMITTING && commit.outlivesRefusal())) {
       trouble = failed.message();
       runAfterFailures(errand, ++failures);
     } else if (errand instanceof Errand.Clean) {
@@ -312,9 +327,6 @@ final class JobRun implements Commit.Context {
 
   private void runAfter(long pauseMicros, Errand errand) {
     errandsOut++;
-    if (errand instanceof Errand.Open) {
-      openingSinceMicros = leader.now().micros() + pauseMicros;
-    }
     leader.run(errand, pauseMicros);
   }
 

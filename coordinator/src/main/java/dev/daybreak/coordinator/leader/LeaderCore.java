@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  * decisions, acts on them once they are committed, and hosts the scheduler.
  */
 public final class LeaderCore {
-
   private static final long TALLY_EVERY_MICROS = 1_000_000;
   private static final long FORGET_EVERY_MICROS = 60_000_000;
 
@@ -96,7 +95,7 @@ public final class LeaderCore {
     forgetAtMicros = now.micros() + FORGET_EVERY_MICROS;
     log.settings().weights().forEach((team, w) -> pool.tell(new Event.TeamWeighted(team, w)));
     log.settings().draining().forEach(worker -> pool.tell(new Event.Drain(worker, true)));
-    log.jobs().values().stream().filter(job -> !job.cleaned()).forEach(this::adopt);
+    log.jobs().values().stream().filter(job -> !job.cleaned()).forEach(job -> adopt(job, true));
   }
 
   /** Call it with all the inputs that are waiting, and at least every 100 ms. */
@@ -198,7 +197,7 @@ public final class LeaderCore {
   private void react(Change change, boolean accepted) {
     switch (change) {
       case Change.Submitted submitted when accepted ->
-          note(adopt(log.get(submitted.job())), "submitted.");
+          note(adopt(log.get(submitted.job()), false), "submitted.");
       case Change.OfJob ofJob -> {
         JobRun run = runs.get(ofJob.job());
         if (run != null) {
@@ -213,8 +212,8 @@ public final class LeaderCore {
     }
   }
 
-  private JobRun adopt(LoggedJob job) {
-    var run = new JobRun(job, host);
+  private JobRun adopt(LoggedJob job, boolean inherited) {
+    var run = new JobRun(job, inherited, host);
     runs.put(job.id(), run);
     if (job.ending() == null) {
       admission.add(run);
@@ -249,7 +248,6 @@ public final class LeaderCore {
 
   private void witnessed(long version) {
     witnessed = Math.max(witnessed, version);
-
     toDrive.addAll(awaitingWitness);
     awaitingWitness.clear();
   }
@@ -361,7 +359,6 @@ public final class LeaderCore {
       if (pauseMicros == 0) {
         effects.add(new Effect.Run(errand));
       } else {
-
         retries.add(new Retry(now.micros() + pauseMicros, retriesMade++, errand));
       }
     }

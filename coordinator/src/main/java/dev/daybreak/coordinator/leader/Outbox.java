@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Group commit: gathers changes while a batch is being replicated, and sends them as the next. */
 final class Outbox {
-  /** With the largest single proposal, this stays under the size of a Raft entry. */
-  private static final long BATCH_BYTES = 1 << 20;
+  /**
+   * Ratis refuses an entry over 4 MiB. A batch can overshoot by one proposal, of 2 MiB at most, and
+   * a character that is counted as one byte can take three.
+   */
+  private static final long BATCH_BYTES = 512 << 10;
 
   private static final int BYTES_OF_ANY_CHANGE = 1024;
   private static final int BYTES_OF_ETAG = 40;

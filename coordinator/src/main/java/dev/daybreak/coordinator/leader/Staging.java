@@ -112,7 +112,7 @@ final class Staging {
   /** What the scheduler has not been told yet, if anything. */
   Event.@Nullable StagesAdded news(Upload upload) {
     List<Integer> wanted = remainderInputs();
-    if (layout != null && upload.id() == null) {
+    if (layout != null && (upload.id() == null || toldAttempt != upload.attempt())) {
       wanted = outlines.getLast().inputs();
     } else if (layout != null && !upload.publishable()) {
       wanted = List.of(layout.id() + upload.attempt());

@@ -55,6 +55,7 @@ final class LogMachine extends BaseStateMachine {
   private JobLog log;
   private @Nullable FutureTask<SingleFileSnapshotInfo> writing;
   private volatile Settings settings;
+  private volatile boolean logFailed;
 
   LogMachine(Generation generation, Snapshot base, Runnable onRoleChange) {
     this.generation = generation;
@@ -147,11 +148,12 @@ final class LogMachine extends BaseStateMachine {
     try (var out = new AtomicFileOutputStream(file)) {
       out.write(Stored.encode(all.changes()));
     }
-    // Ratis is about to purge the entries that this file replaces, so its name must be durable.
+    var info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    // Ratis is about to purge the entries that the snapshot replaces, and passes over one that has
+    // no digest beside it. So the names of both files must be durable.
     try (var folder = FileChannel.open(requireNonNull(file.toPath().getParent()))) {
       folder.force(true);
     }
-    var info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
     return new SingleFileSnapshotInfo(info, all.entry());
   }
 
@@ -168,6 +170,16 @@ final class LogMachine extends BaseStateMachine {
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
     onRoleChange.run();
+  }
+
+  /** After one failed write Ratis stays up, and refuses every entry until it is started again. */
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    logFailed = true;
+  }
+
+  boolean hasLogFailed() {
+    return logFailed;
   }
 
   synchronized Applied since(long version) {

@@ -1,5 +1,9 @@
 package dev.daybreak.coordinator.raft;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.witness.Generation;
@@ -15,12 +19,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.StorageImplUtils;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
@@ -42,7 +46,7 @@ public final class RaftDisk {
   }
 
   public boolean isEmpty() {
-    return children(root).isEmpty();
+    return children(root).stream().noneMatch(Files::isDirectory);
   }
 
   /** Whether the files can be read, and hold all that the witness knows this member had. */
@@ -64,15 +68,7 @@ public final class RaftDisk {
   private static Optional<Mark> lastEntry(Path folder) throws IOException {
     List<Mark> ends = new ArrayList<>();
     for (Path group : children(folder)) {
-      readTermAndVote(group);
-      for (Path file : children(group.resolve("sm"))) {
-        String name = String.valueOf(file.getFileName());
-        if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(name).matches()) {
-          var _ = Stored.decode(Files.readAllBytes(file), Snapshot.class);
-          TermIndex entry = SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile());
-          ends.add(new Mark(entry.getTerm(), entry.getIndex()));
-        }
-      }
+      loadSnapshot(group).ifPresent(ends::add);
       long snapshotIndex = ends.stream().mapToLong(Mark::index).max().orElse(-1);
       for (Path file : children(group.resolve("current"))) {
         LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
@@ -94,7 +90,8 @@ public final class RaftDisk {
     return ends.stream().max(Comparator.naturalOrder());
   }
 
-  private static void readTermAndVote(Path group) throws IOException {
+  /** Reads the term, the vote and the snapshot that Ratis would start from. */
+  private static Optional<Mark> loadSnapshot(Path group) throws IOException {
     try (RaftStorage storage =
         StorageImplUtils.newRaftStorage(
             group.toFile(),
@@ -103,6 +100,24 @@ public final class RaftDisk {
             RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION)) {
       storage.initialize();
       var _ = storage.getMetadataFile().getMetadata();
+      var snapshots = new SimpleStateMachineStorage();
+      snapshots.init(storage);
+      SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+      if (latest == null) {
+        return Optional.empty();
+      }
+      var _ = Stored.decode(Files.readAllBytes(latest.getFile().getPath()), Snapshot.class);
+      return Optional.of(new Mark(latest.getTerm(), latest.getIndex()));
+    }
+  }
+
+  /** Fails unless there is room for a segment of the log, and the disk takes it. */
+  public void requireWritable() throws IOException {
+    Path probe = Files.createDirectories(root).resolve("probe");
+    try {
+      Files.write(probe, new byte[RatisSettings.SEGMENT_SIZE.getSizeInt()], CREATE, WRITE, SYNC);
+    } finally {
+      Files.deleteIfExists(probe);
     }
   }
 

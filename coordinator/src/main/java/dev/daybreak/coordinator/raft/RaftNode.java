@@ -103,9 +103,9 @@ public final class RaftNode implements AutoCloseable {
     return generation;
   }
 
-  /** False once Ratis has shut itself down, as it does when the disk fails. */
+  /** False once Ratis has shut itself down, or has failed to write its log. */
   public boolean isAlive() {
-    return division.getInfo().isAlive();
+    return division.getInfo().isAlive() && !machine.hasLogFailed();
   }
 
   /** The epoch in which this member leads, with all earlier entries applied; 0 if it does not. */

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How Ratis is set up. */
 final class RatisSettings {
-  static final long SNAPSHOT_EVERY_ENTRIES = 1024;
+  static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("8MB");
+  private static final long SNAPSHOT_EVERY_ENTRIES = 1024;
   private static final String PEER_SERVICE = "ratis.grpc.RaftServerProtocolService";
 
   static {
@@ -55,7 +56,7 @@ final class RatisSettings {
     RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(p, false);
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(p, 2);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(p, true);
-    RaftServerConfigKeys.Log.setSegmentSizeMax(p, SizeInBytes.valueOf("8MB"));
+    RaftServerConfigKeys.Log.setSegmentSizeMax(p, SEGMENT_SIZE);
     return p;
   }
 

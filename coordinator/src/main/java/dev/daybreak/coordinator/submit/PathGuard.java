@@ -49,6 +49,16 @@ public final class PathGuard {
     return place;
   }
 
+  /** Refuses a name that {@link #check} returned, if it has since come to lead elsewhere. */
+  public void recheck(String place) {
+    if (!check(place).equals(place)) {
+      throw new JobException(
+          ErrorCode.ACCESS_DENIED,
+          "A part of %s has become a link since the job was submitted. Submit it again."
+              .formatted(place));
+    }
+  }
+
   private String local(String url) {
     if (!url.startsWith("/")) {
       throw new JobException(

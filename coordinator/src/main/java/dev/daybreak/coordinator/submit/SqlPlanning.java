@@ -39,7 +39,6 @@ public final class SqlPlanning implements Planning {
 
   @Override
   public Query compile(Submission job, Instant at) {
-
     Map<String, PinnedTable> pinned = new TreeMap<>();
     Map<String, CompletableFuture<PinnedTable>> pinning = new TreeMap<>();
     job.tables().forEach((name, table) -> pinning.put(name, Aside.start(() -> pin(table))));

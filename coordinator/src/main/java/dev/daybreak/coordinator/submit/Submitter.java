@@ -91,7 +91,6 @@ public final class Submitter {
         changes = prepare(leader, job, team, request, fingerprint, now);
       } catch (JobException e) {
         // The first try may have got in meanwhile, and even have written its output.
-
         if (!isRepeat.getAsBoolean()) {
           throw e;
         }

@@ -118,20 +118,22 @@ public final class Witness {
 
   /** Offers the next testimony, and returns it, or else a later one than its predecessor. */
   Testimony append(Testimony next) {
+    Testimony found = next;
     try {
       store.put(urlOf(next.number()), Stored.encode(next), Condition.IF_ABSENT);
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;
       }
-      return read(next.number());
+      // This may be the writer's own, whose reply was lost.
+      found = read(next.number());
     }
     // A number is also free once it has been pruned. Pruning goes in order, so the one before
     // has gone too, and a writer that slept through it all learns here that it is late.
     if (next.number() > 1 && store.head(urlOf(next.number() - 1)).isEmpty()) {
       return latest().filter(last -> last.number() > next.number()).orElseThrow(this::erased);
     }
-    return next;
+    return found;
   }
 
   /** Deletes what a checkpoint has made needless, but for the testimony just before it. */

@@ -11,14 +11,17 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -275,5 +278,86 @@ class CommitTest {
     world.settle();
     assertOutcome(world, JobState.FAILED, null);
     assertThat(world.status(JOB).reason()).contains("No such bucket.");
+  }
+
+  private ObjectStore refusing(Predicate<String> refused) {
+    return FaultyStore.of(
+        store,
+        (method, _, real) -> {
+          if (refused.test(method)) {
+            throw new StoreException(StoreException.Kind.REFUSED, "Not permitted.");
+          }
+          return real.get();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitThatTheStoreKeepsRefusingFailsTheJob(boolean refusesNewUploadsToo) {
+    var completing = new AtomicBoolean();
+    World world =
+        start(
+            refusing(
+                method -> {
+                  completing.compareAndSet(false, method.equals("completeUpload"));
+                  return method.equals("completeUpload")
+                      || (refusesNewUploadsToo
+                          && completing.get()
+                          && method.equals("createUpload"));
+                }),
+            false);
+    world.runUntil(() -> world.isSettled() || world.micros() > 60_000_000);
+    assertOutcome(world, JobState.FAILED, null);
+    assertThat(world.status(JOB).reason()).contains("Not permitted.");
+  }
+
+  @Test
+  void aCommitThatCannotBeAbortedSaysWhyAndWaits() {
+    Set<String> refused = new HashSet<>(Set.of("completeUpload", "abortUpload"));
+    World world = start(refusing(refused::contains), false);
+    world.runUntil(() -> world.micros() > 60_000_000);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.COMMITTING);
+    assertThat(world.status(JOB).reason()).contains("Not permitted.");
+    refused.clear();
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB);
+  }
+
+  @Test
+  void aPublishedOutputIsFoundThoughAbortsAreRefused() {
+    ObjectStore losing =
+        FaultyStore.of(
+            refusing("abortUpload"::equals),
+            (method, _, real) -> {
+              Object result = real.get();
+              if (method.equals("completeUpload")) {
+                throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+              }
+              return result;
+            });
+    World world = start(losing, false);
+    world.runUntil(() -> world.isSettled() || world.micros() > 60_000_000);
+    assertOutcome(world, JobState.SUCCEEDED, JOB);
+  }
+
+  @Test
+  void anotherWritersUploadIsLeftAloneWhenNoneOfOursCanBeAstray() {
+    World world = start(store, false);
+    String theirs = store.createUpload(output.toString(), "another writer");
+    world.settle();
+    assertThat(store.listUploads(output.toString())).containsExactly(theirs);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anotherWritersPartsAreNeverAborted(Crash crash) {
+    atEveryStep(
+        false,
+        world -> {
+          String theirs = store.createUpload(output.toString(), "another writer");
+          store.uploadPart(output.toString(), theirs, 1, List.of(ByteBuffer.allocate(1)));
+          crash(world, crash, () -> {});
+          assertThat(store.listUploads(output.toString())).containsExactly(theirs);
+        });
   }
 }

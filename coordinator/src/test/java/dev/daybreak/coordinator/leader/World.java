@@ -51,7 +51,7 @@ final class World {
   private boolean workerIsUp = true;
 
   World(ObjectStore leaderStore, ObjectStore workerStore, Path state) {
-    errands = new Errands(leaderStore, state.toString(), new FakePlanning());
+    errands = new Errands(leaderStore, state.toString(), new FakePlanning(), _ -> {});
     worker = new FakeWorker(workerStore);
     elect();
   }

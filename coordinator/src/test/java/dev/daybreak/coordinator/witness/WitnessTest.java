@@ -127,6 +127,28 @@ class WitnessTest {
   @Test
   void aWriteWhoseReplyIsLostCanBeRepeated() {
     var loseReply = new AtomicBoolean();
+    var leader = new Leader(losingAReplyWhen(loseReply), 1, new JobLog());
+    leader.testifier.testify();
+    loseReply.set(true);
+    assertThatThrownBy(() -> leader.weigh("a")).isInstanceOf(StoreException.class);
+    assertThat(leader.weigh("b")).isEqualTo(Testifier.Standing.LEADING);
+    assertThat(teamsInANewGeneration()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aLeaderThatSleptThroughPruningIsNotFooledByItsOwnRepeatedWrite() {
+    var loseReply = new AtomicBoolean();
+    var sleeper = new Leader(losingAReplyWhen(loseReply), 1, new JobLog());
+    sleeper.testifier.testify();
+    Leader next = elect(2, sleeper.log);
+    IntStream.range(0, 510).forEach(i -> next.weigh("team" + i));
+    witness.prune(next.testifier.last());
+    loseReply.set(true);
+    assertThatThrownBy(() -> sleeper.weigh("late")).isInstanceOf(StoreException.class);
+    assertThat(sleeper.testifier.testify()).isEqualTo(Testifier.Standing.DEPOSED);
+  }
+
+  private Witness losingAReplyWhen(AtomicBoolean loseReply) {
     ObjectStore faulty =
         FaultyStore.of(
             store,
@@ -137,11 +159,6 @@ class WitnessTest {
               }
               return result;
             });
-    var leader = new Leader(new Witness(faulty, state.toString()), 1, new JobLog());
-    leader.testifier.testify();
-    loseReply.set(true);
-    assertThatThrownBy(() -> leader.weigh("a")).isInstanceOf(StoreException.class);
-    assertThat(leader.weigh("b")).isEqualTo(Testifier.Standing.LEADING);
-    assertThat(teamsInANewGeneration()).containsExactly("a", "b");
+    return new Witness(faulty, state.toString());
   }
 }

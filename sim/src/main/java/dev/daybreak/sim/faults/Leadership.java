@@ -57,7 +57,7 @@ final class Leadership {
     epoch = group.epoch();
     replica = JobLog.of(group.log.since(0));
     ObjectStore store = world.store.from(host.name);
-    errands = new Errands(store, Consensus.STATE_URL, new RecipePlanning(world));
+    errands = new Errands(store, Consensus.STATE_URL, new RecipePlanning(world), _ -> {});
     testifier =
         new Testifier(
             new Witness(store, Consensus.STATE_URL),

@@ -189,6 +189,11 @@ final class Store {
     }
 
     @Override
+    public boolean hasParts(String url, String id) {
+      return call(() -> uploads.containsKey(id) && !open(id).parts.isEmpty());
+    }
+
+    @Override
     public List<String> listUploads(String url) {
       return call(() -> uploads.keySet().stream().filter(id -> open(id).url.equals(url)).toList());
     }

@@ -207,6 +207,15 @@ final class LocalStore implements ObjectStore {
     }
   }
 
+  @Override
+  public boolean hasParts(String url, String uploadId) {
+    try {
+      return new LocalUpload(pathOf(url), uploadId).hasParts();
+    } catch (IOException e) {
+      throw failure(url, e, Kind.TRY_AGAIN);
+    }
+  }
+
   private static void createFoldersDurably(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       Path parent = LocalFiles.folderOf(folder);

@@ -90,6 +90,14 @@ final class LocalUpload {
     return etag;
   }
 
+  boolean hasParts() throws IOException {
+    try (DirectoryStream<Path> parts = Files.newDirectoryStream(folder, "part-*")) {
+      return parts.iterator().hasNext();
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
   void complete(List<String> partEtags, Condition condition) throws IOException {
     Path staged = folder.resolve(UUID.randomUUID().toString());
     try (FileChannel whole = FileChannel.open(staged, CREATE_NEW, WRITE)) {

@@ -46,8 +46,8 @@ public interface ObjectStore {
 
   /**
    * Starts an upload that no reader can see, and returns its id. Once it is completed, {@link
-   * #head} gives {@code owner}. A failed or retried call can leave an upload that only {@link
-   * #listUploads} knows of.
+   * #head} gives {@code owner}. A failed call can leave an upload that only {@link #listUploads}
+   * knows of.
    */
   String createUpload(String url, String owner);
 
@@ -71,4 +71,7 @@ public interface ObjectStore {
 
   /** Lists the ids of the open uploads to exactly this URL. */
   List<String> listUploads(String url);
+
+  /** Whether an upload is open and has at least one part. */
+  boolean hasParts(String url, String uploadId);
 }

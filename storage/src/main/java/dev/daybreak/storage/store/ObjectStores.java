@@ -107,6 +107,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public boolean hasParts(String url, String uploadId) {
+    return storeOf(url).hasParts(url, uploadId);
+  }
+
+  @Override
   public synchronized void close() {
     if (s3 != null) {
       s3.close();

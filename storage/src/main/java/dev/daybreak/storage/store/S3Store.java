@@ -30,6 +30,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListPartsRequest;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -227,7 +228,8 @@ final class S3Store implements ObjectStore {
   @Override
   public String createUpload(String url, String owner) {
     S3Location at = S3Location.parse(url);
-    return S3Calls.repeatable(
+    // A silent repeat could leave a second upload that the caller has no cause to look for.
+    return S3Calls.atMostOnce(
             url,
             () ->
                 client.createMultipartUpload(
@@ -324,6 +326,21 @@ final class S3Store implements ObjectStore {
                 .filter(upload -> upload.key().equals(at.key()))
                 .map(MultipartUpload::uploadId)
                 .toList());
+  }
+
+  @Override
+  public boolean hasParts(String url, String uploadId) {
+    S3Location at = S3Location.parse(url);
+    var request =
+        ListPartsRequest.builder().bucket(at.bucket()).key(at.key()).uploadId(uploadId).build();
+    try {
+      return S3Calls.repeatable(url, () -> !client.listParts(request).parts().isEmpty());
+    } catch (StoreException e) {
+      if (e.kind() != Kind.UPLOAD_GONE) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   void close() {

@@ -108,6 +108,7 @@ class ObjectStoresTest {
     byte[] content = new byte[split + 100];
     new Random(1).nextBytes(content);
     String id = store.createUpload(url, "job-1");
+    assertThat(store.hasParts(url, id)).isFalse();
     String last = store.uploadPart(url, id, 2, List.of(ByteBuffer.wrap(content, split, 100)));
     String first =
         store.uploadPart(
@@ -117,9 +118,11 @@ class ObjectStoresTest {
             List.of(ByteBuffer.wrap(content, 0, 7), ByteBuffer.wrap(content, 7, split - 7)));
     assertThat(store.head(url)).isEmpty();
     assertThat(store.listUploads(url)).containsExactly(id);
+    assertThat(store.hasParts(url, id)).isTrue();
 
     store.completeUpload(url, id, List.of(first, last), Condition.IF_ABSENT);
     store.abortUpload(url, id);
+    assertThat(store.hasParts(url, id)).isFalse();
 
     assertThat(store.head(url).orElseThrow().owner()).isEqualTo("job-1");
     assertThat(Arrays.equals(store.get(url).orElseThrow().bytes(), content)).isTrue();

@@ -1,0 +1,49 @@
+package dev.daybreak.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Stored;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutboxTest {
+  private static final int RATIS_ENTRY_LIMIT = 4 << 20;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sql", "column", "parameter", "upstream"})
+  void aBatchFitsARaftEntryWhereverItsBulkLies(String place) {
+    var outbox = new Outbox(1);
+    var random = new Random(1);
+    for (int i = 0; i < 16; i++) {
+      byte[] noise = new byte[400_000];
+      random.nextBytes(noise);
+      Map<String, String> text = Map.of(place, HexFormat.of().formatHex(noise));
+      var table =
+          new TableDefinition(
+              "/t", null, Map.of(text.getOrDefault("column", "k"), "INT"), Map.of());
+      var job =
+          new Submission(
+              text.getOrDefault("sql", ""),
+              Map.of("t", table),
+              Map.of(text.getOrDefault("parameter", "p"), ""),
+              "/o.csv",
+              false,
+              "a",
+              null,
+              null,
+              null,
+              List.of(text.getOrDefault("upstream", "j")));
+      var submitted = new Change.Submitted("j" + i, job, "", null, Instant.EPOCH);
+      outbox.add(new Outbox.Proposal(List.of(submitted), null));
+    }
+    assertThat(Stored.encode(outbox.next()).length).isLessThan(RATIS_ENTRY_LIMIT);
+  }
+}
