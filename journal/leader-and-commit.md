@@ -23,13 +23,39 @@ workers say until all plans are loaded: 0.15 to 0.2 s with 12 and 50 jobs.
 | Choice | Instead of | Why |
 |---|---|---|
 | The upload is opened when a job starts | When its layout is known | Saves a store call and a log write at the end, and an output that cannot be written fails the job before its work |
-| Work starts once Raft has committed | Once the witness has it | Only clients and the publishing call need the witness |
+| Work starts once Raft has committed | Once the witness has it | Only clients and the upload need the witness |
 | Success is reported once Raft has committed | Once the witness has it | If the record is lost, the next leader finds the object and logs success again. Failures and cancellations do wait |
 | One batch is in flight, and all that comes up meanwhile is the next | Pipelined appends | Ratis does not keep the order of requests that are submitted in-process. A burst of 5,201 jobs, at least seven records each, took about 1,590 entries |
 | Ratis does not log its commit index | Its default | That is a second sync for each entry |
 | Plans are opaque bytes in the log; over 64 KiB they go to the store | Parsed records | Followers do no planning work. A job over 300,000 files left 1.3 KB in the log and 1 MB in the store, and was acknowledged in 4.7 s |
 
 None of the alternatives was built, so these are reasons, not measured gains.
+
+## Whose upload is it?
+
+A lost reply or a crash leaves an upload whose id was never logged, so every job's end first aborted
+all uploads to its key. That also killed another program's. S3 lists an upload's id, initiator and
+time, but not its metadata.
+
+| Option | Verdict |
+|---|---|
+| Abort only logged ids, and rely on a lifecycle rule | Leaves uploads behind on a store without one |
+| Tell by initiator or time | Other programs may share the credentials, and clocks jump |
+| List before opening, and spare those | A call on every job, and it misses a writer that starts later |
+| Sweep only when an id may be missing from the log, and spare uploads that have parts | Chosen |
+
+The last needs two things. The store's client may not silently repeat the call that opens an upload.
+And workers may hear of an id only once it is witnessed, or an old disk could forget an upload that has
+parts. The witness catches up within 200 ms anyway, so only a shorter job waits for one more write. A
+job with no fault now makes no listing at all.
+
+## A commit that the store refuses
+
+The first rule was that a job whose commit is logged fails only if another writer takes its key. With
+a policy that denies the completing call, such a job uploaded its output again every 5 s for ever. An
+abort that succeeds, followed by a key that is not ours, proves that nothing was or can be published,
+so the third refusal now fails the job. One is not enough: S3Proxy can answer 400 to two leaders that
+complete one upload at once. If the abort is refused too, only our own object at the key ends the wait.
 
 ## Measured
 
