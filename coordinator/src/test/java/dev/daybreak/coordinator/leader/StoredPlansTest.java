@@ -1,0 +1,45 @@
+package dev.daybreak.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.Query;
+import dev.daybreak.planner.Explain;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A job that is running during an upgrade is loaded from what the earlier version logged. If this
+ * fails, a plan's record has changed: raise the version in {@link Stored}, and save new samples.
+ */
+class StoredPlansTest {
+  private static final Path SAMPLES = Path.of("src/test/resources/stored-v1/plans");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"filter", "join", "shared", "union", "window"})
+  void aSavedQueryAndItsStepsAreReadWhole(String name) throws IOException {
+    Path folder = SAMPLES.resolve(name);
+    assertThat(Explain.of(readWhole(folder.resolve("query"), Query.class))).contains("big");
+    List<Errand.LoggedStep> steps = new ArrayList<>();
+    do {
+      Path file = folder.resolve("step-%02d".formatted(steps.size()));
+      steps.add(readWhole(file, Errand.LoggedStep.class));
+    } while (steps.getLast().step().remainder() != null);
+    assertThat(steps).hasSizeGreaterThan(1);
+  }
+
+  /** The codec skips fields that it does not know, so only writing them again shows a loss. */
+  private static <T> T readWhole(Path file, Class<T> type) throws IOException {
+    byte[] saved = Files.readAllBytes(file);
+    T value = Stored.decode(saved, type);
+    assertThat(Stored.decode(Stored.encode(value), Object.class))
+        .as(file.toString())
+        .isEqualTo(Stored.decode(saved, Object.class));
+    return value;
+  }
+}
