@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.NodeStatus;
+import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -330,5 +332,20 @@ class FailoverTest {
     cluster.start(stopped);
     assertAllSucceed(ids);
     assertThat(cluster.generation().number()).isEqualTo(2);
+  }
+
+  @Test
+  void aNewLeaderDeletesThePlansThatWereNeverLogged() {
+    Map<String, String> large = Map.of("files", "20000");
+    var job =
+        new Submission(
+            "SELECT 1", Map.of(), large, root + "/o.csv", false, null, null, null, null, List.of());
+    String id = cluster.client().submit(job).id();
+    Path stray = cluster.state().resolve("plans/unlogged/digest");
+    cluster.store.put(stray.toString(), new byte[1], Condition.ALWAYS);
+    cluster.stop(cluster.leader());
+    TestCluster.await(() -> !Files.exists(stray));
+    assertThat(cluster.state().resolve("plans/" + id)).isNotEmptyDirectory();
+    assertAllSucceed(List.of(id));
   }
 }

@@ -61,6 +61,7 @@ public final class Leadership {
   private final RaftNode raft;
   private final long epoch;
   private final WitnessWriter writer;
+  private final StrayPlans strayPlans;
   private final Watchdog appending = new Watchdog();
 
   /** Holds inputs, and questions to answer after them. */
@@ -88,6 +89,7 @@ public final class Leadership {
     this.tools = tools;
     this.raft = raft;
     this.epoch = epoch;
+    strayPlans = new StrayPlans(tools.errands());
     var testifier = new Testifier(tools.witness(), epoch, version -> raft.evidence(epoch, version));
     writer =
         new WitnessWriter(
@@ -109,7 +111,12 @@ public final class Leadership {
 
   void start() {
     tools.links().listen(event -> inbox.add(new Input.FromPool(event)));
-    startThread("witness", writer::run);
+    startThread(
+        "witness",
+        () -> {
+          strayPlans.list();
+          writer.run();
+        });
     startThread("leader-loop", this::loop);
   }
 
@@ -133,6 +140,7 @@ public final class Leadership {
   private void loop() throws InterruptedException {
     JobLog log = JobLog.of(raft.state());
     var _ = firstTestimony.join();
+    strayPlans.discardThoseNotIn(log);
     var core = new LeaderCore(tools.name(), epoch, log, tools.policy(), now());
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     List<Object> taken = new ArrayList<>();

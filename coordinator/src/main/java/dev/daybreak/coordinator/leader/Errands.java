@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class Errands {
   private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
   private static final int MAX_LOGGED_BYTES = 64 << 10;
+  private static final String PLANS = "/plans/";
   private static final Errand.Failed ENDED_BY_ANOTHER =
       new Errand.Failed(ErrorCode.UPLOAD_GONE, "The upload was ended by someone else.");
 
@@ -81,6 +82,15 @@ public final class Errands {
     store.list(plansOf(job), Integer.MAX_VALUE).forEach(object -> store.delete(object.url()));
   }
 
+  /** The jobs for which {@link #keep} has stored anything that is still there. */
+  public List<String> jobsWithPlans() {
+    return store.list(stateUrl + PLANS, Integer.MAX_VALUE).stream()
+        .map(object -> object.url().split("/", -1))
+        .map(segments -> segments[segments.length - 2])
+        .distinct()
+        .toList();
+  }
+
   private <T> T read(String job, Blob blob, Class<T> type) {
     if (blob.bytes() != null) {
       return blob.decode(type);
@@ -99,7 +109,7 @@ public final class Errands {
   }
 
   private String plansOf(String job) {
-    return stateUrl + "/plans/" + job + "/";
+    return stateUrl + PLANS + job + "/";
   }
 
   private Errand.Loaded load(Errand.Load load) {

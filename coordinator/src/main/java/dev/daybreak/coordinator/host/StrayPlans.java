@@ -1,0 +1,48 @@
+package dev.daybreak.coordinator.host;
+
+import dev.daybreak.coordinator.leader.Errands;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.storage.store.StoreException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the plans that earlier leaders stored and then could not log.
+ *
+ * <p>Invariant: the store is listed before this leader's first testimony. If that succeeds, neither
+ * it nor a later leader had stored anything yet, and no earlier one can log any more.
+ */
+final class StrayPlans {
+  private static final Logger LOG = LoggerFactory.getLogger(StrayPlans.class);
+
+  private final Errands errands;
+  private volatile List<String> listed = List.of();
+
+  StrayPlans(Errands errands) {
+    this.errands = errands;
+  }
+
+  void list() {
+    orLeaveToTheNextLeader(() -> listed = errands.jobsWithPlans());
+  }
+
+  /** Takes the log that the first testimony held, and deletes in the background. */
+  void discardThoseNotIn(JobLog log) {
+    List<String> strays =
+        listed.stream()
+            .filter(job -> !(log.find(job) instanceof LoggedJob logged) || logged.cleaned())
+            .toList();
+    Thread.startVirtualThread(
+        () -> orLeaveToTheNextLeader(() -> strays.forEach(errands::discardPlans)));
+  }
+
+  private static void orLeaveToTheNextLeader(Runnable call) {
+    try {
+      call.run();
+    } catch (StoreException e) {
+      LOG.warn("Unused plans stay in the state store until the next leader: {}", e.getMessage());
+    }
+  }
+}
