@@ -2,28 +2,14 @@ package dev.daybreak.scheduler;
 
 import java.util.Optional;
 
-/** Refuses new jobs while the pool could not hold them. */
+/** Refuses new jobs while the disks could not hold them. The job log limits their number. */
 final class Admission {
-  static final int MAX_JOBS = 20_000;
-
-  /** Half of the queue, so that no one team can shut the others out. */
-  static final int MAX_JOBS_PER_TEAM = MAX_JOBS / 2;
 
   private static final double MAX_DISK_USE = 0.9;
 
   private Admission() {}
 
-  static Optional<String> refusal(State state, String team) {
-    if (state.jobs.all().size() >= MAX_JOBS) {
-      return Optional.of(
-          "The pool has %d unfinished jobs, which is its limit. Submit again when some have ended."
-              .formatted(MAX_JOBS));
-    }
-    if (state.jobs.countOf(team) >= MAX_JOBS_PER_TEAM) {
-      return Optional.of(
-          "Team %s has %d unfinished jobs, which is its limit. Submit again when some have ended."
-              .formatted(team, MAX_JOBS_PER_TEAM));
-    }
+  static Optional<String> refusal(State state) {
     double used = 0;
     double capacity = 0;
     for (Worker worker : state.pool.live) {

@@ -8,14 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waitingFor what keeps it from running, if anything does
  * @param forecastMicros when it is expected to end; null while the pool is empty
- * @param late whether the forecast is past its deadline
  * @param progress an estimate from 0 to 1
  */
 public record JobView(
     @Nullable String waitingFor,
     @Nullable Long startedMicros,
     @Nullable Long forecastMicros,
-    boolean late,
     double progress,
     int crew,
     SlotTime slotTime,

@@ -66,11 +66,6 @@ final class Jobs {
     return teams.computeIfAbsent(name, Team::new);
   }
 
-  int countOf(String team) {
-    Team found = teams.get(team);
-    return found == null ? 0 : found.jobs;
-  }
-
   Collection<Team> teams() {
     return teams.values();
   }

@@ -52,11 +52,12 @@ public final class Scheduler {
     runs = new Runs(state);
     attempts = new Attempts(state);
     accounts = new Accounts(state);
-    summaries = new Summaries(state);
+
     adoption = new Adoption(state, runs, attempts);
     liveness = new Liveness(state);
     bench = new Bench(state, attempts);
     blame = new Blame(state, bench, new DiskPressure(state, runs, bench));
+    summaries = new Summaries(state, runs, bench);
     missingInputs = new MissingInputs(state, runs, attempts, bench);
     ranking = new Ranking(state);
     placement = new Placement(state, attempts, new RangeWidth(state, ranking));
@@ -121,9 +122,9 @@ public final class Scheduler {
     return Optional.ofNullable(state.jobs.find(id)).map(views::job);
   }
 
-  /** Why a new job of this team cannot be taken now, if it cannot. */
-  public Optional<String> refusal(String team) {
-    return Admission.refusal(state, team);
+  /** Why a new job cannot be taken now, if it cannot. */
+  public Optional<String> refusal() {
+    return Admission.refusal(state);
   }
 
   /** A link that is found broken only because a new one has come says nothing of a crash. */
@@ -297,7 +298,7 @@ public final class Scheduler {
 
     copies.forgetUnanswerable();
     draining.advance();
-    summaries.forgetDroppedRounds();
+    summaries.giveUpOverdue();
     attempts.blocked().forEach(attempt -> state.jobs.touch(attempt.job()));
     if (state.now >= nextReview) {
       nextReview =

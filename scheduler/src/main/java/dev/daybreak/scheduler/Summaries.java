@@ -5,7 +5,6 @@ import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +29,19 @@ final class Summaries {
     }
   }
 
-  private final State state;
-  private final Map<Long, Round> requests = new HashMap<>();
+  /** Counted in pings, like all silence: half a minute. */
+  private static final int PINGS_TO_ANSWER = 60;
 
-  Summaries(State state) {
+  private record Request(Round round, Worker holder, long ping) {}
+
+  private final State state;
+  private final Runs runs;
+  private final Bench bench;
+  private final Map<Long, Request> requests = new LinkedHashMap<>();
+
+  Summaries(State state, Runs runs, Bench bench) {
+    this.runs = runs;
+    this.bench = bench;
     this.state = state;
   }
 
@@ -47,7 +55,7 @@ final class Summaries {
         .forEach(
             (holder, ranges) -> {
               long request = state.newId();
-              requests.put(request, round);
+              requests.put(request, new Request(round, holder, state.ping));
               round.awaited++;
               state.outbox.send(holder, new ToWorker.Summarize(request, stage.id, ranges));
             });
@@ -70,10 +78,11 @@ final class Summaries {
   }
 
   void answered(ToLeader.Summarized answer) {
-    Round round = requests.remove(answer.request());
-    if (round == null || !round.current()) {
+    Request request = requests.remove(answer.request());
+    if (request == null || !request.round.current()) {
       return;
     }
+    Round round = request.round;
     round.parts.add(answer.summary());
     if (--round.awaited > 0 && round.parts.size() < MAX_UNMERGED) {
       return;
@@ -94,7 +103,16 @@ final class Summaries {
     }
   }
 
-  void forgetDroppedRounds() {
-    requests.values().removeIf(round -> !round.current());
+  /** A worker whose disk hangs still answers pings. Runs that it cannot describe are lost. */
+  void giveUpOverdue() {
+    requests.values().removeIf(request -> !request.round.current());
+    for (Request request : requests.values()) {
+      if (state.ping - request.ping >= PINGS_TO_ANSWER) {
+        Worker holder = request.holder;
+        runs.drop(
+            holder, holder.runs.stream().filter(run -> run.stage == request.round.stage).toList());
+        bench.bench(holder, "it does not describe its runs");
+      }
+    }
   }
 }

@@ -36,7 +36,6 @@ final class Views {
         waitingFor,
         job.startedMicros,
         forecast,
-        forecast != null && job.deadlineMicros != null && forecast > job.deadlineMicros,
         adoption.holdsBack(job) ? 0 : done / Math.max(1, done + job.remainingMicros),
         job.crew.members().size(),
         job.slotTime,

@@ -176,6 +176,17 @@ class BlameTest {
     assertThat(rig.commands(Command.HandOver.class)).hasSize(1);
   }
 
+  @Test
+  void runsThatALiveWorkerNeverDescribesAreMadeElsewhere() {
+    Rig rig = withOneSplit(2);
+    rig.hungDisks.add(rig.tasks.getFirst().worker());
+    rig.finishAll();
+    rig.pass(31 * SECOND);
+    rig.finishAll();
+
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
+  }
+
   /** TEZ-3972. */
   @Test
   void oneConsumerThatCannotReachALiveHolderIsMovedWithNothingRedone() {

@@ -8,6 +8,7 @@ import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Rig.Held;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -141,7 +142,7 @@ class PlacementTest {
   }
 
   @Test
-  void aJobSaysWhatItWaitsForAndThatItWillBeLate() {
+  void aJobSaysWhatItWaitsForAndWhenItWillEnd() {
     Rig rig = new Rig(0, 1);
     rig.tell(
         new Event.JobAdded("job", "team", 10 * SECOND, false), Rig.stages("job", Rig.scan(0, 100)));
@@ -149,20 +150,19 @@ class PlacementTest {
     rig.start("w0");
 
     JobView view = rig.scheduler.job("job").orElseThrow();
-    assertThat(view.late()).isTrue();
+
     assertThat(view.forecastMicros()).isBetween(100 * SECOND, 105 * SECOND);
   }
 
   @Test
-  void aFullQueueRefusesOnlyTheTeamThatFilledIt() {
+  void fullDisksRefuseNewJobsUntilTheOthersHaveEnded() {
     Rig rig = new Rig(1, 1);
-    rig.tell(
-        IntStream.range(0, Admission.MAX_JOBS_PER_TEAM)
-            .mapToObj(i -> new Event.JobAdded("j" + i, "loud", null, false))
-            .toArray(Event[]::new));
+    rig.submit("job", Rig.scan(0, 1));
+    rig.say("w0", new ToLeader.Heartbeat(0, new ToLeader.Disk(95, 100)));
+    assertThat(rig.scheduler.refusal())
+        .hasValueSatisfying(why -> assertThat(why).contains("95% full"));
+    rig.tell(new Event.JobEnded("job"));
 
-    assertThat(rig.scheduler.refusal("loud"))
-        .hasValueSatisfying(reason -> assertThat(reason).contains("limit"));
-    assertThat(rig.scheduler.refusal("quiet")).isEmpty();
+    assertThat(rig.scheduler.refusal()).isEmpty();
   }
 }

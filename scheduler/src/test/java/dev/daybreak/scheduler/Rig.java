@@ -58,6 +58,7 @@ final class Rig {
   final Map<String, List<ToWorker>> received = new TreeMap<>();
   final Map<String, Set<RunId>> disks = new TreeMap<>();
   final Set<String> silent = new HashSet<>();
+  final Set<String> hungDisks = new HashSet<>();
   final Set<Long> started = new HashSet<>();
   Scheduler scheduler;
   long now;
@@ -231,7 +232,7 @@ final class Rig {
       case ToWorker.RunTask order -> tasks.add(new Held(worker, order));
       case ToWorker.TakeBack(long task) when !started.contains(task) -> giveBack(task, answer);
       case ToWorker.CancelTask(long task) -> giveBack(task, answer);
-      case ToWorker.Summarize order -> {
+      case ToWorker.Summarize order when !hungDisks.contains(worker) -> {
         long splits = order.ranges().stream().mapToLong(Range::size).sum();
         answer.accept(
             new ToLeader.Summarized(

@@ -71,8 +71,8 @@ final class Pool {
     return shape == null || shape.workers() == 0 ? null : shape;
   }
 
-  @Nullable String refusal(String team) {
-    return scheduler == null ? null : scheduler.refusal(team).orElse(null);
+  @Nullable String refusal() {
+    return scheduler == null ? null : scheduler.refusal().orElse(null);
   }
 
   @Nullable JobView job(String id) {
