@@ -15,6 +15,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -135,7 +136,7 @@ public final class Transport implements AutoCloseable {
 
   /** Closes a channel that has failed, and logs why unless the connection merely broke. */
   public static void closeAfter(Channel channel, Throwable cause) {
-    if (cause instanceof IOException && !(cause instanceof SSLException)) {
+    if (cause instanceof SslClosedEngineException || (cause instanceof IOException && !(cause instanceof SSLException))) {
       LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
     } else if (cause instanceof DecoderException && cause.getCause() == null) {
       LOG.warn("Refused {}: {}", channel.remoteAddress(), cause.getMessage());

@@ -53,12 +53,14 @@ final class S3Store implements ObjectStore {
   private final @Nullable S3Settings settings;
   private final Duration stallTimeout;
   private final S3Client client;
+  private final ReadWindow reads;
 
   /** Without settings, finds S3 as AWS tools do. */
   S3Store(@Nullable S3Settings settings) {
     this.settings = settings;
     stallTimeout = settings == null ? S3Settings.DEFAULT_STALL_TIMEOUT : settings.stallTimeout();
     client = connect(settings, stallTimeout, stallTimeout);
+    reads = new ReadWindow(MAX_CONNECTIONS, stallTimeout);
   }
 
   private static S3Client connect(
@@ -173,7 +175,7 @@ final class S3Store implements ObjectStore {
             .ifMatch(etag)
             .range("bytes=" + offset + "-" + (offset + length - 1))
             .build();
-    S3Calls.repeatable(url, () -> readRange(url, request, offset, into, at, length));
+    S3Calls.repeatable(url, () -> reads.run(() -> readRange(url, request, offset, into, at, length)));
   }
 
   private int readRange(

@@ -1,0 +1,83 @@
+package dev.daybreak.storage.store;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Limits how many reads one process has in flight, as TCP does packets: one more for each quick
+ * read, and half as many after a slow or failed one.
+ *
+ * <p>Without it a large pool queues so many reads at the store that each times out and is sent
+ * again, and none ever ends.
+ */
+final class ReadWindow {
+  static final int LEAST = 1;
+  static final int FIRST = 2;
+
+  private final int most;
+  private final long quickNanos;
+  private final long slowNanos;
+  private final ReentrantLock lock = new ReentrantLock(true);
+  private final java.util.concurrent.locks.Condition room = lock.newCondition();
+  private int size = FIRST;
+  private int inFlight;
+
+  /** Keeps reads well short of the time after which they are given up. */
+  ReadWindow(int most, Duration stallTimeout) {
+    this.most = most;
+    quickNanos = stallTimeout.toNanos() / 5;
+    slowNanos = stallTimeout.toNanos() * 2 / 5;
+  }
+
+  <T> T run(S3Calls.Attempt<T> read) throws IOException {
+    enter();
+    long start = System.nanoTime();
+    long tookNanos = Long.MAX_VALUE;
+    try {
+      T result = read.run();
+      tookNanos = System.nanoTime() - start;
+      return result;
+    } finally {
+      leave(tookNanos);
+    }
+  }
+
+  void enter() throws InterruptedIOException {
+    lock.lock();
+    try {
+      while (inFlight >= size) {
+        room.await();
+      }
+      inFlight++;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting to read");
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void leave(long tookNanos) {
+    lock.lock();
+    try {
+      if (tookNanos > slowNanos) {
+        size = Math.max(LEAST, size / 2);
+      } else if (tookNanos < quickNanos && 2 * inFlight > size) {
+        // A window that is not in use has shown nothing about a wider one.
+        size = Math.min(most, size + 1);
+      }
+      inFlight--;
+      room.signal();
+      room.signal();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  int size() {
+    return size;
+  }
+}
