@@ -15,6 +15,12 @@ final class SplitLayout {
   /** Several splits for each slot let the scheduler even out the stage's end. */
   private static final int SPLITS_PER_SLOT = 4;
 
+  /**
+   * A split asks every holder of its input for its part, so it should have this much work for each
+   * of them. Otherwise a large pool spends its time on requests for a few kilobytes.
+   */
+  private static final double MICROS_PER_HOLDER = 2000;
+
   private final Cutter cutter;
   private final Node root;
   private final double micros;
@@ -44,10 +50,21 @@ final class SplitLayout {
     Sizing sizing = cutter.sizing();
     double splitMicros =
         Math.clamp(
-            micros / Math.max(1, cutter.pool().slots()) / SPLITS_PER_SLOT,
+            Math.max(
+                micros / Math.max(1, cutter.pool().slots()) / SPLITS_PER_SLOT,
+                holders(cutter, root) * MICROS_PER_HOLDER),
             sizing.minSplitMicros(),
             sizing.maxSplitMicros());
     return Math.max(1, rows * splitMicros / Math.max(micros, splitMicros));
+  }
+
+  private static int holders(Cutter cutter, Node root) {
+    int runs =
+        Nodes.find(root, Node.Read.class).stream()
+            .filter(read -> !read.whole())
+            .mapToInt(read -> cutter.input(read).splits())
+            .sum();
+    return Math.min(runs, cutter.pool().workers());
   }
 
   List<Split> splits(boolean single) {
