@@ -17,6 +17,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -138,7 +139,7 @@ public final class Transport implements AutoCloseable {
   public static void closeAfter(Channel channel, Throwable cause) {
     if (cause instanceof SslClosedEngineException || (cause instanceof IOException && !(cause instanceof SSLException))) {
       LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
-    } else if (cause instanceof DecoderException && cause.getCause() == null) {
+    } else if (cause instanceof DecoderException && (cause.getCause() == null || cause.getCause() instanceof SSLException)) {
       LOG.warn("Refused {}: {}", channel.remoteAddress(), cause.getMessage());
     } else {
       LOG.warn("Closed the connection with {}", channel.remoteAddress(), cause);
@@ -183,7 +184,9 @@ public final class Transport implements AutoCloseable {
       @Override
       protected void initChannel(Channel channel) {
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          SslHandler encryption = tls.newHandler(channel.alloc());
+ encryption.setHandshakeTimeoutMillis(0); // The handshake below has a limit for both.
+ channel.pipeline().addLast(encryption);
         }
         channel.pipeline().addLast(new Handshake(credentials, server, whenTrusted));
       }

@@ -54,6 +54,10 @@ final class Connection extends ByteToMessageDecoder {
     return unsent.isEmpty() && sent.isEmpty();
   }
 
+  boolean isTrusted() {
+ return trusted;
+}
+
   boolean isClosed() {
     return closed;
   }

@@ -22,7 +22,9 @@ final class Connections {
   private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
   private static final int TICK_MILLIS = 250;
   private static final int SILENCE_TICKS = 16;
-  private static final int IDLE_TICKS = 240;
+  // A whole pool may greet one peer at once, and a handshake that is given up has to be repeated.
+  private static final int HANDSHAKE_TICKS = 48;
+  private static final int IDLE_TICKS = 2400;
 
   private final Transport transport;
   private final FileStore store;
@@ -85,9 +87,10 @@ final class Connections {
   private void tick() {
     for (Connection connection : List.copyOf(byPeer.values())) {
       connection.quietTicks++;
-      if (busy.contains(connection) && connection.quietTicks > SILENCE_TICKS) {
+ int limit = connection.isTrusted() ? SILENCE_TICKS : HANDSHAKE_TICKS;
+      if (busy.contains(connection) && connection.quietTicks > limit) {
         LOG.warn(
-            "{} has sent nothing for {} ms", connection.peer.name(), SILENCE_TICKS * TICK_MILLIS);
+            "{} has sent nothing for {} ms", connection.peer.name(), limit * TICK_MILLIS);
         connection.close();
       } else if (connection.isIdle() && connection.quietTicks > IDLE_TICKS) {
         connection.close();

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerServer extends ByteToMessageDecoder {
   // Longer than a client keeps an idle connection, so that no request meets a closing one.
-  private static final int IDLE_SECONDS = 120;
+  private static final int IDLE_SECONDS = 900;
   private static final int MOST_QUEUED_REQUESTS = 256;
   private static final int PIECES_PER_TURN = 16;
   private static final byte[] NO_LABEL = {};
