@@ -17,8 +17,8 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -137,9 +137,11 @@ public final class Transport implements AutoCloseable {
 
   /** Closes a channel that has failed, and logs why unless the connection merely broke. */
   public static void closeAfter(Channel channel, Throwable cause) {
-    if (cause instanceof SslClosedEngineException || (cause instanceof IOException && !(cause instanceof SSLException))) {
+    if (cause instanceof SslClosedEngineException
+        || (cause instanceof IOException && !(cause instanceof SSLException))) {
       LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
-    } else if (cause instanceof DecoderException && (cause.getCause() == null || cause.getCause() instanceof SSLException)) {
+    } else if (cause instanceof DecoderException
+        && (cause.getCause() == null || cause.getCause() instanceof SSLException)) {
       LOG.warn("Refused {}: {}", channel.remoteAddress(), cause.getMessage());
     } else {
       LOG.warn("Closed the connection with {}", channel.remoteAddress(), cause);
@@ -185,8 +187,8 @@ public final class Transport implements AutoCloseable {
       protected void initChannel(Channel channel) {
         if (tls != null) {
           SslHandler encryption = tls.newHandler(channel.alloc());
- encryption.setHandshakeTimeoutMillis(0); // The handshake below has a limit for both.
- channel.pipeline().addLast(encryption);
+          encryption.setHandshakeTimeoutMillis(0); // The handshake below has a limit for both.
+          channel.pipeline().addLast(encryption);
         }
         channel.pipeline().addLast(new Handshake(credentials, server, whenTrusted));
       }

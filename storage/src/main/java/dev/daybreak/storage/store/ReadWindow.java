@@ -3,7 +3,6 @@ package dev.daybreak.storage.store;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-
 import java.util.concurrent.locks.ReentrantLock;
 
 /**

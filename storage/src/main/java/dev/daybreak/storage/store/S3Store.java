@@ -175,7 +175,8 @@ final class S3Store implements ObjectStore {
             .ifMatch(etag)
             .range("bytes=" + offset + "-" + (offset + length - 1))
             .build();
-    S3Calls.repeatable(url, () -> reads.run(() -> readRange(url, request, offset, into, at, length)));
+    S3Calls.repeatable(
+        url, () -> reads.run(() -> readRange(url, request, offset, into, at, length)));
   }
 
   private int readRange(

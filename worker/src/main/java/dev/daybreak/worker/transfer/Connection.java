@@ -55,8 +55,8 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   boolean isTrusted() {
- return trusted;
-}
+    return trusted;
+  }
 
   boolean isClosed() {
     return closed;

@@ -87,10 +87,9 @@ final class Connections {
   private void tick() {
     for (Connection connection : List.copyOf(byPeer.values())) {
       connection.quietTicks++;
- int limit = connection.isTrusted() ? SILENCE_TICKS : HANDSHAKE_TICKS;
+      int limit = connection.isTrusted() ? SILENCE_TICKS : HANDSHAKE_TICKS;
       if (busy.contains(connection) && connection.quietTicks > limit) {
-        LOG.warn(
-            "{} has sent nothing for {} ms", connection.peer.name(), limit * TICK_MILLIS);
+        LOG.warn("{} has sent nothing for {} ms", connection.peer.name(), limit * TICK_MILLIS);
         connection.close();
       } else if (connection.isIdle() && connection.quietTicks > IDLE_TICKS) {
         connection.close();
