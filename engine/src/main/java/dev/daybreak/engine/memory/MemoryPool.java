@@ -3,6 +3,7 @@ package dev.daybreak.engine.memory;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class MemoryPool {
   private final long slotGuaranteeBytes;
   private final long sharedBytes;
   private final long alwaysGrantedBytes;
+  private final Semaphore guarantees;
   private final AtomicLong reservedBytes = new AtomicLong();
   private final AtomicLong cachedBytes = new AtomicLong();
   private final AtomicLong peakBytes = new AtomicLong();
@@ -39,6 +41,7 @@ public final class MemoryPool {
       throw new IllegalArgumentException("A pool needs memory and at least one slot");
     }
     this.capacityBytes = capacityBytes;
+    this.guarantees = new Semaphore(slots);
     this.slotGuaranteeBytes = capacityBytes / 4 / slots;
     this.sharedBytes = capacityBytes - slotGuaranteeBytes * slots;
     this.alwaysGrantedBytes = Math.min(ALWAYS_GRANTED_BYTES, slotGuaranteeBytes);
@@ -49,9 +52,11 @@ public final class MemoryPool {
     return openTask(spillFolder, Slot.OWN);
   }
 
-  /** The same, for a task that runs in one of a worker's slots. */
+  /**
+   * The same, in one of a worker's slots. A task that borrows a slot may find no guarantee left.
+   */
   public TaskContext openTask(Path spillFolder, Slot slot) {
-    return new TaskContext(this, spillFolder, slot);
+    return new TaskContext(this, spillFolder, slot, guarantees.tryAcquire());
   }
 
   /** A reservation that belongs to no task, and so has no guarantee. */
@@ -107,7 +112,9 @@ public final class MemoryPool {
     }
     long growth = wanted - held;
     if (wanted <= alwaysGrantedBytes
-        || (task != null && task.reservedBytes() + growth <= slotGuaranteeBytes)) {
+        || (task != null
+            && task.isGuaranteed()
+            && task.reservedBytes() + growth <= slotGuaranteeBytes)) {
       change(growth);
       return true;
     }
@@ -124,6 +131,10 @@ public final class MemoryPool {
         return true;
       }
     }
+  }
+
+  void returnGuarantee() {
+    guarantees.release();
   }
 
   void change(long growth) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ public final class TaskContext implements AutoCloseable {
   private final MemoryPool pool;
   private final Path spillFolder;
   private final Slot slot;
+  private final AtomicBoolean guaranteed;
   private final Set<Reservation> reservations = ConcurrentHashMap.newKeySet();
   private final Set<Closeable> openFiles = ConcurrentHashMap.newKeySet();
   private final AtomicLong reservedBytes = new AtomicLong();
@@ -37,7 +39,8 @@ public final class TaskContext implements AutoCloseable {
 
   private record Spare(AtomicReference<@Nullable Object> value, CacheEntry entry) {}
 
-  TaskContext(MemoryPool pool, Path spillFolder, Slot slot) {
+  TaskContext(MemoryPool pool, Path spillFolder, Slot slot, boolean guaranteed) {
+    this.guaranteed = new AtomicBoolean(guaranteed);
     this.slot = slot;
     this.pool = pool;
     this.spillFolder = spillFolder;
@@ -136,6 +139,9 @@ public final class TaskContext implements AutoCloseable {
     spares.values().forEach(spare -> spare.entry().close());
     spares.clear();
     List.copyOf(reservations).forEach(Reservation::close);
+    if (guaranteed.getAndSet(false)) {
+      pool.returnGuarantee();
+    }
     try {
       for (Closeable file : List.copyOf(openFiles)) {
         file.close();
@@ -143,6 +149,10 @@ public final class TaskContext implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  boolean isGuaranteed() {
+    return guaranteed.get();
   }
 
   void resized(Reservation reservation, long fromBytes, long toBytes) {

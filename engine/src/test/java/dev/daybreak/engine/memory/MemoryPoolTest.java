@@ -40,6 +40,18 @@ class MemoryPoolTest {
   }
 
   @Test
+  void tasksThatBorrowSlotsDoNotTakeThePoolPastItsSize() {
+    List<TaskContext> tasks = new ArrayList<>();
+    for (int started = 0; started < 12; started++) {
+      tasks.add(pool.openTask(Path.of("unused")));
+      takeAll(tasks.getLast().newReservation());
+    }
+    assertTrue(pool.peakBytes() <= pool.capacityBytes());
+    tasks.get(3).close();
+    assertTrue(takeAll(holder()) >= 25);
+  }
+
+  @Test
   void theFirstComerIsAskedToGiveMemoryBack() {
     Reservation first = holder();
     assertEquals(200, takeAll(first));

@@ -227,12 +227,12 @@ final class Tasks {
     Waiting best = null;
     for (Waiting task : waiting.values()) {
       if ((best == null || precedes(task.order, best.order))
-          && (!borrows || isBrief(task))
           && task.needs.stream().allMatch(Need::isLocal)) {
         best = task;
       }
     }
-    if (best == null || (best.order.alone() && !running.isEmpty())) {
+    // Nothing borrows past the first in line, or borrowers could keep it from a slot for ever.
+    if (best == null || (borrows && !isBrief(best)) || (best.order.alone() && !running.isEmpty())) {
       return false;
     }
     start(best);

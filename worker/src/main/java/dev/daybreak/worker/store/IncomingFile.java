@@ -4,11 +4,15 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.daybreak.protocol.Range;
+import dev.daybreak.task.run.RunFile;
+import dev.daybreak.task.run.RunIndex;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A file that is arriving from a peer. It ends with {@link #keep} or {@link #discard}. */
@@ -41,10 +45,21 @@ public final class IncomingFile {
   }
 
   public StoredFile keep(Map<Range, StoredFile.Placed> runs) throws IOException {
+    Map<Range, Supplier<StoredFile.@Nullable Placed>> kept = new HashMap<>();
+    runs.forEach((range, placed) -> kept.put(range, () -> placed));
+    return add(new StoredFile(store, path, pages, kept, diskBytes, 0));
+  }
+
+  /** Ends the copy of a whole run, as a file that a restart will find like any other. */
+  public StoredFile keepAsRun(Range range, RunIndex index, byte[] label) throws IOException {
+    append(ByteBuffer.wrap(RunFile.tail(index, label)));
+    return add(StoredFile.of(store, range, new RunFile(path, index)));
+  }
+
+  private StoredFile add(StoredFile stored) throws IOException {
     if (channel != null) {
       channel.close();
     }
-    StoredFile stored = new StoredFile(store, path, pages, runs, diskBytes, 0);
     store.add(file, stored);
     return stored;
   }

@@ -48,8 +48,10 @@ public final class RunDraft implements BlockSink, AutoCloseable {
     // On the heap, the summaries of thousands of young runs would be outside every budget.
     byte[] encoded = label.encode();
     if (writer == null && pages.reserve(encoded.length)) {
-      var placed = Map.of(range, new StoredFile.Placed(segment.build(), 0));
-      run = new StoredFile(store, path, pages, placed, pages.size(), encoded.length);
+      var placed = new StoredFile.Placed(segment.build(), 0);
+      run =
+          new StoredFile(
+              store, path, pages, Map.of(range, () -> placed), pages.size(), encoded.length);
       pages.append(ByteBuffer.wrap(encoded));
     } else {
       run = StoredFile.of(store, range, writeSegment().seal(encoded));

@@ -8,11 +8,14 @@ import dev.daybreak.task.run.RunReader;
 import dev.daybreak.task.run.RunWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,7 @@ public final class StoredFile {
   private final FileStore store;
   private final Path path;
   private final @Nullable Pages pages;
-  private final Map<Range, Placed> runs;
+  private final Map<Range, Supplier<@Nullable Placed>> runs;
   private final long diskBytes;
   // Of a run in memory, whose label follows its blocks. Otherwise zero.
   private final int labelBytes;
@@ -36,7 +39,7 @@ public final class StoredFile {
       FileStore store,
       Path path,
       @Nullable Pages pages,
-      Map<Range, Placed> runs,
+      Map<Range, Supplier<@Nullable Placed>> runs,
       long diskBytes,
       int labelBytes) {
     this.store = store;
@@ -48,8 +51,9 @@ public final class StoredFile {
   }
 
   static StoredFile of(FileStore store, Range range, RunFile run) {
-    Map<Range, Placed> runs = Map.of(range, new Placed(run.index(), 0));
-    return new StoredFile(store, run.path(), null, runs, run.index().bytes(), 0);
+    var index = new SoftIndex(run.path(), new SoftReference<>(run.index()));
+    return new StoredFile(
+        store, run.path(), null, Map.of(range, index::get), run.index().bytes(), 0);
   }
 
   /** Returns false if its last user has already released it. */
@@ -64,7 +68,8 @@ public final class StoredFile {
   }
 
   public @Nullable Placed run(Range range) {
-    return runs.get(range);
+    Supplier<@Nullable Placed> placed = runs.get(range);
+    return placed == null ? null : placed.get();
   }
 
   /** Null if it is in memory. */
@@ -91,12 +96,10 @@ public final class StoredFile {
     if (labelBytes == 0 || pages == null) {
       return this;
     }
-    Map.Entry<Range, Placed> run = runs.entrySet().iterator().next();
+    Range range = runs.keySet().iterator().next();
+    RunIndex index = Objects.requireNonNull(run(range)).index;
     ByteBuffer[] blocks = pages.views(diskBytes);
-    return of(
-        store,
-        run.getKey(),
-        RunWriter.write(path, run.getValue().index, blocks, encodedLabel().array()));
+    return of(store, range, RunWriter.write(path, index, blocks, encodedLabel().array()));
   }
 
   public Reader reader() {

@@ -1,7 +1,6 @@
 package dev.daybreak.worker.transfer;
 
 import dev.daybreak.protocol.Range;
-import dev.daybreak.task.run.RunFile;
 import dev.daybreak.task.run.RunIndex;
 import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.store.FileStore;
@@ -80,11 +79,11 @@ final class Incoming {
         throw failure;
       }
       List<Range> missing = wanted.stream().filter(range -> !placed.containsKey(range)).toList();
-      if (label.length > 0 && corrupt.isEmpty()) {
-        target.append(ByteBuffer.wrap(RunFile.tail(runs.getFirst().index, label)));
-      }
       placed.keySet().removeAll(corrupt);
-      StoredFile stored = target.keep(placed);
+      StoredFile stored =
+          label.length > 0 && corrupt.isEmpty()
+              ? target.keepAsRun(runs.getFirst().range, runs.getFirst().index, label)
+              : target.keep(placed);
       return new Event.Fetched(file, stored.diskBytes(), missing, List.copyOf(corrupt));
     } catch (IOException e) {
       discard();

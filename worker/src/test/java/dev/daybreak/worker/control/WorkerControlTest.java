@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Split;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -83,6 +84,16 @@ class WorkerControlTest {
     assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(1L, 2L);
     step(new Event.TaskSealed(1, 1, 1, 0));
     assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(3L);
+  }
+
+  @Test
+  void aBriefTaskDoesNotBorrowASlotPastALongOne() {
+    var hour = new Split(List.of(), List.of(), 1, 3_600_000_000L, null);
+    var longTask = new ToWorker.RunTask(2, run(1, 2), List.of(hour), 0, false);
+    order(produce(1, 0, 1), longTask, produce(3, run(2, 3), 1, false));
+    step(new Event.SlotLent(1, true));
+    step(new Event.TaskSealed(1, 1, 1, 0));
+    assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(1L, 2L);
   }
 
   /** MAPREDUCE-6302 and FLINK-31386: consumers that wait leave the only slot to the repair. */
