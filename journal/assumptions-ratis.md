@@ -2,7 +2,7 @@
 
 Each assumption was read against `apache/ratis` at commit `37932bf60` (3.3.0-SNAPSHOT, July 2026). The
 build uses the 3.3.0 release, whose tag that copy lacked. So each mismatch was also shown on the real
-jars, by a test that failed before its fix.
+jars, before its fix.
 
 ## Mismatches
 
@@ -11,6 +11,7 @@ jars, by a test that failed before its fix.
 | Ratis shuts itself down when its disk fails | After an `IOException`, `SegmentedRaftLogWorker.run` stays up and fails every later task. It only calls `notifyLogFailed` | One failed write made a member useless until its process restarted, while it still voted and looked healthy. Two stopped the cluster | The member closes Ratis and joins again. `membersWhoseLogsFailedOnceComeBack` |
 | Ratis starts from the newest snapshot | `SimpleStateMachineStorage.findLatestSnapshot` takes the newest that has an `.md5` file, and `loadLatestSnapshot` gives null after any read error | The folder was synced before that file was written. Without it, a disk passed our check, and Ratis started from a snapshot that the purged log no longer followed | The check asks Ratis which snapshot it would load, and the sync comes last. The end of `theLogIsCompactedAndALaggingMemberGetsASnapshot` |
 | A batch stays under the limit of an entry | `RaftLogBase.appendImpl` refuses an entry over the appender's buffer, 4 MiB | The estimate left out the names of columns and parameters, and upstream ids, so 16 large submissions made one batch. The leader resigns when a batch is refused | Every text counts, and a batch closes at 512 Ki characters. `OutboxTest` |
+| Ratis notices damage to its files | `RaftStorageImpl.readRaftConfiguration` has no checksum, and what it reads overrides the group that it is given | One flipped bit stopped a member at every start. The fault check found this | The file is deleted before each start. `aDamagedListOfMembersIsIgnored` |
 
 Restarting Ratis after a failed write raised a question of its own. A member with a full or broken
 disk would have found it damaged at each try, and begun a new generation each time. It now first

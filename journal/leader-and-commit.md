@@ -74,7 +74,9 @@ JIT compiler, with a quarter; the loop itself took 1.4 of 33 CPU-seconds. Nothin
   back. That was not the cause: such bursts happen with the default too. They do not last, and the
   leader used under 15% of a core with a follower paused or dead.
 - One sweep at a job's end seemed enough. A request to open an upload stalled for 7 s, was repeated,
-  and took effect 2 s after the job had been swept. Such jobs are now swept twice.
+  and took effect 2 s after the job had been swept. Such jobs are now swept twice. A change of leader
+  between the two sweeps then seemed too rare to matter, but the same stall causes both. So every
+  inherited job is swept again, and the next job for its key no longer waits for that.
 - A cancelled job's upload was aborted at once. In 1 of 28 cancellations on MinIO a part landed 20 to
   60 ms after the abort, and stayed listed for good. The abort now waits 2 s if parts may be on the way.
 - Snapshots were first written on Ratis's applying thread, which would stop all commits for as long as

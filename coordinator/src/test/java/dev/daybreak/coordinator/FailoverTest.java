@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -347,5 +348,20 @@ class FailoverTest {
     TestCluster.await(() -> !Files.exists(stray));
     assertThat(cluster.state().resolve("plans/" + id)).isNotEmptyDirectory();
     assertAllSucceed(List.of(id));
+  }
+
+  @Test
+  void aDamagedListOfMembersIsIgnored() throws IOException {
+    List<String> ids = submit("job", 2);
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      for (ObjectInfo found : filesOf(node, "raft-meta.conf")) {
+        Path file = Path.of(found.url());
+        Files.writeString(
+            file, Files.readString(file, ISO_8859_1).replace("\2c", "\2b"), ISO_8859_1);
+      }
+    }
+    cluster.startAll();
+    assertAllSucceed(ids);
   }
 }

@@ -55,17 +55,12 @@ final class Commit {
     this.context = context;
   }
 
-  /**
-   * Makes the next move, if it is the leader's.
-   *
-   * @param upload a state that the witness holds
-   * @param keyIsClean whether no ended job has yet to abort its uploads to the same key
-   */
-  void advance(Upload upload, boolean keyIsClean) {
+  /** Makes the next move, if it is the leader's, from a state that the witness holds. */
+  void advance(Upload upload) {
     if (upload.equals(handled)) {
       return;
     }
-    if (upload.id() == null && keyIsClean) {
+    if (upload.id() == null) {
       handled = upload;
       context.runAfterFailures(new Errand.Open(job, url), upload.attempt());
     } else if (upload.publishable()) {

@@ -52,14 +52,20 @@ public sealed interface Errand {
    * Aborts an ended job's open uploads, and removes its plans from the state store.
    *
    * @param mayHaveStrays whether it may have opened an upload whose id was never logged
+   * @param spared the upload of a later job to the same key
    */
   record Clean(
       String job,
       String url,
       @Nullable String uploadId,
       boolean mayHaveStrays,
+      @Nullable String spared,
       boolean hasStoredPlans)
-      implements Errand {}
+      implements Errand {
+    Clean sparing(@Nullable String other) {
+      return new Clean(job, url, uploadId, mayHaveStrays, other, hasStoredPlans);
+    }
+  }
 
   /** What came of an errand. */
   sealed interface Result {}

@@ -206,7 +206,7 @@ public final class Errands {
       // S3 does not tell whose an open upload is. But workers hear only of ids that are witnessed,
       // so one with parts is another writer's.
       store.listUploads(clean.url()).stream()
-          .filter(id -> !store.hasParts(clean.url(), id))
+          .filter(id -> !id.equals(clean.spared()) && !store.hasParts(clean.url(), id))
           .forEach(id -> store.abortUpload(clean.url(), id));
     }
     return new Errand.Cleaned();

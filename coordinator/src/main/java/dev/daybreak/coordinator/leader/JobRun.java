@@ -37,8 +37,6 @@ final class JobRun implements Commit.Context {
     /** The pool, or null if it cannot be planned for yet; the job is driven again when it can. */
     @Nullable PoolShape poolFor(JobRun run);
 
-    boolean keyIsClean(String url);
-
     void propose(Change change);
 
     void run(Errand errand, long pauseMicros);
@@ -69,8 +67,8 @@ final class JobRun implements Commit.Context {
   /** A part that lands after its upload's abort can stay in the store, so workers stop first. */
   private static final long PARTS_LAND_MICROS = 2_000_000;
 
-  /** A request that stalled and was given up may yet open an upload. */
-  private static final long SWEEP_AGAIN_MICROS = 30_000_000;
+  /** How long a request that was given up, or whose leader fell, may yet open an upload. */
+  private static final long LATE_OPEN_MICROS = 30_000_000;
 
   private final String id;
   private final Context leader;
@@ -92,7 +90,10 @@ final class JobRun implements Commit.Context {
   /** Calls to open an upload whose id is not in the log. Earlier leaders count for one. */
   private int unloggedOpens;
 
-  private boolean sweepTwice;
+  /** A sweep that begins before this time must be repeated. */
+  private long lastSweepMicros;
+
+  private long sweptMicros;
   private int failures;
   private @Nullable String trouble;
   private @Nullable Instant deadline;
@@ -110,6 +111,7 @@ final class JobRun implements Commit.Context {
     this.deadline = job.submission().deadline();
     this.uploadVersion = job.version();
     this.unloggedOpens = inherited ? 1 : 0;
+    this.lastSweepMicros = leader.now().micros() + (inherited ? LATE_OPEN_MICROS : 0);
   }
 
   LoggedJob logged() {
@@ -150,7 +152,7 @@ final class JobRun implements Commit.Context {
       stage(job, staging, witnessed);
     }
     if (witnessed) {
-      commit.advance(job.upload(), leader.keyIsClean(job.output()));
+      commit.advance(job.upload());
     } else if (job.upload().id() == null
         || job.upload().publishable()
         || (staging != null && staging.hasLayout())) {
@@ -194,7 +196,12 @@ final class JobRun implements Commit.Context {
           !published && !job.steps().isEmpty() && (staging == null || staging.hasLayout());
       var clean =
           new Errand.Clean(
-              id, job.output(), published ? null : job.upload().id(), unloggedOpens > 0, stored);
+              id,
+              job.output(),
+              published ? null : job.upload().id(),
+              unloggedOpens > 0,
+              null,
+              stored);
       runAfter(mayBeUploading ? PARTS_LAND_MICROS : 0, clean);
     }
   }
@@ -219,8 +226,9 @@ final class JobRun implements Commit.Context {
     errandsOut--;
     if (errand instanceof Errand.Open) {
       unloggedOpens++;
-      sweepTwice |=
-          result instanceof Errand.Failed failed && failed.code() == ErrorCode.STORE_UNAVAILABLE;
+      if (result instanceof Errand.Failed failed && failed.code() == ErrorCode.STORE_UNAVAILABLE) {
+        lastSweepMicros = leader.now().micros() + LATE_OPEN_MICROS;
+      }
     }
     LoggedJob job = logged();
     if (job.ending() != null && !(errand instanceof Errand.Clean)) {
@@ -246,10 +254,8 @@ final class JobRun implements Commit.Context {
         trouble = unpublished.cause().message();
         commit.unpublished(job.upload(), unpublished);
       }
-      case Errand.Cleaned() when sweepTwice -> {
-        sweepTwice = false;
-        runAfter(SWEEP_AGAIN_MICROS, errand);
-      }
+      case Errand.Cleaned() when sweptMicros < lastSweepMicros ->
+          runAfter(Math.max(0, lastSweepMicros - leader.now().micros()), errand);
       case Errand.Cleaned() -> log(new Change.Cleaned(id));
       case Errand.Failed failed -> errandFailed(job, errand, failed);
     }
@@ -327,6 +333,9 @@ final class JobRun implements Commit.Context {
 
   private void runAfter(long pauseMicros, Errand errand) {
     errandsOut++;
+    if (errand instanceof Errand.Clean) {
+      sweptMicros = leader.now().micros() + pauseMicros;
+    }
     leader.run(errand, pauseMicros);
   }
 

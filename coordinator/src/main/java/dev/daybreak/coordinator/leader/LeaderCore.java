@@ -22,7 +22,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -57,9 +56,6 @@ public final class LeaderCore {
 
   /** The jobs that are not cleaned yet. */
   private final Map<String, JobRun> runs = new LinkedHashMap<>();
-
-  /** By output, how many ended jobs are not cleaned yet. */
-  private final Map<String, Integer> unclean = new HashMap<>();
 
   private final Set<JobRun> finished = new HashSet<>();
   private final SequencedSet<JobRun> toDrive = new LinkedHashSet<>();
@@ -218,7 +214,6 @@ public final class LeaderCore {
     if (job.ending() == null) {
       admission.add(run);
     } else {
-      unclean.merge(job.output(), 1, Integer::sum);
       finished.add(run);
       toDrive.add(run);
     }
@@ -228,9 +223,7 @@ public final class LeaderCore {
   private void jobChanged(JobRun run, Change.OfJob change, boolean accepted) {
     run.applied(change, accepted);
     toDrive.add(run);
-    String output = run.logged().output();
     if (accepted && change instanceof Change.Ended) {
-      unclean.merge(output, 1, Integer::sum);
       pool.tell(new Event.JobEnded(run.id()));
       awaitingPool.remove(run);
     } else if (accepted && change instanceof Change.Cleaned) {
@@ -238,11 +231,6 @@ public final class LeaderCore {
       finished.remove(run);
       toDrive.remove(run);
       awaitingWitness.remove(run);
-      unclean.compute(output, (_, n) -> n == null || n == 1 ? null : n - 1);
-      String owner = log.ownerOf(output);
-      if (owner != null) {
-        toDrive.add(requireNonNull(runs.get(owner)));
-      }
     }
   }
 
@@ -294,7 +282,7 @@ public final class LeaderCore {
 
   private void keepTime() {
     while (!retries.isEmpty() && retries.element().atMicros() <= now.micros()) {
-      effects.add(new Effect.Run(retries.remove().errand()));
+      dispatch(retries.remove().errand());
     }
     if (now.micros() >= tallyAtMicros && pool.isOpen()) {
       Tally tally = pool.tally();
@@ -307,6 +295,15 @@ public final class LeaderCore {
       forgetAtMicros = now.micros() + FORGET_EVERY_MICROS;
       Optional.ofNullable(History.due(log, now.wall())).ifPresent(host::propose);
     }
+  }
+
+  private void dispatch(Errand errand) {
+    // A sweep that hits a later job's upload before its id is logged only makes it open another.
+    Errand current =
+        errand instanceof Errand.Clean clean && log.ownerOf(clean.url()) instanceof String later
+            ? clean.sparing(log.get(later).upload().id())
+            : errand;
+    effects.add(new Effect.Run(current));
   }
 
   private void note(JobRun run, String text) {
@@ -345,11 +342,6 @@ public final class LeaderCore {
     }
 
     @Override
-    public boolean keyIsClean(String url) {
-      return !unclean.containsKey(url);
-    }
-
-    @Override
     public void propose(Change change) {
       outbox.add(new Outbox.Proposal(List.of(change), null));
     }
@@ -357,7 +349,7 @@ public final class LeaderCore {
     @Override
     public void run(Errand errand, long pauseMicros) {
       if (pauseMicros == 0) {
-        effects.add(new Effect.Run(errand));
+        dispatch(errand);
       } else {
         retries.add(new Retry(now.micros() + pauseMicros, retriesMade++, errand));
       }

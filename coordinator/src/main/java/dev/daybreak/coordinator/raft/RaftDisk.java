@@ -121,8 +121,12 @@ public final class RaftDisk {
     }
   }
 
-  /** Deletes the files of all other generations. */
+  /** Deletes the files of all other generations, and Ratis's own list of this one's members. */
   void keepOnly(Generation generation) throws IOException {
+    for (Path group : children(folderOf(generation))) {
+      // It has no checksum, and would override the witness's list, which never changes.
+      Files.deleteIfExists(group.resolve("current/raft-meta.conf"));
+    }
     for (Path folder : children(root)) {
       if (!folder.equals(folderOf(generation))) {
         FileUtils.deleteFully(folder);

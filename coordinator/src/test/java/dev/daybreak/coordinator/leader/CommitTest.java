@@ -216,8 +216,9 @@ class CommitTest {
     assertOutcome(world, JobState.CANCELLED, null);
   }
 
-  @Test
-  void anUploadThatAStalledRequestOpensAfterTheEndIsAborted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUploadThatAStalledRequestOpensAfterTheEndIsAborted(boolean leaderChanges) {
     List<Supplier<Object>> stalled = new ArrayList<>();
     var sweeps = new AtomicInteger();
     ObjectStore stalling =
@@ -233,6 +234,10 @@ class CommitTest {
             });
     World world = start(stalling, false);
     world.runUntil(() -> sweeps.get() == 1);
+    if (leaderChanges) {
+      world.crash(false);
+      world.runUntil(() -> sweeps.get() == 2);
+    }
     var _ = stalled.getFirst().get();
     world.settle();
     assertOutcome(world, JobState.SUCCEEDED, JOB);
@@ -359,5 +364,20 @@ class CommitTest {
           crash(world, crash, () -> {});
           assertThat(store.listUploads(output.toString())).containsExactly(theirs);
         });
+  }
+
+  @Test
+  void theNextJobForAKeyNeitherWaitsForALateSweepNorSuffersFromIt() {
+    World world = start(store, false);
+    world.crash(false);
+    world.askToCancel(JOB);
+    world.workerIsUp(false);
+    world.runUntil(() -> world.reported.containsKey(JOB));
+    world.submit("next", World.job(output), null);
+    world.runUntil(() -> world.logged("next").upload().id() != null);
+    assertThat(world.logged(JOB).cleaned()).isFalse();
+    world.runUntil(() -> world.logged(JOB).cleaned());
+    assertThat(store.listUploads(output.toString()))
+        .containsExactly(world.logged("next").upload().id());
   }
 }
