@@ -129,7 +129,7 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  /** Returns true if a call has ended. */
+  /** Returns true if a call has ended. One whose handler throws is still in line, and fails. */
   private boolean readSome(ByteBuf in) {
     if (incoming == null) {
       Reply reply = Frames.decode(in, Reply.class);
@@ -137,7 +137,8 @@ final class Connection extends ByteToMessageDecoder {
         return false;
       }
       if (!(reply instanceof Reply.Blocks header)) {
-        sent.remove().onReply().accept(reply);
+        sent.element().onReply().accept(reply);
+        sent.remove();
         return true;
       }
       incoming = new Incoming(store, sent.element().file(), header);
@@ -148,7 +149,8 @@ final class Connection extends ByteToMessageDecoder {
       return false;
     }
     incoming = null;
-    sent.remove().onBlocks().accept(blocks);
+    sent.element().onBlocks().accept(blocks);
+    sent.remove();
     return true;
   }
 

@@ -18,10 +18,15 @@ import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scenes with one worker of one slot and 100 bytes of disk. */
 class WorkerControlTest {
@@ -116,6 +121,33 @@ class WorkerControlTest {
     assertThat(fetches).flatMap(Command.Fetch::ranges).containsExactly(r(0, 2), r(2, 3), r(3, 4));
     fetches.forEach(this::arrive);
     assertThat(cover()).containsExactly(r(0, 2), r(2, 3), r(3, 4));
+  }
+
+  /** SPARK-23207: the order in which blocks arrive, and from whom, does not reach the task. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aTaskReadsInOrderOfSplitHoweverFetchesEndAndWhoeverDiesHalfWay(int seed) {
+    Random random = new Random(seed);
+    List<Range> runs = IntStream.range(0, 8).mapToObj(split -> r(split, split + 1)).toList();
+    Peer[] peers = runs.stream().map(run -> new Peer("p" + run, "p", 1)).toArray(Peer[]::new);
+    order(holders(peers), consume(100, 0, 4, 8));
+    List<Command.ListRuns> asked = all(Command.ListRuns.class);
+    for (int i = 0; i < peers.length; i++) {
+      step(new Event.Listed(requestTo(peers[i], asked), List.of(runs.get(i))));
+    }
+    List<Command.Fetch> fetches = new ArrayList<>(all(Command.Fetch.class));
+    Collections.shuffle(fetches, random);
+    Command.Fetch cutShort = fetches.get(random.nextInt(fetches.size()));
+    for (Command.Fetch fetch : fetches) {
+      if (fetch.equals(cutShort)) {
+        step(new Event.FetchFailed(fetch.file()));
+      } else {
+        arrive(fetch);
+      }
+    }
+    assertThat(all(Command.Start.class)).isEmpty();
+    make(1, new RunId(PRODUCER, cutShort.ranges().getFirst()), 1);
+    assertThat(cover()).isEqualTo(runs);
   }
 
   @Test
