@@ -2,6 +2,7 @@ package dev.daybreak.wire;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -23,9 +25,11 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -92,12 +96,26 @@ final class Certificates {
     return new GeneralNames(
         Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1"))
             .distinct()
-            .map(
-                host ->
-                    new GeneralName(
-                        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
-                        host))
+            .map(Certificates::name)
             .toArray(GeneralName[]::new));
+  }
+
+  private static GeneralName name(String host) {
+    return IPAddress.isValid(host)
+        ? new GeneralName(GeneralName.iPAddress, host)
+        : new GeneralName(GeneralName.dNSName, host.toLowerCase(Locale.ROOT));
+  }
+
+  /** Whether a certificate that {@link #write} made is good for the host. */
+  static boolean covers(Path certificate, String host) throws IOException {
+    try (PEMParser pem = new PEMParser(Files.newBufferedReader(certificate))) {
+      if (!(pem.readObject() instanceof X509CertificateHolder holder)) {
+        throw new IOException("it holds no certificate");
+      }
+      GeneralNames names =
+          GeneralNames.fromExtensions(holder.getExtensions(), Extension.subjectAlternativeName);
+      return names != null && List.of(names.getNames()).contains(name(host));
+    }
   }
 
   private static void writePem(Path file, String kind, byte[] der) throws IOException {

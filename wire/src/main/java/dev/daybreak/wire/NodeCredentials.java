@@ -7,6 +7,7 @@ import dev.daybreak.plan.JobException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -53,6 +54,10 @@ public final class NodeCredentials {
       if (!hosts.isEmpty()) {
         Certificates.write(TlsFiles.in(folder), hosts);
       }
+    } catch (FileAlreadyExistsException e) {
+      throw invalid(
+          "%s exists, and credentials are never replaced. Choose a new folder for a new pool."
+              .formatted(e.getFile()));
     } catch (IOException e) {
       throw invalid("Cannot write credentials: %s. Choose a new, writable folder.".formatted(e));
     }
@@ -66,7 +71,9 @@ public final class NodeCredentials {
     try {
       secret = HexFormat.of().parseHex(Files.readString(file).strip());
     } catch (IOException e) {
-      throw invalid("Cannot read %s. Copy the cluster's credentials folder here.".formatted(file));
+      throw invalid(
+          "Cannot read %s. Copy the cluster's credentials folder here, readable by this user. For a new pool, 'daybreak credentials' makes it."
+              .formatted(file));
     } catch (IllegalArgumentException notHex) {
       secret = new byte[0]; // That exception's message would quote the secret.
     }
@@ -90,6 +97,21 @@ public final class NodeCredentials {
   /** A secret for another purpose, in hexadecimal: the same on every node of this cluster. */
   public String derive(String purpose) {
     return HexFormat.of().formatHex(sign("derive:".getBytes(UTF_8), purpose.getBytes(UTF_8)));
+  }
+
+  /** Refuses a coordinator's host at which clients and other coordinators would not trust it. */
+  public void requireCertificateFor(String host) {
+    try {
+      if (tls != null && !Certificates.covers(tls.certificate(), host)) {
+        throw invalid(
+            "The pool's certificate does not name %s, so no coordinator can run there. Use a host that it names, or make new credentials for every node."
+                .formatted(host));
+      }
+    } catch (IOException e) {
+      throw invalid(
+          "Cannot read the pool's certificate: %s. Copy its credentials folder again."
+              .formatted(e.getMessage()));
+    }
   }
 
   /** Refuses an address to listen on or connect to that is off loopback, unless there is TLS. */

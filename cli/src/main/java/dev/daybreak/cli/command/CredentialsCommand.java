@@ -8,6 +8,7 @@ import dev.daybreak.cli.node.PoolConfig;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -19,13 +20,19 @@ public final class CredentialsCommand implements Callable<Integer> {
   @Option(names = "--config", required = true, description = "The pool's configuration file.")
   Path config;
 
+  @Option(
+      names = "--spare-host",
+      paramLabel = "HOST",
+      description = "Another host where a coordinator may run later. Repeat for each.")
+  List<String> spareHosts = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     PoolConfig pool = PoolConfig.read(config);
     Path folder = Path.of(pool.credentials());
-    NodeCredentials credentials =
-        NodeCredentials.create(
-            folder, pool.coordinators().stream().map(member -> member.host()).toList());
+    List<String> hosts = new ArrayList<>(spareHosts);
+    pool.coordinators().forEach(member -> hosts.add(member.host()));
+    NodeCredentials credentials = NodeCredentials.create(folder, hosts);
     Path authority = folder.relativize(Objects.requireNonNull(credentials.tls()).authority());
     Path clusterFile = folder.resolve(ClusterFile.NAME);
     UserFiles.writePrivateJson(clusterFile, pool.clusterFile(authority.toString(), List.of()));

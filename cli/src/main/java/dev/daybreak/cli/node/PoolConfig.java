@@ -114,6 +114,9 @@ public record PoolConfig(
 
   public CoordinatorConfig coordinator(String name, Path dir) {
     NodeCredentials secrets = loadCredentials();
+    // Before it starts: the others would follow it into a membership with a voter they cannot
+    // reach.
+    coordinators.forEach(member -> secrets.requireCertificateFor(member.host()));
     return new CoordinatorConfig(
         name,
         dir,
