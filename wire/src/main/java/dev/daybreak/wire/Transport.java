@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,6 +144,11 @@ public final class Transport implements AutoCloseable {
     } else if (cause instanceof DecoderException
         && (cause.getCause() == null || cause.getCause() instanceof SSLException)) {
       LOG.warn("Refused {}: {}", channel.remoteAddress(), cause.getMessage());
+    } else if (cause.getCause() instanceof SSLHandshakeException refusal) {
+      LOG.warn(
+          "No TLS with {}: {}. Give both nodes the same credentials folder.",
+          channel.remoteAddress(),
+          refusal.getMessage());
     } else {
       LOG.warn("Closed the connection with {}", channel.remoteAddress(), cause);
     }

@@ -16,6 +16,7 @@ import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -173,6 +174,11 @@ final class LeaderConnection {
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
       return context.getSocketFactory();
+    } catch (NoSuchFileException _) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The cluster's certificate, %s, is missing. Copy it along with the cluster.json."
+              .formatted(authority));
     } catch (IOException | GeneralSecurityException e) {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT,

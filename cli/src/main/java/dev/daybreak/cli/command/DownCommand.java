@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "down", description = "Stop a local cluster. `up` brings it back.")
 public final class DownCommand implements Callable<Integer> {
-  @Option(names = "--dir", required = true)
+  @Option(names = "--dir", required = true, description = "The folder that `up` was given.")
   Path dir;
 
   @Override

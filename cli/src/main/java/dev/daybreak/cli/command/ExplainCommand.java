@@ -44,8 +44,7 @@ public final class ExplainCommand implements Runnable {
   private static void print(JobProfile profile) {
     Terminal.print(profile.plan().stripTrailing());
     for (StageProfile stage : profile.stages()) {
-      Terminal.print(
-          "\nStage %d:\n%s".formatted(stage.id(), stage.plan().indent(2).stripTrailing()));
+      Terminal.print("\n" + stage.plan().stripTrailing());
     }
     Terminal.print("");
     StatusCommand.printStages(profile.stages());

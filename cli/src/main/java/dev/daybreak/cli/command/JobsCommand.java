@@ -54,19 +54,17 @@ public final class JobsCommand implements Runnable {
   }
 
   private static void print(List<JobStatus> jobs) {
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("ID", "NAME", "TEAM", "STATE", "DONE", "SUBMITTED", "TIME"));
-    for (JobStatus job : jobs) {
-      rows.add(
-          List.of(
-              job.id(),
-              job.name() == null ? "" : job.name(),
-              job.team(),
-              job.state().toString(),
-              Words.percent(job.progress()),
-              Words.time(job.submittedAt()),
-              Words.age(job)));
-    }
-    Terminal.printTable(rows);
+    Terminal.printTable(
+        List.of("ID", "NAME", "TEAM", "STATE", "DONE", "SUBMITTED", "TIME"),
+        jobs,
+        job ->
+            List.of(
+                job.id(),
+                job.name() == null ? "" : job.name(),
+                job.team(),
+                job.state().toString(),
+                Words.percent(job.progress()),
+                Words.time(job.submittedAt()),
+                Words.age(job)));
   }
 }

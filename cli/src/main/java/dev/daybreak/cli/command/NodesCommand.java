@@ -3,7 +3,6 @@ package dev.daybreak.cli.command;
 import dev.daybreak.api.NodeStatus;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.cli.io.Words;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,23 +15,18 @@ public final class NodesCommand implements Runnable {
   @Override
   public void run() {
     List<NodeStatus> nodes = cluster.connect().nodes();
-    json.print(nodes, () -> print(nodes));
+    List<String> header = List.of("NAME", "ROLE", "STATE", "ADDRESS", "SLOTS BUSY", "STORED");
+    json.print(nodes, () -> Terminal.printTable(header, nodes, NodesCommand::cells));
   }
 
-  private static void print(List<NodeStatus> nodes) {
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NAME", "ROLE", "STATE", "ADDRESS", "SLOTS BUSY", "STORED"));
-    for (NodeStatus node : nodes) {
-      boolean worker = node.role() == NodeStatus.Role.WORKER;
-      rows.add(
-          List.of(
-              node.name(),
-              node.leader() ? "leader" : Words.lowerCase(node.role()),
-              Words.lowerCase(node.state()),
-              node.address(),
-              worker ? node.tasksRunning() + "/" + node.slots() : "",
-              worker ? Words.bytes(node.storedBytes()) : ""));
-    }
-    Terminal.printTable(rows);
+  private static List<String> cells(NodeStatus node) {
+    boolean worker = node.role() == NodeStatus.Role.WORKER;
+    return List.of(
+        node.name(),
+        node.leader() ? "leader" : Words.lowerCase(node.role()),
+        Words.lowerCase(node.state()),
+        node.address(),
+        worker ? node.tasksRunning() + "/" + node.slots() : "",
+        worker ? Words.bytes(node.storedBytes()) : "");
   }
 }

@@ -7,8 +7,8 @@ import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.cli.io.Words;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,23 +65,25 @@ public final class StatusCommand implements Runnable {
   }
 
   static void printStages(List<StageProfile> stages) {
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(
-        List.of(
-            "STAGE", "SPLITS", "REDONE", "ROWS", "BYTES", "SLOT TIME", "MEDIAN", "MAX", "WORK"));
-    for (StageProfile stage : stages) {
-      rows.add(
-          List.of(
-              Integer.toString(stage.id()),
-              stage.splitsDone() + "/" + stage.splits(),
-              Integer.toString(stage.splitsRedone()),
-              stage.rows() == null ? "" : stage.rows().toString(),
-              stage.bytes() == null ? "" : Words.bytes(stage.bytes()),
-              Words.seconds(stage.slotS()),
-              Words.seconds(stage.medianTaskS()),
-              Words.seconds(stage.maxTaskS()),
-              stage.label() + (stage.waitingFor() == null ? "" : " (" + stage.waitingFor() + ")")));
-    }
-    Terminal.printTable(rows);
+    Terminal.printTable(
+        List.of("STAGE", "SPLITS", "REDONE", "ROWS", "BYTES", "SLOT TIME", "MEDIAN", "MAX", "WORK"),
+        stages,
+        stage ->
+            List.of(
+                Integer.toString(stage.id()),
+                stage.splitsDone() + "/" + stage.splits(),
+                Integer.toString(stage.splitsRedone()),
+                storedNothing(stage) ? "" : String.valueOf(stage.rows()),
+                storedNothing(stage) ? "" : Words.bytes(Objects.requireNonNull(stage.bytes())),
+                Words.seconds(stage.slotS()),
+                Words.seconds(stage.medianTaskS()),
+                Words.seconds(stage.maxTaskS()),
+                stage.label()
+                    + (stage.waitingFor() == null ? "" : " (" + stage.waitingFor() + ")")));
+  }
+
+  /** The counts are of a stage's runs, so "0 rows" would be untrue of one that uploads. */
+  private static boolean storedNothing(StageProfile stage) {
+    return stage.bytes() == null || stage.bytes() == 0;
   }
 }

@@ -6,7 +6,6 @@ import dev.daybreak.api.client.Client;
 import dev.daybreak.cli.Exit;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.cli.io.UserFiles;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
@@ -20,21 +19,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "submit", description = "Submit a job, and print its id once it is durable.")
 public final class SubmitCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "Q.sql", description = "A file with one SELECT, or - for the input.")
-  Path sqlFile;
-
+  @Mixin JobOptions job;
   @Mixin QueryOptions query;
-
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "URL",
-      description = "The .parquet or .csv object to write.")
-  String output;
 
   @Option(names = "--team", description = "By default the token's, or \"default\".")
   @Nullable String team;
@@ -66,20 +55,20 @@ public final class SubmitCommand implements Callable<Integer> {
   public Integer call() {
     Submission submission =
         new Submission(
-            UserFiles.readText(sqlFile),
+            job.sql(),
             query.tables(),
             query.parameters(),
-            UserFiles.absolute(output),
+            job.output(),
             overwrite,
             team,
-            name == null ? String.valueOf(sqlFile.getFileName()).replaceFirst("\\.sql$", "") : name,
+            name == null ? job.fileStem() : name,
             key,
             deadline == null ? null : deadline(deadline, ZonedDateTime.now(ZoneId.systemDefault())),
             after);
     Client client = cluster.connect();
-    JobStatus job = client.submit(submission);
-    json.print(job, () -> Terminal.print(job.id()));
-    return wait ? Exit.of(WaitCommand.follow(client, job.id()).state()) : Exit.SUCCESS;
+    JobStatus status = client.submit(submission);
+    json.print(status, () -> Terminal.print(status.id()));
+    return wait ? Exit.of(WaitCommand.follow(client, status.id()).state()) : Exit.SUCCESS;
   }
 
   static Instant deadline(String text, ZonedDateTime now) {

@@ -6,7 +6,6 @@ import dev.daybreak.api.client.Client;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.plan.table.TableFormat;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,10 +53,13 @@ public final class TableCommand {
   void list(@Mixin Owner owner, @Mixin ClusterOption cluster, @Mixin JsonOption json) {
     Client client = cluster.connect();
     Map<String, TableDefinition> tables = client.tables(owner.team(client));
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NAME", "URL"));
-    tables.forEach((name, table) -> rows.add(List.of(name, table.path())));
-    json.print(tables, () -> Terminal.printTable(rows));
+    json.print(
+        tables,
+        () ->
+            Terminal.printTable(
+                List.of("NAME", "URL"),
+                tables.entrySet(),
+                table -> List.of(table.getKey(), table.getValue().path())));
   }
 
   @Command(name = "drop", description = "Forget a table. Its files stay.")

@@ -4,7 +4,6 @@ import dev.daybreak.api.PoolStatus;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.cli.io.Words;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,17 +23,16 @@ public final class TeamCommand {
   @Command(name = "list", description = "List the teams and their use of the pool.")
   void list(@Mixin ClusterOption cluster, @Mixin JsonOption json) {
     List<PoolStatus.TeamShare> teams = cluster.connect().pool().teams();
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("TEAM", "WEIGHT", "UNFINISHED JOBS", "TASKS", "SLOT TIME"));
-    for (PoolStatus.TeamShare team : teams) {
-      rows.add(
-          List.of(
-              team.team(),
-              Double.toString(team.weight()),
-              Integer.toString(team.jobsUnfinished()),
-              Integer.toString(team.tasksRunning()),
-              Words.seconds(team.slotS())));
-    }
-    json.print(teams, () -> Terminal.printTable(rows));
+    List<String> header = List.of("TEAM", "WEIGHT", "UNFINISHED JOBS", "TASKS", "SLOT TIME");
+    json.print(teams, () -> Terminal.printTable(header, teams, TeamCommand::cells));
+  }
+
+  private static List<String> cells(PoolStatus.TeamShare team) {
+    return List.of(
+        team.team(),
+        Double.toString(team.weight()),
+        Integer.toString(team.jobsUnfinished()),
+        Integer.toString(team.tasksRunning()),
+        Words.seconds(team.slotS()));
   }
 }

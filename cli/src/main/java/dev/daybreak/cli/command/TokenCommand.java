@@ -8,7 +8,7 @@ import dev.daybreak.cli.io.Words;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -28,26 +28,36 @@ public final class TokenCommand {
     if (Files.exists(output) || !Files.isDirectory(UserFiles.folderOf(output))) {
       throw UserFiles.invalid("--output must be a new file in a folder that exists.");
     }
+    Token token = cluster.connect().createToken(team);
     String authority = null;
     if (own.authority() != null) {
       authority = output.getFileName() + ".pem";
-      Files.copy(cluster.file().resolveSibling(own.authority()), output.resolveSibling(authority));
+      Files.copy(
+          cluster.file().resolveSibling(own.authority()),
+          output.resolveSibling(authority),
+          StandardCopyOption.REPLACE_EXISTING);
     }
-    Token token = cluster.connect().createToken(team);
     String secret = Objects.requireNonNull(token.secret());
     UserFiles.writePrivateJson(
         output,
         new ClusterFile(ClusterFile.VERSION, own.coordinators(), secret, authority, List.of()));
+    Terminal.note(
+        "Give the team "
+            + output
+            + (authority == null ? "." : ", and " + authority + " beside it."));
     Terminal.print(token.id());
   }
 
   @Command(name = "list", description = "List the tokens, without their secrets.")
   void list(@Mixin ClusterOption cluster, @Mixin JsonOption json) {
     List<Token> tokens = cluster.connect().tokens();
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("ID", "TEAM", "CREATED"));
-    tokens.forEach(t -> rows.add(List.of(t.id(), t.team(), Words.time(t.createdAt()))));
-    json.print(tokens, () -> Terminal.printTable(rows));
+    json.print(
+        tokens,
+        () ->
+            Terminal.printTable(
+                List.of("ID", "TEAM", "CREATED"),
+                tokens,
+                token -> List.of(token.id(), token.team(), Words.time(token.createdAt()))));
   }
 
   @Command(name = "revoke", description = "Stop a token from working.")

@@ -14,8 +14,9 @@ public final class WorkerCommand implements Callable<Integer> {
 
   @Option(
       names = "--host",
-      description = "The name or address at which other workers reach it; by default loopback.")
-  String host = "127.0.0.1";
+      required = true,
+      description = "The name or address at which other workers reach it.")
+  String host;
 
   @Mixin WorkerOptions worker;
 

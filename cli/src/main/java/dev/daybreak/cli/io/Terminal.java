@@ -1,8 +1,10 @@
 package dev.daybreak.cli.io;
 
-import dev.daybreak.api.Api;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Results go to standard output, and everything else to standard error. */
 public final class Terminal {
@@ -16,7 +18,13 @@ public final class Terminal {
   }
 
   public static void printJson(Object result) {
-    System.out.println(Api.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(result));
+    System.out.print(UserFiles.json(result));
+  }
+
+  /** Prints a header, and a row for each item. */
+  public static <T> void printTable(
+      List<String> header, Collection<T> items, Function<T, List<String>> cells) {
+    printTable(Stream.concat(Stream.of(header), items.stream().map(cells)).toList());
   }
 
   /** Prints rows of cells in aligned columns. */

@@ -14,9 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
 /** Reads the files that users name, with errors that name the file and the place. */
@@ -99,6 +103,9 @@ public final class UserFiles {
     if (!keys.isEmpty()) {
       return ", at " + keys;
     }
+    if (error.getCause() instanceof JobException) {
+      return ""; // The whole file was read before it was refused, so no line is to blame.
+    }
     int line = error.getLocation() == null ? 0 : error.getLocation().getLineNr();
     return line > 0 ? ", line " + line : "";
   }
@@ -110,6 +117,29 @@ public final class UserFiles {
     if (error instanceof UnrecognizedPropertyException unknown) {
       return "there is no such key. The keys are " + unknown.getKnownPropertyIds() + ".";
     }
-    return error.getOriginalMessage();
+    String message = error.getOriginalMessage();
+    if (message.startsWith("Missing required creator property")) {
+      return "this key is missing.";
+    }
+    if (error instanceof MismatchedInputException wrong && wrong.getTargetType() != null) {
+      return "this must be " + kindOf(wrong.getTargetType()) + ".";
+    }
+    return message;
+  }
+
+  private static String kindOf(Class<?> type) {
+    if (type == int.class) {
+      return "a whole number";
+    }
+    if (type == double.class || type == Double.class) {
+      return "a number";
+    }
+    if (type.isEnum()) {
+      return "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT);
+    }
+    if (Collection.class.isAssignableFrom(type)) {
+      return "a list";
+    }
+    return type == String.class ? "a string" : "an object";
   }
 }

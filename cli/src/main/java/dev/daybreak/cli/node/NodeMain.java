@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /** A node's own JVM. {@link NodeJvm} writes its arguments. */
 public final class NodeMain {
@@ -22,6 +24,8 @@ public final class NodeMain {
   }
 
   public static void main(String[] args) {
+    // Ratis's gRPC logs here, and not through SLF4J. Libraries speak only when something is wrong.
+    Logger.getLogger("").setLevel(Level.WARNING);
     try {
       run(args);
     } catch (Exception e) {

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.NodeStatus;
 import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +44,10 @@ class PoolConfigTest {
           "disk"         | "disc"             | at .workers.disc: there is no such key
           28g            | 28                 | Write 512m or 4g
           28g            | 64m                | at least 256m
-          "version": 1   | "version": 2       | must be 1
+          "version": 1   | "version": 2       | pool.json: "version" must be 1
+          7402           | "x"                | at .coordinators[0].raft_port: this must be a whole number
+          "allowed": []  | "allowed": "/data" | at .allowed: this must be a list
+          "slots": 8,    | ''                 | at .workers.slots: this key is missing
           7402           | 7401               | of its own
           "allowed": []  | "allowed": ["dat"] | absolute path
           "denied": []   | "denied": [        | pool.json
@@ -53,6 +59,22 @@ class PoolConfigTest {
     assertThatThrownBy(() -> PoolConfig.read(file))
         .isInstanceOf(JobException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aCoordinatorNeedsAHostThatTheCertificateNames() {
+    NodeCredentials.create(folder.resolve("credentials"), List.of("127.0.0.2"));
+
+    assertThat(poolAt("127.0.0.2").coordinator("c1", folder).name()).isEqualTo("c1");
+    assertThatThrownBy(() -> poolAt("127.0.0.3").coordinator("c1", folder))
+        .hasMessageContaining("does not name 127.0.0.3");
+  }
+
+  private PoolConfig poolAt(String host) {
+    var workers = new PoolConfig.Workers(1, Size.parse("1g"), null, 0);
+    List<Member> members = List.of(new Member("c1", host, 7400, 7401, 7402));
+    String credentials = folder.resolve("credentials").toString();
+    return new PoolConfig(1, credentials, "state", members, workers, List.of(), List.of());
   }
 
   @ParameterizedTest
