@@ -104,6 +104,7 @@ class SqlCompilerTest {
         "SELECT 1" + " ".repeat(Limits.CHARACTERS),
         "SELECT " + "(".repeat(5000) + "1" + ")".repeat(5000),
         "SELECT " + "CASE WHEN true THEN ".repeat(100) + "1" + " END".repeat(100),
+        "SELECT " + "CASE ".repeat(60) + "1" + " WHEN 1 THEN 2 WHEN 2 THEN 1 END".repeat(60),
         "SELECT 1" + " + 1".repeat(20_000),
         "SELECT 1" + " + 1".repeat(300),
         "SELECT " + "NOT ".repeat(20_000) + "true",

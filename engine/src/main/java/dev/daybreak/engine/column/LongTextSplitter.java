@@ -73,27 +73,22 @@ public final class LongTextSplitter implements BatchStream {
       if (column instanceof StringColumn flat) {
         bytes += flat.totalBytes(batch.rows());
       } else if (column instanceof DictionaryColumn coded) {
-        bytes += mostBytes(coded, batch.rows());
+        bytes += (long) longest(coded, batch.rows()) * batch.rows();
       }
     }
     return bytes;
   }
 
-  private static long mostBytes(DictionaryColumn column, int rows) {
-    int[] lengths = column.dictionary().values().lengths();
-    int entries = column.dictionary().size();
-    int longest = 0;
-    if (entries <= 4 * rows) {
-      for (int entry = 0; entry < entries; entry++) {
-        longest = Math.max(longest, lengths[entry]);
-      }
-    } else {
-      int[] codes = column.codes();
-      for (int row = 0; row < rows; row++) {
-        longest = Math.max(longest, lengths[codes[row]]);
-      }
+  /** No string in a column's first rows is longer than this. */
+  public static int longest(Column column, int rows) {
+    if (column instanceof DictionaryColumn coded && coded.dictionary().size() <= 4 * rows) {
+      return longest(coded.dictionary().values(), coded.dictionary().size());
     }
-    return (long) longest * rows;
+    int longest = 0;
+    for (int row = 0; row < rows; row++) {
+      longest = Math.max(longest, length(column, row));
+    }
+    return longest;
   }
 
   private static int length(Column column, int row) {

@@ -2,10 +2,13 @@ package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -52,7 +55,7 @@ public final class Predicate {
     }
     RangeTest range = RangeTest.of(conjunct, compiler);
     if (range == null) {
-      tests.add(general(new Branch(conjunct, compiler)));
+      tests.add(inHalvesIfLong(general(new Branch(conjunct, compiler))));
     } else if (!tests.isEmpty()
         && tests.getLast() instanceof RangeTest previous
         && previous.position() == range.position()) {
@@ -60,6 +63,24 @@ public final class Predicate {
     } else {
       tests.add(range);
     }
+  }
+
+  /** Takes fewer rows at once where the strings made for them all would be too long. */
+  private static Test inHalvesIfLong(Test test) {
+    return (batch, rows, count) -> {
+      try {
+        return test.narrow(batch, rows, count);
+      } catch (JobException e) {
+        if (e.code() != ErrorCode.LIMIT_EXCEEDED || count == 1) {
+          throw e;
+        }
+        int[] later = Arrays.copyOfRange(rows, count / 2, count);
+        int kept = inHalvesIfLong(test).narrow(batch, rows, count / 2);
+        int keptLater = inHalvesIfLong(test).narrow(batch, later, later.length);
+        System.arraycopy(later, 0, rows, kept, keptLater);
+        return kept + keptLater;
+      }
+    };
   }
 
   private static Test general(Branch branch) {

@@ -6,6 +6,7 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.engine.column.ValueOrder;
 import dev.daybreak.plan.Type;
@@ -24,6 +25,10 @@ import java.util.stream.Stream;
  */
 public final class Contenders {
   private static final int MIN_ROWS_BEFORE_CUT = Batch.MAX_ROWS;
+
+  /** Rows as long as this are cut down without waiting for a batch of them. */
+  private static final int LONG_ROW_BYTES = 1 << 10;
+
   private static final int NO_ROW = -1;
 
   private final int width;
@@ -89,7 +94,11 @@ public final class Contenders {
             new LongColumn(pickedGroups, null),
             new LongColumn(pickedWords, null));
     held.append(new Batch(kept, columns));
-    if (held.rowCount() > MIN_ROWS_BEFORE_CUT + Math.max(3 * rowsAfterCut, slack())) {
+    boolean longRows =
+        held.retainedBytes()
+            > LongTextSplitter.MAX_BATCH_BYTES + (long) LONG_ROW_BYTES * held.rowCount();
+    if (held.rowCount()
+        > (longRows ? 0 : MIN_ROWS_BEFORE_CUT) + Math.max(3 * rowsAfterCut, slack())) {
       cut();
     }
   }

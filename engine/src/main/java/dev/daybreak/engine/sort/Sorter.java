@@ -64,6 +64,11 @@ public final class Sorter implements AutoCloseable {
     for (Batch batch = input.next(); batch != null; batch = input.next()) {
       add(batch);
     }
+    return sort();
+  }
+
+  /** Sorts the rows added so far. */
+  public SortedRows sort() {
     if (runs.isEmpty()) {
       Column[] columns = space.rows.columns();
       int[] sorted = groupKeys == 0 ? space.sort(order, columns) : sortByGroupNumbers(columns);
@@ -78,7 +83,7 @@ public final class Sorter implements AutoCloseable {
     return new SortedRows.Merged(merge, rowCount, batchRows);
   }
 
-  void add(Batch batch) {
+  public void add(Batch batch) {
     space.rows.append(batch);
     rowCount += batch.rows();
     if (!memory.tryResize(space.bytesToSort())) {
@@ -130,7 +135,7 @@ public final class Sorter implements AutoCloseable {
   private void spill() {
     if (space.rows.rowCount() > 0) {
       long rowBytes = 1 + space.rows.retainedBytes() / space.rows.rowCount();
-      batchRows = Math.clamp(4L * LongTextSplitter.MAX_BATCH_BYTES / rowBytes, 1, batchRows);
+      batchRows = Math.clamp(LongTextSplitter.MAX_BATCH_BYTES / rowBytes, 1, batchRows);
       // A merge holds about two batches of each run, in the memory that one run took.
       fanIn = Math.clamp(space.rows.rowCount() / (2 * batchRows), fanIn, MAX_FAN_IN);
       Column[] columns = space.rows.columns();

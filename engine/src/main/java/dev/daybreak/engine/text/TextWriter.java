@@ -150,7 +150,7 @@ public final class TextWriter {
     if (more > maxBytes - size) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
-          "The strings made for one batch of rows pass the limit of %d MiB. Make them shorter."
+          "The strings made for a row pass the limit of %d MiB. Make them shorter."
               .formatted(maxBytes >> 20));
     }
     bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, (int) (size + more), maxBytes));

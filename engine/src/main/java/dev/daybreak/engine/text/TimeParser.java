@@ -121,10 +121,12 @@ final class TimeParser {
   /** Amounts with units from weeks down, then perhaps a clock reading. */
   private long interval() {
     long total = at == end ? INVALID : 0;
-    while (at < end) {
+    for (int start = at; at < end; ) {
+      boolean first = at == start;
       int sign = take('-') ? -1 : 1;
       long amount = number(1, 18);
-      long micros = peek() == ':' && amount < Integer.MAX_VALUE ? clock(amount) : inUnit(amount);
+      long micros =
+          peek() == ':' && amount < Integer.MAX_VALUE ? clock(amount) : inUnit(amount, first);
       if (micros == INVALID || micros > Long.MAX_VALUE - Math.abs(total)) {
         return INVALID;
       }
@@ -134,7 +136,8 @@ final class TimeParser {
     return total;
   }
 
-  private long inUnit(long amount) {
+  /** An amount without a unit is seconds, if it is the whole text. */
+  private long inUnit(long amount, boolean first) {
     long fraction = millionths();
     skipSpaces();
     int start = at;
@@ -147,7 +150,8 @@ final class TimeParser {
           case "day", "days", "d" -> MICROS_PER_DAY;
           case "hour", "hours", "hr", "hrs", "h" -> MICROS_PER_HOUR;
           case "minute", "minutes", "min", "mins", "m" -> MICROS_PER_MINUTE;
-          case "second", "seconds", "sec", "secs", "s", "" -> MICROS_PER_SECOND;
+          case "second", "seconds", "sec", "secs", "s" -> MICROS_PER_SECOND;
+          case "" -> first && at == end ? MICROS_PER_SECOND : 0;
           case "millisecond", "milliseconds", "ms" -> 1000;
           case "microsecond", "microseconds", "us" -> 1;
           default -> 0;

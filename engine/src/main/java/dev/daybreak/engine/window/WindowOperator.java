@@ -5,21 +5,25 @@ import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.sort.RowOrder;
 import dev.daybreak.engine.sort.SortedRows;
 import dev.daybreak.engine.sort.Sorter;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.WindowCall;
+import dev.daybreak.plan.WindowFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts its input by partition and order, and emits it with a column for each window call. */
 public final class WindowOperator implements BatchStream {
-  private record Prepared(Outline outline, RowReader columns, List<WindowKernel> kernels) {}
+  private record Prepared(
+      Outline outline, RowReader columns, List<WindowKernel> kernels, int batchRows) {}
 
   private final Node.Window node;
   private final BatchStream input;
@@ -71,8 +75,7 @@ public final class WindowOperator implements BatchStream {
     long end = prepared.outline.rows().count() - around.after().neighbours();
     while (emitted < end) {
       int skipped = Math.clamp(around.before().neighbours() - emitted, 0, Batch.MAX_ROWS);
-      Batch batch =
-          compute(prepared, (int) Math.min(prepared.outline.rows().batchRows(), end - emitted));
+      Batch batch = compute(prepared, (int) Math.min(prepared.batchRows, end - emitted));
       if (skipped < batch.rows()) {
         return slicer.slice(batch.columns(), skipped, batch.rows() - skipped);
       }
@@ -108,7 +111,15 @@ public final class WindowOperator implements BatchStream {
 
   private Prepared prepare() {
     List<Symbol> layout = node.input().outputs();
-    SortedRows sorted = sorter.sort(input);
+    int[] copied = Columns.positions(copiedStrings(), layout);
+    int longest = 1;
+    for (Batch batch = input.next(); batch != null; batch = input.next()) {
+      sorter.add(batch);
+      for (int position : copied) {
+        longest = Math.max(longest, LongTextSplitter.longest(batch.column(position), batch.rows()));
+      }
+    }
+    SortedRows sorted = sorter.sort();
     OrderedRows rows = new OrderedRows(layout, sorted, task);
     if (sorted instanceof SortedRows.Merged) {
       sorter.close();
@@ -120,6 +131,16 @@ public final class WindowOperator implements BatchStream {
             input instanceof PieceInput piece ? piece.surroundings() : Surroundings.none());
     List<WindowKernel> kernels =
         node.calls().stream().map(call -> WindowKernel.of(call, outline)).toList();
-    return new Prepared(outline, rows.reader(layout), kernels);
+    int batchRows = Math.clamp(LongTextSplitter.MAX_BATCH_BYTES / longest, 1, rows.batchRows());
+    return new Prepared(outline, rows.reader(layout), kernels, batchRows);
+  }
+
+  /** The columns of strings that a call such as LAG copies, a batch at a time. */
+  private List<Symbol> copiedStrings() {
+    return node.calls().stream()
+        .filter(call -> call.function() != WindowFunction.AGGREGATE)
+        .flatMap(call -> Exprs.symbols(call.args()).stream())
+        .filter(symbol -> symbol.type().bytes())
+        .toList();
   }
 }

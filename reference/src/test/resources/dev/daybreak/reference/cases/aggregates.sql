@@ -31,3 +31,9 @@ SELECT approx_count_distinct(code) FROM big;
 -- DuckDB also takes the 1 of count(*) + 1 for that key, so it is given another spelling.
 -- same as SELECT 'a' AS c, 1 AS n, count(*) - -1, 'a' || count(*) FROM few GROUP BY ROLLUP (c, n) HAVING c IS NOT NULL
 SELECT 'a' AS c, 1 AS n, count(*) + 1, 'a' || count(*) FROM few GROUP BY ROLLUP (c, n) HAVING c IS NOT NULL;
+SELECT quantile_cont(d * 100000, 0.1234567) FROM few;
+SELECT g, count(DISTINCT (k, b)), count(DISTINCT (k, s)) FILTER (WHERE b), count(DISTINCT k), count((k, i)) FROM big GROUP BY ROLLUP (g);
+SELECT k, regr_slope(x, i), regr_intercept(x, i), regr_count(x, i)::BIGINT, regr_avgx(x, i), regr_avgy(x, i), geomean(id + 1) FROM mid GROUP BY k;
+SELECT g, round(epoch(avg(ts - dt))) FROM mid GROUP BY g;
+-- same as SELECT count(DISTINCT (k, g)) FILTER (WHERE k + g IS NOT NULL), count(DISTINCT k), quantile_disc(x, 0.9), quantile_cont(x, 0.9) FROM big
+SELECT count(DISTINCT k, g), approx_distinct(k), approx_percentile(x, 0.9), percentile(x, 0.9) FROM big;

@@ -24,3 +24,13 @@ SELECT i, k FROM few UNION SELECT i FROM few;
 SELECT g, (SELECT count(*) FROM few b WHERE b.i = a.i) FROM mid a GROUP BY g;
 -- same as SELECT id FROM few WHERE id IN (1, 2)
 SELECT id FROM few WHERE (id = 1 AND id::INTEGER + 2147483645 > 0) OR (id = 2 AND id::INTEGER + 2147483645 > 0);
+-- fails BAD_CAST
+SELECT ts - '2024-01-01' FROM few;
+-- fails TYPE_MISMATCH
+SELECT year(ts::TIME) FROM few;
+-- fails TYPE_MISMATCH
+SELECT week(ts - dt) FROM few;
+-- fails SYNTAX_ERROR
+SELECT string_agg(DISTINCT s, ',' ORDER BY id) FROM few;
+-- fails SYNTAX_ERROR
+WITH t AS (SELECT 1 AS a), t AS (SELECT 2 AS a) SELECT * FROM t;

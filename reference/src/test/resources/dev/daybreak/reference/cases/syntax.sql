@@ -35,3 +35,13 @@ SELECT s FROM (SELECT s, b FROM mid ORDER BY id DESC) WHERE b LIMIT 3;
 -- same as SELECT s FROM mid WHERE id >= 117
 WITH latest AS (SELECT s FROM mid ORDER BY id DESC) SELECT * FROM latest LIMIT 3;
 SELECT E'it\'s // == \t', e'\\', '\', '-- /* */';
+FROM few;
+WITH t AS (FROM few SELECT id, k WHERE k > 0) FROM t UNION ALL FROM mid SELECT id, g;
+SELECT k, count(*) FILTER (i > 0), max(extract('year' FROM dt)), FROM (FROM mid) GROUP BY k, ORDER BY k;
+SELECT 1_000 AS left, 2 IS DISTINCT FROM 3 AS all WHERE 1 = 1 UNION ALL SELECT 2, NULL WHERE false;
+SELECT * EXCLUDE s FROM few;
+SELECT a.id, b.id, (a.s, a.b) <> (b.s, b.b) FROM few a JOIN mid b ON (a.k, a.g) = (b.k, b.g);
+-- same as SELECT k, g, count(*) FROM mid GROUP BY ROLLUP (k, g)
+SELECT k, g, count(*) FROM mid GROUP BY k, g WITH ROLLUP;
+-- same as SELECT id FROM mid WHERE regexp_matches(s, 'b') EXCEPT SELECT id FROM few
+SELECT id FROM mid WHERE s REGEXP 'b' MINUS SELECT id FROM few;

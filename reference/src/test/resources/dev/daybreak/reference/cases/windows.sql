@@ -11,3 +11,13 @@ SELECT id, count(DISTINCT g) OVER (PARTITION BY k), sum(DISTINCT g) OVER (ORDER 
 SELECT DISTINCT g, count(*) OVER (PARTITION BY g) FROM mid;
 SELECT id FROM mid ORDER BY sum(i) OVER (PARTITION BY g) DESC LIMIT 30;
 SELECT count(*) OVER (), row_number() OVER () FROM few;
+SELECT id, string_agg(s, '>') OVER (PARTITION BY k ORDER BY id), string_agg(s, '>') OVER (ORDER BY g, id DESC ROWS 2 PRECEDING),
+       string_agg(s, '>' ORDER BY id DESC) OVER (PARTITION BY k), any_value(s) OVER (PARTITION BY k ORDER BY id) FROM mid;
+SELECT id, first(s) OVER w, last(s) OVER w FROM mid WINDOW w AS (PARTITION BY k ORDER BY id);
+SELECT id, corr(DISTINCT k, g) OVER (), length(string_agg(DISTINCT s, '>') OVER (PARTITION BY k)) FROM mid;
+SELECT id, d / sum(d) OVER (), count(*) OVER (), max(s) OVER (), avg(i) FILTER (WHERE b) OVER () FROM mid WHERE g > 0;
+SELECT id FROM (SELECT id, i, count(*) OVER () AS n, median(i) OVER () AS middle FROM big) WHERE id < n / 100 AND i > middle;
+-- same as SELECT id, (SELECT sum(m.i + a.g) FROM mid m WHERE m.k = a.k) FROM few a
+SELECT id, (SELECT max(total) FROM (SELECT sum(m.i + a.g) OVER () AS total FROM mid m WHERE m.k = a.k)) FROM few a;
+-- A batch of these strings would be too long to copy.
+SELECT sum(strlen(before)) FROM (SELECT lag(repeat('abcdefghij', 4000) || id) OVER (ORDER BY id) AS before FROM big);

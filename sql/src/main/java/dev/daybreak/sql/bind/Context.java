@@ -58,10 +58,7 @@ final class Context {
   void count(long parts) {
     size += parts;
     if (size > Limits.PLAN_SIZE) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "Written out, this query has more than %d parts. Split it into jobs."
-              .formatted(Limits.PLAN_SIZE));
+      throw new JobException(ErrorCode.LIMIT_EXCEEDED, Limits.TOO_LARGE);
     }
   }
 }

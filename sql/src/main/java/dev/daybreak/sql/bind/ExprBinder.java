@@ -1,6 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -11,7 +10,6 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
-import dev.daybreak.sql.scalar.Accumulator;
 import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
@@ -51,6 +49,8 @@ import org.apache.calcite.sql.fun.SqlQuantifyOperator;
  */
 final class ExprBinder {
   private static final Set<String> TAKE_MONTHS = Set.of("+", "-", "*", "date_add");
+  private static final Set<String> SPECIAL_FUNCTIONS =
+      Set.of("cast", "try_cast", "grouping", "grouping_id");
   private static final Map<SqlKind, Function> COMPARISONS =
       Map.of(
           SqlKind.EQUALS,
@@ -259,7 +259,11 @@ final class ExprBinder {
               any(
                   call,
                   ((SqlQuantifyOperator) call.getOperator()).comparisonKind.negateNullSafe()));
-      case ROW -> throw text.unsupported(call, "A row of values outside IN");
+      case EQUALS, NOT_EQUALS ->
+          call.operand(0).getKind() == SqlKind.ROW
+              ? compareRows(call)
+              : invoke(call, Invocation.of(call));
+      case ROW -> throw text.unsupported(call, "A row of values outside IN, = and COUNT");
 
       default -> invoke(call, Invocation.of(call));
     };
@@ -268,7 +272,7 @@ final class ExprBinder {
   private Expr invoke(SqlCall call, Invocation invocation) {
     String name = invocation.name();
     List<SqlNode> args = invocation.args();
-    if (invocation.ignoreNulls() && !WindowBinder.FUNCTIONS.contains(name)) {
+    if (invocation.ignoreNulls() && invocation.window() == null) {
       throw text.unsupported(call, "IGNORE NULLS outside a window function");
     }
     if (invocation.window() != null) {
@@ -280,7 +284,13 @@ final class ExprBinder {
     if (WindowBinder.FUNCTIONS.contains(name)) {
       throw text.error(ErrorCode.SYNTAX_ERROR, call, name + " needs an OVER clause.");
     }
-    if (invocation.distinct() || invocation.filter() != null || !invocation.order().isEmpty()) {
+    Optional<Expr> clock = TimeFunctions.clock(name, context.now).filter(_ -> args.isEmpty());
+    if (clock.isEmpty() && !Functions.names().contains(name) && !SPECIAL_FUNCTIONS.contains(name)) {
+      throw call.getOperator() instanceof SqlFunction || invocation.hasAggregateClauses()
+          ? text.unknown(call, "function", name, functionNames())
+          : text.unsupported(call, "The operator " + call.getOperator().getName());
+    }
+    if (invocation.hasAggregateClauses()) {
       throw text.error(
           ErrorCode.SYNTAX_ERROR, call, "DISTINCT, FILTER and ORDER BY are for aggregates only.");
     }
@@ -294,26 +304,21 @@ final class ExprBinder {
     if (name.equals("grouping") || name.equals("grouping_id")) {
       return aggregation.grouping(args.stream().map(arg -> bindPerRow(arg, "GROUPING")).toList());
     }
-    if (Functions.names().contains(name)) {
-      return Functions.call(
-          name,
-          TAKE_MONTHS.contains(name)
-              ? args.stream().map(this::bindOperand).toList()
-              : bindAll(args));
+    if (clock.isPresent()) {
+      return clock.get();
     }
-    return TimeFunctions.clock(name, context.now)
-        .filter(_ -> args.isEmpty())
-        .orElseThrow(
-            () ->
-                call.getOperator() instanceof SqlFunction
-                    ? text.unknown(
-                        call,
-                        "function",
-                        name,
-                        Sets.union(
-                            Functions.names(),
-                            Sets.union(Aggregates.names(), WindowBinder.FUNCTIONS)))
-                    : text.unsupported(call, "The operator " + call.getOperator().getName()));
+    return Functions.call(
+        name,
+        TAKE_MONTHS.contains(name) ? args.stream().map(this::bindOperand).toList() : bindAll(args));
+  }
+
+  /** Without the operators, whose names are symbols or several words. */
+  private static List<String> functionNames() {
+    return Stream.of(
+            Functions.names(), Aggregates.names(), WindowBinder.FUNCTIONS, SPECIAL_FUNCTIONS)
+        .flatMap(Set::stream)
+        .filter(name -> name.matches("\\w+"))
+        .toList();
   }
 
   private Expr aggregate(Invocation call) {
@@ -343,11 +348,13 @@ final class ExprBinder {
           ErrorCode.NOT_SUPPORTED,
           "An aggregate of an outer query's columns alone is not supported. Compute it in that query.");
     }
-    Accumulator group =
-        aggregation.accumulator(call.distinct() || call.name().equals("approx_count_distinct"));
-    return order.isEmpty()
-        ? Aggregates.call(call.name(), args, filter, group)
-        : Aggregates.callInOrder(call.name(), args, order, filter, group);
+    if (call.distinct() && !order.stream().allMatch(key -> args.contains(key.value()))) {
+      throw new JobException(
+          ErrorCode.SYNTAX_ERROR,
+          "With DISTINCT, an aggregate can be ordered by its arguments only.");
+    }
+    return Aggregates.call(
+        call.name(), args, order, filter, aggregation.accumulator(Aggregates.isDistinct(call)));
   }
 
   private Expr in(SqlNode left, SqlNode right) {
@@ -380,6 +387,11 @@ final class ExprBinder {
                   .toList()));
     }
     return Exprs.connect(Function.OR, matches);
+  }
+
+  private Expr compareRows(SqlCall call) {
+    Expr equal = in(call.operand(0), SqlNodeList.of(call.<SqlNode>operand(1)));
+    return call.getKind() == SqlKind.EQUALS ? equal : Build.not(equal);
   }
 
   private List<Expr> row(SqlNode node) {

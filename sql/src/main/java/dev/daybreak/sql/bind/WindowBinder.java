@@ -67,26 +67,54 @@ final class WindowBinder {
   }
 
   Expr bind(Invocation call, SqlNode window) {
-    if (!call.order().isEmpty() || call.name().equals("approx_count_distinct")) {
-      throw new JobException(ErrorCode.NOT_SUPPORTED, "This call is not supported over a window.");
-    }
+
     Windows.Spec spec = spec(window);
     List<Expr> args = call.args().stream().map(exprs::bindWindowInput).toList();
     if (Aggregates.names().contains(call.name())) {
       Expr filter =
           call.filter() == null ? null : Coercion.condition(exprs.bindWindowInput(call.filter()));
-      return Aggregates.call(call.name(), args, filter, new Frames(spec, call));
+      return aggregate(call, args, filter, spec);
     }
     if (!FUNCTIONS.contains(call.name())) {
       throw new JobException(
           ErrorCode.UNKNOWN_NAME, call.name() + " is neither an aggregate nor a window function.");
     }
-    if (call.distinct() || call.filter() != null) {
+    if (call.hasAggregateClauses()) {
       throw new JobException(
-          ErrorCode.SYNTAX_ERROR, "DISTINCT and FILTER are for aggregates only.");
+          ErrorCode.SYNTAX_ERROR, "DISTINCT, FILTER and ORDER BY are for aggregates only.");
     }
     WindowFunction function = WindowFunction.valueOf(call.name().toUpperCase(Locale.ROOT));
     return bind(function, new Arguments(call.name(), args), spec, call.ignoreNulls());
+  }
+
+  /** An aggregate that has no ORDER BY of its own meets its frame's rows in the window's order. */
+  private Expr aggregate(
+      Invocation call, List<Expr> args, @Nullable Expr filter, Windows.Spec spec) {
+    boolean isEnd = call.name().equals("first") || call.name().equals("last");
+    if (isEnd && filter == null && call.order().isEmpty()) {
+      WindowFunction end =
+          call.name().equals("first") ? WindowFunction.FIRST_VALUE : WindowFunction.LAST_VALUE;
+      return bind(end, new Arguments(call.name(), args), spec, call.ignoreNulls());
+    }
+    if (call.ignoreNulls()) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED, "IGNORE NULLS is not supported in this call.");
+    }
+    List<Ordering> order =
+        call.order().isEmpty() && Aggregates.seesOrder(call.name())
+            ? spec.order()
+            : order(call.order());
+    return Aggregates.call(call.name(), args, order, filter, new Frames(spec, call));
+  }
+
+  private List<Ordering> order(List<SqlNode> items) {
+    return items.stream()
+        .map(OrderItem::of)
+        .map(
+            item ->
+                new Ordering(
+                    exprs.bindWindowInput(item.value()), item.descending(), item.nullsFirst()))
+        .toList();
   }
 
   private Expr bind(
@@ -162,11 +190,7 @@ final class WindowBinder {
     }
     Invocation.items(window.getPartitionList())
         .forEach(key -> partition.add(exprs.bindWindowInput(key)));
-    for (SqlNode key : Invocation.items(window.getOrderList())) {
-      OrderItem item = OrderItem.of(key);
-      order.add(
-          new Ordering(exprs.bindWindowInput(item.value()), item.descending(), item.nullsFirst()));
-    }
+    order.addAll(order(Invocation.items(window.getOrderList())));
     if (window.getLowerBound() == null) {
       return new Windows.Spec(partition, order, Windows.UP_TO_PEERS);
     }
@@ -242,16 +266,23 @@ final class WindowBinder {
 
     @Override
     public Expr aggregate(AggregateFunction function, List<Expr> args) {
-      List<Expr> values =
-          call.distinct() && args.size() == 1 ? List.of(firstOccurrence(args.getFirst())) : args;
+      List<Expr> values = new ArrayList<>(args);
+      if (Aggregates.isDistinct(call) && !args.isEmpty()) {
+        // The other arguments of STRING_AGG are its separator and its order.
+        boolean joins =
+            function == AggregateFunction.STRING_AGG
+                || function == AggregateFunction.STRING_AGG_DESC;
+        values.set(0, firstOccurrence(joins ? args.subList(0, 1) : args));
+      }
       return windows.add(
           Windows.Request.of(function, values), spec, Accumulator.resultType(function, args));
     }
 
     /**
-     * The value in the first row that has it, which every frame from the partition's start sees.
+     * The first argument, in only the first row that has these arguments. Every frame from the
+     * partition's start sees that row.
      */
-    private Expr firstOccurrence(Expr value) {
+    private Expr firstOccurrence(List<Expr> args) {
       if (spec.frame().start().side() != WindowCall.Side.UNBOUNDED_PRECEDING
           || (spec.frame().rows() && !spec.frame().equals(Windows.WHOLE_PARTITION))) {
         throw new JobException(
@@ -259,18 +290,17 @@ final class WindowBinder {
             "DISTINCT is supported over a whole partition, or a RANGE from its start.");
       }
       Windows.Spec byValue =
-          new Windows.Spec(
-              Nodes.concat(spec.partition(), List.of(value)), spec.order(), Windows.UP_TO_PEERS);
+          new Windows.Spec(Nodes.concat(spec.partition(), args), spec.order(), Windows.UP_TO_PEERS);
       Symbol number =
           windows.add(Windows.Request.of(WindowFunction.ROW_NUMBER), byValue, Type.BIGINT);
-      return Build.onlyIf(Comparisons.equal(number, Build.bigint(1)), value);
+      return Build.onlyIf(Comparisons.equal(number, Build.bigint(1)), args.getFirst());
     }
 
     @Override
     public Expr rank(List<Ordering> order) {
       return windows.add(
           Windows.Request.of(WindowFunction.ROW_NUMBER),
-          new Windows.Spec(wholePartition(), order, Windows.UP_TO_PEERS),
+          new Windows.Spec(spec.partition(), order, Windows.UP_TO_PEERS),
           Type.BIGINT);
     }
 

@@ -83,7 +83,9 @@ final class Windows {
 
   Symbol add(Request request, Spec spec, Type type) {
     List<Expr> inputs =
-        Nodes.concat(request.args, spec.order.stream().map(Ordering::value).toList());
+        Nodes.concat(
+            Nodes.concat(request.args, spec.partition),
+            spec.order.stream().map(Ordering::value).toList());
     int level =
         1
             + Exprs.symbols(inputs).stream()
@@ -167,7 +169,8 @@ final class Windows {
                             call.frame,
                             request.ignoreNulls));
                   });
-              rows.set(new Node.Window(rows.node(), partition, order, windowCalls));
+              Node.Window window = new Node.Window(rows.node(), partition, order, windowCalls);
+              rows.set(GrandTotals.replace(window, context));
             });
   }
 }

@@ -10,6 +10,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -20,15 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The aggregate functions, in terms of the few kernels. Those that need a group's values in order
- * rank its rows first, and then pick by rank, so they spill as a window does.
- */
+/** The aggregate functions, in terms of the few kernels. */
 public final class Aggregates {
+  private static final BigDecimal HALF = new BigDecimal("0.5");
+  private static final Set<String> ALWAYS_DISTINCT =
+      Set.of("approx_count_distinct", "approx_distinct");
+  private static final Set<String> SEE_ORDER =
+      Set.of("string_agg", "group_concat", "listagg", "first", "last", "any_value");
   private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
 
   private interface Definition {
@@ -36,14 +38,37 @@ public final class Aggregates {
   }
 
   static {
+    define("count", 0, Functions.MANY, Aggregates::countWhereAllKnown);
+    define(String.join(",", ALWAYS_DISTINCT), 1, 1, Aggregates::countWhereAllKnown);
     define(
-        "count,approx_count_distinct",
-        0,
+        Invocation.COUNT_ROWS,
         1,
+        Functions.MANY,
         (args, group) -> group.aggregate(AggregateFunction.COUNT, args.all()));
-    define("sum,fsum", 1, 1, (args, group) -> sum(summable(args), group));
-    define("avg,mean,favg", 1, 1, (args, group) -> average(summable(args), group));
-    define("min,any_value", 1, 1, (args, group) -> min(args.get(0), group));
+    define(
+        "sum,fsum",
+        1,
+        1,
+        (args, group) ->
+            args.get(0).type().equals(Type.INTERVAL)
+                ? interval(sum(micros(args), group))
+                : sum(summable(args), group));
+    define(
+        "avg,mean,favg",
+        1,
+        1,
+        (args, group) ->
+            args.get(0).type().equals(Type.INTERVAL)
+                ? interval(
+                    Functions.call("//", sum(micros(args), group), count(micros(args), group)))
+                : average(summable(args), group));
+    define(
+        "geomean,geometric_mean",
+        1,
+        1,
+        (args, group) -> Functions.call("exp", average(Functions.call("ln", args.get(0)), group)));
+    defineRegressions();
+    define("min,any_value,arbitrary", 1, 1, (args, group) -> min(args.get(0), group));
     define(
         "first,last,percentile_cont,percentile_disc",
         1,
@@ -95,7 +120,7 @@ public final class Aggregates {
     define("var_samp,variance", 1, 1, statistic(AggregateFunction.VAR_SAMP));
     define("var_pop", 1, 1, statistic(AggregateFunction.VAR_POP));
     define(
-        "stddev_samp,stddev",
+        "stddev_samp,stddev,std",
         1,
         1,
         (args, group) ->
@@ -121,22 +146,22 @@ public final class Aggregates {
         1,
         (args, group) ->
             Coercion.isNumber(args.get(0).type()) || Intervals.isInstant(args.get(0).type())
-                ? continuousQuantile(args.get(0), 0.5, group)
-                : discreteQuantile(args.get(0), new BigDecimal("0.5"), group));
+                ? Quantiles.continuous(args.get(0), HALF, group)
+                : Quantiles.discrete(args.get(0), HALF, group));
     define(
-        "quantile_cont",
+        "quantile_cont,percentile",
         2,
         2,
         (args, group) ->
-            continuousQuantile(
+            Quantiles.continuous(
                 Intervals.isInstant(args.get(0).type()) ? args.get(0) : args.number(0),
-                fraction(args).doubleValue(),
+                Quantiles.fraction(args),
                 group));
     define(
-        "quantile_disc,quantile",
+        "quantile_disc,quantile,approx_quantile,approx_percentile,percentile_approx",
         2,
         2,
-        (args, group) -> discreteQuantile(args.get(0), fraction(args), group));
+        (args, group) -> Quantiles.discrete(args.get(0), Quantiles.fraction(args), group));
   }
 
   private Aggregates() {}
@@ -145,16 +170,42 @@ public final class Aggregates {
     return Collections.unmodifiableSet(DEFINITIONS.keySet());
   }
 
+  /** Whether a call takes each of its values only once. */
+  public static boolean isDistinct(Invocation call) {
+    return call.distinct() || ALWAYS_DISTINCT.contains(call.name());
+  }
+
+  /** Whether a function's result shows the order of its rows. */
+  public static boolean seesOrder(String name) {
+    return SEE_ORDER.contains(name);
+  }
+
   /**
    * Calls one of {@link #names}.
    *
+   * @param order the order of the rows, which most functions ignore. It may be empty.
    * @param filter rows for which it is not true get a null first argument, which every function
    *     skips
    */
-  public static Expr call(String name, List<Expr> args, @Nullable Expr filter, Accumulator group) {
+  public static Expr call(
+      String name,
+      List<Expr> args,
+      List<Ordering> order,
+      @Nullable Expr filter,
+      Accumulator group) {
+    return order.isEmpty()
+        ? call(name, args, filter, group)
+        : inOrder(name, args, order, filter, group);
+  }
+
+  private static Expr call(String name, List<Expr> args, @Nullable Expr filter, Accumulator group) {
     List<Expr> filtered = new ArrayList<>(args);
+    if (name.equals(Invocation.COUNT_ROWS)) {
+      // A row counts even if its values are null.
+      filtered.addFirst(Exprs.TRUE);
+    }
     if (filter != null && !args.isEmpty()) {
-      filtered.set(0, Build.onlyIf(filter, args.getFirst()));
+      filtered.set(0, Build.onlyIf(filter, filtered.getFirst()));
     } else if (filter != null && name.equals("count")) {
       filtered.add(Build.onlyIf(filter, Exprs.TRUE));
     }
@@ -162,8 +213,7 @@ public final class Aggregates {
         .apply(new Arguments(name, filtered), group);
   }
 
-  /** Calls one of {@link #names} with an ORDER BY of its own, which most of them ignore. */
-  public static Expr callInOrder(
+  private static Expr inOrder(
       String name,
       List<Expr> args,
       List<Ordering> order,
@@ -211,6 +261,55 @@ public final class Aggregates {
     }
   }
 
+  /** Each takes (y, x), and skips the rows in which either is null. */
+  private static void defineRegressions() {
+    define("regr_count", 2, 2, (args, group) -> count(paired(args, 0), group));
+    define("regr_avgy", 2, 2, (args, group) -> average(paired(args, 0), group));
+    define("regr_avgx", 2, 2, (args, group) -> average(paired(args, 1), group));
+    define("regr_slope", 2, 2, Aggregates::slope);
+    define(
+        "regr_intercept",
+        2,
+        2,
+        (args, group) ->
+            Build.onlyIf(
+                Comparisons.compare(Function.NOT_EQUAL, variance(args, 1, group), Build.real(0)),
+                Arithmetic.subtract(
+                    average(paired(args, 0), group),
+                    Arithmetic.multiply(slope(args, group), average(paired(args, 1), group)))));
+  }
+
+  private static Expr slope(Arguments args, Accumulator group) {
+    return Arithmetic.divide(
+        statistic(AggregateFunction.COVAR_POP).apply(args, group), variance(args, 1, group));
+  }
+
+  private static Expr variance(Arguments args, int index, Accumulator group) {
+    return group.aggregate(AggregateFunction.VAR_POP, List.of(paired(args, index)));
+  }
+
+  private static Expr paired(Arguments args, int index) {
+    return Build.onlyIf(Build.isNotNull(args.get(1 - index)), args.real(index));
+  }
+
+  /** The kernel looks for nulls in its first argument only. DISTINCT looks at all of them. */
+  private static Expr countWhereAllKnown(Arguments args, Accumulator group) {
+    List<Expr> values = new ArrayList<>(args.all());
+    if (values.size() > 1) {
+      Expr known = Exprs.connect(Function.AND, values.stream().map(Build::isNotNull).toList());
+      values.set(0, Build.onlyIf(known, values.getFirst()));
+    }
+    return group.aggregate(AggregateFunction.COUNT, values);
+  }
+
+  private static Expr micros(Arguments args) {
+    return Intervals.reinterpret(Type.BIGINT, args.get(0));
+  }
+
+  private static Expr interval(Expr micros) {
+    return Intervals.reinterpret(Type.INTERVAL, Coercion.to(Type.BIGINT, micros));
+  }
+
   private static Expr summable(Arguments args) {
     return args.get(0).type().equals(Type.BOOLEAN)
         ? Coercion.to(Type.INTEGER, args.get(0))
@@ -221,11 +320,11 @@ public final class Aggregates {
     return group.aggregate(AggregateFunction.SUM, List.of(value));
   }
 
-  private static Expr count(Expr value, Accumulator group) {
+  static Expr count(Expr value, Accumulator group) {
     return group.aggregate(AggregateFunction.COUNT, List.of(value));
   }
 
-  private static Expr min(Expr value, Accumulator group) {
+  static Expr min(Expr value, Accumulator group) {
     return group.aggregate(AggregateFunction.MIN, List.of(value));
   }
 
@@ -278,63 +377,5 @@ public final class Aggregates {
             ? AggregateFunction.STRING_AGG_DESC
             : AggregateFunction.STRING_AGG,
         args);
-  }
-
-  private static BigDecimal fraction(Arguments args) {
-    if (Literals.constant(args.real(1), args.describe(1)) instanceof Literal.Real real
-        && real.value() >= 0
-        && real.value() <= 1) {
-      return BigDecimal.valueOf(real.value());
-    }
-    throw new JobException(
-        ErrorCode.INVALID_ARGUMENT, args.describe(1) + " must be between 0 and 1.");
-  }
-
-  private static Expr discreteQuantile(Expr value, BigDecimal fraction, Accumulator group) {
-    Expr place =
-        Functions.call(
-            "ceil",
-            Arithmetic.multiply(group.countAmong(List.of(), value), Literals.exact(fraction)));
-    return valueAt(Functions.call("greatest", place, Build.bigint(1)), value, group);
-  }
-
-  private static Expr continuousQuantile(Expr value, double fraction, Accumulator group) {
-    if (Intervals.isInstant(value.type())) {
-      Expr micros = Intervals.reinterpret(Type.BIGINT, Coercion.to(Type.TIMESTAMP, value));
-      return Intervals.reinterpret(
-          Type.TIMESTAMP, Coercion.to(Type.BIGINT, continuousQuantile(micros, fraction, group)));
-    }
-    UnaryOperator<Expr> placeAmong =
-        count ->
-            Arithmetic.multiply(Arithmetic.subtract(count, Build.bigint(1)), Build.real(fraction));
-    Expr rowsPlace = placeAmong.apply(group.countAmong(List.of(), value));
-    Expr low =
-        valueAt(Arithmetic.add(Functions.call("floor", rowsPlace), Build.bigint(1)), value, group);
-    Expr high =
-        valueAt(Arithmetic.add(Functions.call("ceil", rowsPlace), Build.bigint(1)), value, group);
-    Expr place = placeAmong.apply(count(value, group));
-    Expr share = Arithmetic.subtract(place, Functions.call("floor", place));
-    Type type = Coercion.isWhole(value.type()) ? Type.DOUBLE : value.type();
-    Expr between =
-        type.floating()
-            ? Arithmetic.add(
-                Arithmetic.multiply(low, Arithmetic.subtract(Build.real(1), share)),
-                Arithmetic.multiply(high, share))
-            : interpolateDecimals(low, high, share);
-    return Build.ifElse(
-        Comparisons.equal(low, high), Coercion.to(type, low), Coercion.to(type, between));
-  }
-
-  /** Rounded down to the values' scale. */
-  private static Expr interpolateDecimals(Expr low, Expr high, Expr share) {
-    int scale = low.type().scale();
-    Expr gap = Arithmetic.subtract(Coercion.to(Type.decimal(Type.MAX_PRECISION, scale), high), low);
-    Expr part = Arithmetic.multiply(gap, Coercion.to(Type.decimal(7, 6), share));
-    return Arithmetic.add(low, Functions.call("trunc", part, Build.bigint(scale)));
-  }
-
-  private static Expr valueAt(Expr place, Expr value, Accumulator group) {
-    Expr rank = group.rank(List.of(new Ordering(value, false, false)));
-    return min(Build.onlyIf(Comparisons.equal(rank, place), value), group);
   }
 }

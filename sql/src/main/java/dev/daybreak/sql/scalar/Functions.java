@@ -35,6 +35,7 @@ public final class Functions {
     NumberFunctions.define(this);
     TextFunctions.define(this);
     TimeFunctions.define(this);
+    ForeignFunctions.define(this);
     define(
         "random,rand,uuid,gen_random_uuid",
         0,
@@ -69,6 +70,17 @@ public final class Functions {
             return definition.apply(args);
           });
     }
+  }
+
+  /** Gives a function one more name. */
+  void alias(String name, String function) {
+    definitions.put(name, Objects.requireNonNull(definitions.get(function)));
+  }
+
+  /** Gives a function a meaning for a number of arguments that it did not take. */
+  void overload(String name, int count, Definition definition) {
+    Definition others = Objects.requireNonNull(definitions.get(name));
+    definitions.put(name, args -> (args.size() == count ? definition : others).apply(args));
   }
 
   /** Defines a test, and its opposite under another name. */

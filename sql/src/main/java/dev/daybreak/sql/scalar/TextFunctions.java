@@ -52,7 +52,16 @@ final class TextFunctions {
     functions.define("ends_with,suffix", 2, 2, strings(Function.ENDS_WITH, Type.BOOLEAN));
     functions.define("contains", 2, 2, strings(Function.CONTAINS, Type.BOOLEAN));
     functions.define("ascii", 1, 1, strings(Function.ASCII, Type.INTEGER));
-    functions.define("levenshtein", 2, 2, strings(Function.LEVENSHTEIN, Type.BIGINT));
+    functions.define(
+        "unicode,ord",
+        1,
+        1,
+        args ->
+            Build.ifElse(
+                Comparisons.equal(args.text(0), Literal.of("")),
+                Literal.of(Type.INTEGER, -1),
+                Functions.call("ascii", args.text(0))));
+    functions.define("levenshtein,editdist3", 2, 2, strings(Function.LEVENSHTEIN, Type.BIGINT));
   }
 
   private static void definePositions(Functions functions) {

@@ -1,20 +1,32 @@
 package dev.daybreak.sql.scalar;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.Dialect;
 import dev.daybreak.sql.syntax.Names;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The functions of dates, times and intervals. */
 public final class TimeFunctions {
+  private static final Set<DatePart> CLOCK_PARTS =
+      Sets.union(EnumSet.range(DatePart.HOUR, DatePart.MICROSECOND), EnumSet.of(DatePart.EPOCH));
+  private static final Set<DatePart> CALENDAR_SPANS =
+      Sets.union(
+          EnumSet.of(DatePart.MONTH, DatePart.DAY),
+          EnumSet.range(DatePart.MILLENNIUM, DatePart.YEAR));
+
   private TimeFunctions() {}
 
   /** The value of a name for the clock, such as {@code current_date}. */
@@ -55,6 +67,7 @@ public final class TimeFunctions {
         1,
         1,
         args -> Call.of(Function.LAST_DAY, Type.DATE, Coercion.to(Type.DATE, args.instant(0))));
+    functions.define("time_bucket", 2, 2, TimeFunctions::bucket);
     functions.define(
         "date_trunc,datetrunc",
         2,
@@ -183,6 +196,20 @@ public final class TimeFunctions {
                 Literal.of(args.constantText(1))));
   }
 
+  /** Buckets of a fixed width, of which one starts on Monday, 3 January 2000. */
+  private static Expr bucket(Arguments args) {
+    Expr width = Intervals.reinterpret(Type.BIGINT, Coercion.to(Type.INTERVAL, args.get(0)));
+    if (Literals.whole(width, args.describe(0)) <= 0) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, args.describe(0) + " must be above 0.");
+    }
+    Expr origin = Build.bigint(LocalDate.of(2000, 1, 3).toEpochDay() * Intervals.MICROS_PER_DAY);
+    Expr micros = Functions.call("epoch_us", args.get(1));
+    Expr start =
+        Arithmetic.subtract(
+            micros, Functions.call("pmod", Arithmetic.subtract(micros, origin), width));
+    return Coercion.to(args.instant(1).type(), Intervals.reinterpret(Type.TIMESTAMP, start));
+  }
+
   private static DatePart unit(Arguments args) {
     return DatePart.named(args.constantText(0));
   }
@@ -192,6 +219,12 @@ public final class TimeFunctions {
   }
 
   private static Expr part(DatePart part, Expr value) {
+    boolean ofClock = CLOCK_PARTS.contains(part);
+    if ((value.type().equals(Type.TIME) && !ofClock)
+        || (value.type().equals(Type.INTERVAL) && !ofClock && !CALENDAR_SPANS.contains(part))) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH, "%s has no %s.".formatted(value.type(), part));
+    }
     return Call.of(
         Function.DATE_PART, part == DatePart.EPOCH ? Type.DOUBLE : Type.BIGINT, name(part), value);
   }

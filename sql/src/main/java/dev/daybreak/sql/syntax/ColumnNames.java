@@ -87,6 +87,7 @@ public final class ColumnNames {
           case "count" -> call.args().isEmpty() && call.window() == null ? "count_star" : "count";
           case "coalesce", "ifnull" -> "COALESCE";
           case "grouping" -> "GROUPING";
+          case Invocation.COUNT_ROWS -> "count";
           case Dialect.INTERVAL_FUNCTION -> "interval";
           default -> call.name();
         };

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.syntax;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
@@ -34,6 +35,11 @@ final class Cursor implements SqlBabelParserImplConstants {
       at++;
     }
     return at;
+  }
+
+  /** Makes the tokens between two offsets the next to be read. */
+  void bringForward(int from, int to) {
+    Collections.rotate(tokens.subList(next, next + to), to - from);
   }
 
   /** Before the start or past the end, EOF. */

@@ -49,7 +49,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
   private Dialect(SqlText text, Map<String, String> parameters) {
     this.text = text;
     this.parameters = parameters;
-    this.in = new Cursor(Lexer.tokens(text));
+    this.in = new Cursor(Shorthands.writtenOut(Lexer.tokens(text)));
   }
 
   static List<Token> tokens(SqlText text, Map<String, String> parameters) {
@@ -88,10 +88,18 @@ public final class Dialect implements SqlBabelParserImplConstants {
       case LPAREN -> parentheses(token);
       case INFIX_CAST -> infixCast(token);
       case INTERVAL -> interval(token);
-      case LBRACKET -> throw unsupported(token, "A list or subscript");
+      case LBRACKET ->
+          throw unsupported(token, "A list or subscript (for text, use split_part or substring)");
       case HOOK -> throw unsupported(token, "A parameter without a name (write $name)");
       case SEMICOLON -> keepUnless(following == EOF, token);
-      case COMMA -> keepUnless(following == FROM, token);
+      case EXCLUDE -> exclude(token);
+      case QUOTED_STRING -> {
+        if (in.kind(-3) == EXTRACT && following == FROM) {
+          emit(token, IDENTIFIER, token.image.replace("'", ""));
+        } else {
+          out.add(token);
+        }
+      }
       case PRECISION -> keepUnless(in.kind(-2) == DOUBLE, token);
       case NOT -> keepUnless(in.kind(-2) == AS && in.isWord(0, "materialized"), token);
       case DISTINCT -> {
@@ -99,19 +107,19 @@ public final class Dialect implements SqlBabelParserImplConstants {
           in.take();
           emit(token, IDENTIFIER, DISTINCT_ON);
           rewriteNext();
-          emit(token, COMMA, ",");
+          emit(token, COMMA);
         } else {
           keep(token);
         }
       }
       case CONCAT -> {
-        emit(token, PLUS, "+");
+        emit(token, PLUS);
         emit(token, IDENTIFIER, CONCATENATION);
-        emit(token, PLUS, "+");
+        emit(token, PLUS);
       }
       case SLASH -> {
         if (following == PERCENT_REMAINDER) {
-          emit(token, PERCENT_REMAINDER, "%");
+          emit(token, PERCENT_REMAINDER);
           emit(token, IDENTIFIER, INTEGER_DIVISION);
         } else {
           out.add(token);
@@ -119,12 +127,11 @@ public final class Dialect implements SqlBabelParserImplConstants {
       }
       case DATE, TIME, TIMESTAMP -> {
         if (following == QUOTED_STRING || isParameter(in.peek(0))) {
-          emit(token, CAST, "CAST");
-          emit(token, LPAREN, "(");
+          emit(token, CAST, LPAREN);
           rewriteNext();
-          emit(token, AS, "AS");
+          emit(token, AS);
           emit(token, IDENTIFIER, token.image);
-          emit(token, RPAREN, ")");
+          emit(token, RPAREN);
         } else {
           keep(token);
         }
@@ -132,7 +139,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
       case SEMI, ANTI -> {
         // Without LEFT, Calcite would take the word for an alias, and the join for an inner one.
         if (following == JOIN && in.kind(-2) != LEFT) {
-          emit(token, LEFT, "LEFT");
+          emit(token, LEFT);
         }
         keep(token);
       }
@@ -150,12 +157,18 @@ public final class Dialect implements SqlBabelParserImplConstants {
   private void other(Token token) {
     if (isParameter(token)) {
       parameter(token);
-    } else if (in.isWord(-1, "isnull") || in.isWord(-1, "notnull")) {
-      emit(token, IS, "IS");
+    } else if (in.isWord(-1, "regexp") && in.kind(0) == QUOTED_STRING) {
+      emit(token, RLIKE);
+    } else if (token.kind == SET_MINUS && in.kind(0) == SELECT) {
+      emit(token, EXCEPT);
+    } else if (token.kind == IDENTIFIER && token.image.matches("[0-9]+(?:_[0-9]+)++")) {
+      emit(token, UNSIGNED_INTEGER_LITERAL, token.image.replace("_", ""));
+    } else if ((in.isWord(-1, "isnull") || in.isWord(-1, "notnull")) && in.kind(0) != LPAREN) {
+      emit(token, IS);
       if (in.isWord(-1, "notnull")) {
-        emit(token, NOT, "NOT");
+        emit(token, NOT);
       }
-      emit(token, NULL, "NULL");
+      emit(token, NULL);
     } else if (in.isWord(-1, "positional") && in.kind(0) == JOIN) {
       throw unsupported(token, "POSITIONAL JOIN");
     } else if (token.kind == IDENTIFIER && Character.isDigit(token.image.charAt(0))) {
@@ -163,6 +176,16 @@ public final class Dialect implements SqlBabelParserImplConstants {
           ErrorCode.SYNTAX_ERROR, Lexer.position(token), "This is neither a number nor a name.");
     } else {
       keepUnless(in.isWord(-1, "materialized") && in.kind(0) == LPAREN, token);
+    }
+  }
+
+  /** One column may follow {@code * EXCLUDE} without parentheses. */
+  private void exclude(Token token) {
+    keep(token);
+    if (out.getLast().kind == EXCLUDE && in.kind(0) != LPAREN && in.kind(0) != EOF) {
+      emit(token, LPAREN);
+      rewriteNext();
+      emit(token, RPAREN);
     }
   }
 
@@ -177,9 +200,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
     if (in.kind(0) == LPAREN
         && Set.of(UNION, INTERSECT, EXCEPT).contains(in.kind(in.seek(1, Set.of()) + 1))) {
       // Calcite takes no ORDER BY in parentheses that start with another parenthesis.
-      emit(open, SELECT, "SELECT");
-      emit(open, STAR, "*");
-      emit(open, FROM, "FROM");
+      emit(open, SELECT, STAR, FROM);
     }
     while (in.kind(0) != RPAREN && in.kind(0) != EOF) {
       if ((in.kind(0) == IGNORE || in.kind(0) == RESPECT)
@@ -191,10 +212,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
         return;
       }
       if (isCall && in.kind(0) == ORDER) {
-        emit(in.peek(0), RPAREN, ")");
-        emit(in.peek(0), WITHIN, "WITHIN");
-        emit(in.peek(0), GROUP, "GROUP");
-        emit(in.peek(0), LPAREN, "(");
+        emit(in.peek(0), RPAREN, WITHIN, GROUP, LPAREN);
       }
       rewriteNext();
     }
@@ -211,17 +229,12 @@ public final class Dialect implements SqlBabelParserImplConstants {
     if (!isWord(in.peek(0))) {
       throw text.error(ErrorCode.SYNTAX_ERROR, Lexer.position(token), "A type must follow \"::\".");
     }
-    emit(token, LBRACKET, "[");
-    emit(token, CAST, "CAST");
-    emit(token, LPAREN, "(");
-    emit(token, NULL, "NULL");
-    emit(token, AS, "AS");
+    emit(token, LBRACKET, CAST, LPAREN, NULL, AS);
     keep(in.take());
     if (in.kind(0) == LPAREN || in.kind(0) == PRECISION) {
       rewriteNext();
     }
-    emit(token, RPAREN, ")");
-    emit(token, RBRACKET, "]");
+    emit(token, RPAREN, RBRACKET);
   }
 
   private void interval(Token token) {
@@ -232,19 +245,18 @@ public final class Dialect implements SqlBabelParserImplConstants {
       return;
     }
     // A window frame takes a call only in parentheses.
-    emit(token, LPAREN, "(");
+    emit(token, LPAREN);
     emit(token, IDENTIFIER, INTERVAL_FUNCTION);
-    emit(token, LPAREN, "(");
+    emit(token, LPAREN);
     for (int i = 0; i <= amount; i++) {
       rewriteNext();
     }
     if (INTERVAL_UNIT.matcher(in.peek(0).image).matches()) {
       Token unit = in.take();
-      emit(unit, COMMA, ",");
+      emit(unit, COMMA);
       emit(unit, QUOTED_STRING, "'" + unit.image + "'");
     }
-    emit(token, RPAREN, ")");
-    emit(token, RPAREN, ")");
+    emit(token, RPAREN, RPAREN);
   }
 
   /**
@@ -293,13 +305,12 @@ public final class Dialect implements SqlBabelParserImplConstants {
   }
 
   private void emit(Token at, int kind, String image) {
-    Token token = Token.newToken(kind);
-    token.kind = kind;
-    token.image = image;
-    token.beginLine = at.beginLine;
-    token.beginColumn = at.beginColumn;
-    token.endLine = at.endLine;
-    token.endColumn = at.endColumn;
-    out.add(token);
+    out.add(Lexer.token(at, kind, image));
+  }
+
+  private void emit(Token at, int... kinds) {
+    for (int kind : kinds) {
+      out.add(Lexer.token(at, kind));
+    }
   }
 }

@@ -36,6 +36,12 @@ public record Invocation(
     @Nullable SqlNode filter,
     @Nullable SqlNode window) {
 
+  /** The name for {@code count((a, b))}, whose arguments are then the row's values. */
+  public static final String COUNT_ROWS = "count of rows";
+
+  private static final Set<String> TAKE_BARE_UNITS =
+      Set.of("date_add", "dateadd", "timestampadd", "date_diff", "datediff");
+
   public static Invocation of(SqlCall call) {
     List<SqlNode> args = Parser.children(call);
     return switch (call.getKind()) {
@@ -64,6 +70,11 @@ public record Invocation(
       case PLUS, MINUS -> concatenation(call).orElse(general(call, args));
       default -> general(call, args);
     };
+  }
+
+  /** Whether it has what only an aggregate may have. */
+  public boolean hasAggregateClauses() {
+    return distinct || filter != null || !order.isEmpty();
   }
 
   /** The two sides of the last concatenation in a chain of sums, if it has one. */
@@ -101,8 +112,32 @@ public record Invocation(
     }
     SqlLiteral quantifier = call.getFunctionQuantifier();
     boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
+    if (name.equals("count") && args.size() == 1 && args.getFirst().getKind() == SqlKind.ROW) {
+      return new Invocation(
+          COUNT_ROWS, items(args.getFirst()), distinct, false, List.of(), null, null);
+    }
     return new Invocation(
-        name.replace(" asymmetric", ""), args, distinct, false, List.of(), null, null);
+        name.replace(" asymmetric", ""),
+        withUnitQuoted(name, args),
+        distinct,
+        false,
+        List.of(),
+        null,
+        null);
+  }
+
+  /** Reads {@code dateadd(day, ...)} as {@code dateadd('day', ...)}. */
+  private static List<SqlNode> withUnitQuoted(String function, List<SqlNode> args) {
+
+    if (TAKE_BARE_UNITS.contains(function)
+        && args.size() == 3
+        && args.getFirst() instanceof SqlIdentifier unit) {
+      return List.of(
+          SqlLiteral.createCharString(unit.toString(), unit.getParserPosition()),
+          args.get(1),
+          args.get(2));
+    }
+    return args;
   }
 
   private static Invocation plain(String name, List<SqlNode> args) {

@@ -96,6 +96,9 @@ final class Keywords implements SqlBabelParserImplConstants {
     int kind = in.kind(-1);
     int before = in.kind(-2);
     int after = in.kind(0);
+    if (before == AS && after != LPAREN) {
+      return false;
+    }
     return switch (kind) {
       case LEFT, RIGHT -> after != LPAREN;
       case SEMI, ANTI -> after == JOIN;

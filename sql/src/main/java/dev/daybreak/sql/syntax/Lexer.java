@@ -56,6 +56,22 @@ final class Lexer implements SqlBabelParserImplConstants {
     return tokens;
   }
 
+  /** A keyword or a sign, at the position of another token. */
+  static Token token(Token at, int kind) {
+    return token(at, kind, tokenImage[kind].replace("\"", ""));
+  }
+
+  static Token token(Token at, int kind, String image) {
+    Token token = Token.newToken(kind);
+    token.kind = kind;
+    token.image = image;
+    token.beginLine = at.beginLine;
+    token.beginColumn = at.beginColumn;
+    token.endLine = at.endLine;
+    token.endColumn = at.endColumn;
+    return token;
+  }
+
   static SqlParserPos position(Token token) {
     return new SqlParserPos(token.beginLine, token.beginColumn);
   }

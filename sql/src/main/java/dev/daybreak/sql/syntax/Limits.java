@@ -18,6 +18,9 @@ public final class Limits {
   /** Operators and parts of expressions, with aliases and WITH queries written out at each use. */
   public static final int PLAN_SIZE = 1_000_000;
 
+  public static final String TOO_LARGE =
+      "Written out, this query has more than %d parts. Split it into jobs.".formatted(PLAN_SIZE);
+
   public static final int COLUMNS = 4096;
   public static final int GROUPING_SETS = 4096;
 

@@ -64,7 +64,7 @@ public final class Parser {
     } catch (StackOverflowError e) {
       throw tooDeep(text, Lexer.position(parser.token));
     }
-    checkDepth(query, 0, text);
+    checkSize(query, 0, text);
     return query;
   }
 
@@ -85,13 +85,22 @@ public final class Parser {
     return present;
   }
 
-  private static void checkDepth(SqlNode node, int depth, SqlText text) {
+  /**
+   * Returns the number of parts. Calcite repeats the operand of a CASE for each WHEN, so a short
+   * text can stand for a huge tree.
+   */
+  private static int checkSize(SqlNode node, int depth, SqlText text) {
     if (depth > Limits.SYNTAX_DEPTH) {
       throw tooDeep(text, node.getParserPosition());
     }
+    int parts = 1;
     for (SqlNode child : children(node)) {
-      checkDepth(child, depth + 1, text);
+      parts += checkSize(child, depth + 1, text);
+      if (parts > Limits.PLAN_SIZE) {
+        throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_LARGE);
+      }
     }
+    return parts;
   }
 
   private static SqlException tooDeep(SqlText text, SqlParserPos position) {

@@ -1,6 +1,7 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.collect.Sets;
+import dev.daybreak.plan.ErrorCode;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,6 +68,13 @@ public final class TableNames {
         Parser.children(with.withList).stream().map(SqlWithItem.class::cast).toList();
     if (items.getFirst().recursive.booleanValue()) {
       throw text.unsupported(with, "WITH RECURSIVE");
+    }
+    Set<String> names = new HashSet<>();
+    for (SqlWithItem item : items) {
+      if (!names.add(Names.fold(item.name.getSimple()))) {
+        throw text.error(
+            ErrorCode.SYNTAX_ERROR, item.name, "This WITH already has a query of that name.");
+      }
     }
     return items;
   }

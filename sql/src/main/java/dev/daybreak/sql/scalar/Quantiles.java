@@ -1,0 +1,86 @@
+package dev.daybreak.sql.scalar;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Quantiles rank a group's rows and then pick by rank, so they spill as a window does. */
+final class Quantiles {
+  /**
+   * The digits of a fraction that count between two decimals. The widest leave room for the least.
+   */
+  private static final int LEAST_DIGITS = 6;
+
+  private static final int MOST_DIGITS = 15;
+
+  private Quantiles() {}
+
+  /** The second argument of a quantile. */
+  static BigDecimal fraction(Arguments args) {
+    if (Literals.constant(args.real(1), args.describe(1)) instanceof Literal.Real real
+        && real.value() >= 0
+        && real.value() <= 1) {
+      return BigDecimal.valueOf(real.value());
+    }
+    throw new JobException(
+        ErrorCode.INVALID_ARGUMENT, args.describe(1) + " must be between 0 and 1.");
+  }
+
+  static Expr discrete(Expr value, BigDecimal fraction, Accumulator group) {
+    Expr place =
+        Functions.call(
+            "ceil",
+            Arithmetic.multiply(group.countAmong(List.of(), value), Literals.exact(fraction)));
+    return valueAt(Functions.call("greatest", place, Build.bigint(1)), value, group);
+  }
+
+  static Expr continuous(Expr value, BigDecimal fraction, Accumulator group) {
+    if (Intervals.isInstant(value.type())) {
+      Expr micros = Intervals.reinterpret(Type.BIGINT, Coercion.to(Type.TIMESTAMP, value));
+      return Intervals.reinterpret(
+          Type.TIMESTAMP, Coercion.to(Type.BIGINT, continuous(micros, fraction, group)));
+    }
+    UnaryOperator<Expr> placeAmong =
+        count ->
+            Arithmetic.multiply(
+                Arithmetic.subtract(count, Build.bigint(1)), Build.real(fraction.doubleValue()));
+    Expr rowsPlace = placeAmong.apply(group.countAmong(List.of(), value));
+    Expr low =
+        valueAt(Arithmetic.add(Functions.call("floor", rowsPlace), Build.bigint(1)), value, group);
+    Expr high =
+        valueAt(Arithmetic.add(Functions.call("ceil", rowsPlace), Build.bigint(1)), value, group);
+    Expr place = placeAmong.apply(Aggregates.count(value, group));
+    Expr share = Arithmetic.subtract(place, Functions.call("floor", place));
+    Type type = Coercion.isWhole(value.type()) ? Type.DOUBLE : value.type();
+    Expr between =
+        type.floating()
+            ? Arithmetic.add(
+                Arithmetic.multiply(low, Arithmetic.subtract(Build.real(1), share)),
+                Arithmetic.multiply(high, share))
+            : interpolateDecimals(low, high, share, fraction.scale());
+    return Build.ifElse(
+        Comparisons.equal(low, high), Coercion.to(type, low), Coercion.to(type, between));
+  }
+
+  /** Rounded down to the values' scale. */
+  private static Expr interpolateDecimals(Expr low, Expr high, Expr share, int fractionDigits) {
+    int scale = low.type().scale();
+    Expr gap = Arithmetic.subtract(Coercion.to(Type.decimal(Type.MAX_PRECISION, scale), high), low);
+    // The share has no more digits than the fraction, so this undoes its rounding to a double.
+    int room =
+        Math.clamp(Type.MAX_PRECISION - 1L - low.type().precision(), LEAST_DIGITS, MOST_DIGITS);
+    int digits = Math.clamp(fractionDigits, 1, room);
+    Expr part = Arithmetic.multiply(gap, Coercion.to(Type.decimal(digits + 1, digits), share));
+    return Arithmetic.add(low, Functions.call("trunc", part, Build.bigint(scale)));
+  }
+
+  private static Expr valueAt(Expr place, Expr value, Accumulator group) {
+    Expr rank = group.rank(List.of(new Ordering(value, false, false)));
+    return Aggregates.min(Build.onlyIf(Comparisons.equal(rank, place), value), group);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.daybreak.sql.syntax;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
+import org.apache.calcite.sql.parser.babel.Token;
+
+/** Writes out the clauses that DuckDB and Spark let a query leave out, or put in another place. */
+final class Shorthands implements SqlBabelParserImplConstants {
+  private static final Set<Integer> SET_OPERATORS = Set.of(UNION, INTERSECT, EXCEPT);
+
+  /** What can follow a query's columns or keys. */
+  private static final Set<Integer> AFTER_LIST =
+      Sets.union(
+          SET_OPERATORS, Set.of(WHERE, GROUP, HAVING, WINDOW, QUALIFY, ORDER, LIMIT, SEMICOLON));
+
+  private final Cursor in;
+  private final List<Token> out = new ArrayList<>();
+
+  private Shorthands(List<Token> tokens) {
+    in = new Cursor(tokens);
+  }
+
+  /** Takes the tokens of {@link Lexer}. */
+  static List<Token> writtenOut(List<Token> tokens) {
+    Shorthands shorthands = new Shorthands(tokens);
+    shorthands.copyLevel();
+    shorthands.out.add(tokens.getLast());
+    return shorthands.out;
+  }
+
+  /** Copies up to the closing parenthesis, or the end. */
+  private void copyLevel() {
+    boolean startsWithNames = in.kind(0) == WITH;
+    boolean awaitsSelect = true;
+    boolean awaitsFrom = false;
+    int firstKey = -1;
+    while (in.kind(0) != RPAREN && in.kind(0) != EOF) {
+      int before = in.kind(-1);
+      // After a dot or AS, a keyword is a name.
+      int kind = (before == DOT || before == AS) && in.kind(0) != LPAREN ? IDENTIFIER : in.kind(0);
+      if (kind == FROM && awaitsSelect) {
+        putSelectFirst();
+        awaitsSelect = false;
+        continue;
+      }
+      Token token = in.take();
+      if (kind == WHERE && awaitsFrom) {
+        add(token, FROM, LPAREN, VALUES, TRUE, RPAREN);
+      }
+      if (kind == WITH && firstKey >= 0 && (in.kind(0) == ROLLUP || in.kind(0) == CUBE)) {
+        out.addAll(firstKey, List.of(in.take(), Lexer.token(token, LPAREN)));
+        add(token, RPAREN);
+      } else if (kind != COMMA || !endsList()) {
+        out.add(token);
+      }
+      if (kind == LPAREN) {
+        if (before == FILTER && in.kind(0) != WHERE) {
+          add(token, WHERE);
+        }
+        copyLevel();
+        out.add(in.take());
+      }
+      boolean joinsQueries =
+          (SET_OPERATORS.contains(kind) && before != STAR)
+              || (kind == ALL && SET_OPERATORS.contains(before));
+      awaitsSelect = joinsQueries || (kind != SELECT && awaitsSelect && startsWithNames);
+      awaitsFrom =
+          kind == SELECT || (awaitsFrom && kind != WHERE && (kind != FROM || before == DISTINCT));
+      firstKey = kind == BY && before == GROUP ? out.size() : firstKey;
+    }
+  }
+
+  /** Before a FROM that starts its query. */
+  private void putSelectFirst() {
+    int select = in.seek(0, Sets.union(SET_OPERATORS, Set.of(SELECT)));
+    if (in.kind(select) == SELECT) {
+      in.bringForward(select, in.seek(select, AFTER_LIST));
+    } else {
+      add(in.peek(0), SELECT, STAR);
+    }
+  }
+
+  /** Whether the comma that was read last has no item after it. */
+  private boolean endsList() {
+    return in.kind(0) == FROM || in.kind(0) == EOF || AFTER_LIST.contains(in.kind(0));
+  }
+
+  private void add(Token at, int... kinds) {
+    for (int kind : kinds) {
+      out.add(Lexer.token(at, kind));
+    }
+  }
+}
