@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** Where a job is in its life. */
 public enum JobState {
-  /** The jobs that it comes after have not all succeeded. */
+  /** No stage is planned yet: it waits for other jobs, for its turn, or for workers. */
   WAITING,
   RUNNING,
   /** The decision to publish is logged, so it is too late to cancel. */

@@ -18,7 +18,6 @@ import dev.daybreak.scheduler.Event;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one job, from its submission until nothing of it is left to clean up. */
@@ -64,15 +63,10 @@ final class JobRun implements Commit.Context {
   private static final long FIRST_RETRY_MICROS = 50_000;
   private static final long LAST_RETRY_MICROS = 5_000_000;
 
-  /** A part that lands after its upload's abort can stay in the store, so workers stop first. */
-  private static final long PARTS_LAND_MICROS = 2_000_000;
-
-  /** How long a request that was given up, or whose leader fell, may yet open an upload. */
-  private static final long LATE_OPEN_MICROS = 30_000_000;
-
   private final String id;
   private final Context leader;
   private final Commit commit;
+  private final Cleanup cleanup;
   private final List<JobProfile.Redo> redone = new ArrayList<>();
   private Phase phase;
   private boolean admitted;
@@ -87,13 +81,6 @@ final class JobRun implements Commit.Context {
   /** The log's version when this leader last changed the upload, or took the submission. */
   private long uploadVersion;
 
-  /** Calls to open an upload whose id is not in the log. Earlier leaders count for one. */
-  private int unloggedOpens;
-
-  /** A sweep that begins before this time must be repeated. */
-  private long lastSweepMicros;
-
-  private long sweptMicros;
   private int failures;
   private @Nullable String trouble;
   private @Nullable Instant deadline;
@@ -110,8 +97,7 @@ final class JobRun implements Commit.Context {
     this.phase = job.ending() == null ? Phase.WAITING : Phase.ENDED;
     this.deadline = job.submission().deadline();
     this.uploadVersion = job.version();
-    this.unloggedOpens = inherited ? 1 : 0;
-    this.lastSweepMicros = leader.now().micros() + (inherited ? LATE_OPEN_MICROS : 0);
+    this.cleanup = new Cleanup(inherited, leader.now().micros());
   }
 
   LoggedJob logged() {
@@ -187,22 +173,7 @@ final class JobRun implements Commit.Context {
     } else if (errandsOut == 0) {
       // An errand that is still out could open an upload, or store a plan, after the sweep.
       phase = Phase.CLEANING;
-      boolean published = job.state() == JobState.SUCCEEDED;
-      boolean stored =
-          !published
-              || Stream.concat(Stream.ofNullable(job.query()), job.steps().stream())
-                  .anyMatch(blob -> blob.bytes() == null);
-      boolean mayBeUploading =
-          !published && !job.steps().isEmpty() && (staging == null || staging.hasLayout());
-      var clean =
-          new Errand.Clean(
-              id,
-              job.output(),
-              published ? null : job.upload().id(),
-              unloggedOpens > 0,
-              null,
-              stored);
-      runAfter(mayBeUploading ? PARTS_LAND_MICROS : 0, clean);
+      runAfter(Cleanup.firstPauseMicros(job, staging), cleanup.errand(job));
     }
   }
 
@@ -218,17 +189,16 @@ final class JobRun implements Commit.Context {
       endProposed = accepted;
     } else if (accepted && !(change instanceof Change.Pinned)) {
       uploadVersion = logged().version();
-      unloggedOpens -= change instanceof Change.UploadOpened ? 1 : 0;
+      if (change instanceof Change.UploadOpened) {
+        cleanup.openLogged();
+      }
     }
   }
 
   void errandDone(Errand errand, Errand.Result result) {
     errandsOut--;
     if (errand instanceof Errand.Open) {
-      unloggedOpens++;
-      if (result instanceof Errand.Failed failed && failed.code() == ErrorCode.STORE_UNAVAILABLE) {
-        lastSweepMicros = leader.now().micros() + LATE_OPEN_MICROS;
-      }
+      cleanup.openReturned(result, leader.now().micros());
     }
     LoggedJob job = logged();
     if (job.ending() != null && !(errand instanceof Errand.Clean)) {
@@ -254,8 +224,8 @@ final class JobRun implements Commit.Context {
         trouble = unpublished.cause().message();
         commit.unpublished(job.upload(), unpublished);
       }
-      case Errand.Cleaned() when sweptMicros < lastSweepMicros ->
-          runAfter(Math.max(0, lastSweepMicros - leader.now().micros()), errand);
+      case Errand.Cleaned() when cleanup.sweptTooEarly() ->
+          runAfter(cleanup.microsUntilQuiet(leader.now().micros()), errand);
       case Errand.Cleaned() -> log(new Change.Cleaned(id));
       case Errand.Failed failed -> errandFailed(job, errand, failed);
     }
@@ -334,7 +304,7 @@ final class JobRun implements Commit.Context {
   private void runAfter(long pauseMicros, Errand errand) {
     errandsOut++;
     if (errand instanceof Errand.Clean) {
-      sweptMicros = leader.now().micros() + pauseMicros;
+      cleanup.sweepsAt(leader.now().micros() + pauseMicros);
     }
     leader.run(errand, pauseMicros);
   }
