@@ -2,19 +2,18 @@ package dev.daybreak.bench.features;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.Resources;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.reference.Reference;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
@@ -114,8 +113,6 @@ public final class FeatureTimes implements Callable<Integer> {
   }
 
   private static String resource(String name) throws IOException {
-    try (InputStream in = Objects.requireNonNull(FeatureTimes.class.getResourceAsStream(name))) {
-      return new String(in.readAllBytes(), UTF_8);
-    }
+    return Resources.toString(Resources.getResource(FeatureTimes.class, name), UTF_8);
   }
 }

@@ -21,14 +21,12 @@ public final class ManyKeys {
    */
   private static final String SCANS =
       """
-      COPY (
         SELECT 100000000000000 + (s * 2654435761 + {seed}) % 4294967311 * 1000 + s % 997 AS shipment_id,
                ((hash(i, {seed}) % 10000)::DECIMAL(12, 0) * 0.01)::DECIMAL(12, 2) AS charge
         FROM (SELECT i, CASE WHEN i % 3 < 2 THEN i // 3 * 2 + i % 3
                              WHEN i % 10 = 0 THEN 0
                              ELSE floor({keys} * pow(hash(i + {seed}) / 2e19, 3))::BIGINT END AS s
-              FROM range({keys} // 2 * 3) t(i))
-      ) TO {folder} (FORMAT parquet, ROW_GROUP_SIZE 500000, ROW_GROUPS_PER_FILE 4)""";
+              FROM range({keys} // 2 * 3) t(i))""";
 
   private ManyKeys() {}
 
@@ -37,11 +35,12 @@ public final class ManyKeys {
       throws IOException {
     Workload workload = new Workload(folder);
     workload.write(List.of("scans"), List.of(new Workload.Job("totals", "default", JOB, 0)));
-    duckDb.execute(
+    workload.writeTable(
+        "scans",
         SCANS
             .replace("{keys}", Long.toString(Math.round(scale * KEYS_AT_SCALE_ONE)))
-            .replace("{seed}", Integer.toString(seed))
-            .replace("{folder}", DuckDb.quote(workload.data().resolve("scans"))));
+            .replace("{seed}", Integer.toString(seed)),
+        duckDb);
     return workload;
   }
 }

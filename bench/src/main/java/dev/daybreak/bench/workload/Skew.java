@@ -46,20 +46,13 @@ public final class Skew {
     long keys = rows / ROWS_PER_KEY;
     String facts =
         "SELECT (CASE WHEN hash(i, %1$d) %% 100 < %2$d THEN 0 ELSE hash(i, %1$d, 1) %% %3$d END)::BIGINT * 1000003 AS k, (hash(i, %1$d, 2) >> 24)::BIGINT AS v FROM range(%4$d) t(i)";
-    write(workload, "even", facts.formatted(seed, 0, keys, rows), duckDb);
-    write(workload, "hot", facts.formatted(seed, 50, keys, rows), duckDb);
-    write(
-        workload,
+    workload.writeTable("even", facts.formatted(seed, 0, keys, rows), duckDb);
+    workload.writeTable("hot", facts.formatted(seed, 50, keys, rows), duckDb);
+    workload.writeTable(
         "owners",
         "SELECT i * 1000003 AS k, (i %% 100)::INTEGER AS region FROM range(%d) t(i)"
             .formatted(keys),
         duckDb);
     return workload;
-  }
-
-  private static void write(Workload workload, String table, String query, DuckDb duckDb) {
-    duckDb.execute(
-        "COPY (%s) TO %s (FORMAT parquet, ROW_GROUP_SIZE 500000, ROW_GROUPS_PER_FILE 4)"
-            .formatted(query, DuckDb.quote(workload.data().resolve(table))));
   }
 }

@@ -2,6 +2,7 @@ package dev.daybreak.bench.workload;
 
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.night.NightFile;
+import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,12 @@ public record Workload(Path folder) {
 
   public String sql(NightFile.Job job) throws IOException {
     return Files.readString(folder.resolve(job.sql()));
+  }
+
+  void writeTable(String table, String query, DuckDb duckDb) {
+    duckDb.execute(
+        "COPY (%s) TO %s (FORMAT parquet, ROW_GROUP_SIZE 500000, ROW_GROUPS_PER_FILE 4)"
+            .formatted(query, DuckDb.quote(data().resolve(table))));
   }
 
   void write(List<String> tables, List<Job> jobs) throws IOException {

@@ -55,7 +55,7 @@ public final class JobsCommand implements Runnable {
 
   private static void print(List<JobStatus> jobs) {
     Terminal.printTable(
-        List.of("ID", "NAME", "TEAM", "STATE", "DONE", "SUBMITTED", "TIME"),
+        List.of("ID", "NAME", "TEAM", "STATE", "DONE", "SUBMITTED", "TIME", "REASON"),
         jobs,
         job ->
             List.of(
@@ -65,6 +65,7 @@ public final class JobsCommand implements Runnable {
                 job.state().toString(),
                 Words.percent(job.progress()),
                 Words.time(job.submittedAt()),
-                Words.age(job)));
+                Words.age(job),
+                job.reason() == null ? "" : job.reason().lines().findFirst().orElse("")));
   }
 }
