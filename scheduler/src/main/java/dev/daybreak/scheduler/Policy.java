@@ -40,11 +40,6 @@ public record Policy(
         spread, maxTaskMicros, protection, pull, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
-  public Policy withMaxTaskMicros(long micros) {
-    return new Policy(
-        crewSpread, micros, protection, pull, lossesPerWorkerHour, networkBytesPerSecond);
-  }
-
   public Policy withProtection(Protection runs) {
     return new Policy(
         crewSpread, maxTaskMicros, runs, pull, lossesPerWorkerHour, networkBytesPerSecond);
