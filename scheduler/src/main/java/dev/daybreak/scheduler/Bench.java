@@ -63,7 +63,8 @@ final class Bench {
     }
   }
 
-  private boolean releaseOne() {
+  /** Puts the worker that is due soonest back in use, and returns whether there was one. */
+  boolean releaseOne() {
     Optional<Member> next =
         benched.stream()
             .filter(member -> member.live() != null && !member.draining)

@@ -45,6 +45,10 @@ final class DiskPressure {
       bench.bench(worker, "its disk is full, and not of runs");
     }
     keepOff(worker, job);
+    if (state.pool.usable.stream().noneMatch(other -> job.mayUse(other, state.now))) {
+      // A worker with faults is better than none with room.
+      bench.releaseOne();
+    }
     return !hopeless(job);
   }
 
