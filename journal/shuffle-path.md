@@ -23,15 +23,41 @@ Both designs are still in the code, because a fetch that does not fit in memory 
 Pages are reused and never returned, since touching memory that is new to the process costs more
 than copying into it.
 
-A worker's own runs stay in files. In a profile of the memory variant, the file system's share
-(allocating, dirtying and deleting pages) was roughly a quarter. Runs in memory would save that, but
-would add a copy when serving, where a file goes out by `sendfile`. We estimate the net gain at
-0.2 s/GB, under 1% of the night, and it would give up offering runs again after a restart. It was not
-built.
+## Young runs in memory
+
+At first a worker's own runs went straight to files. From the benchmark above we guessed that keeping
+them in memory would gain under 1%. A profile of the real night said otherwise: writing, reading back and
+deleting run files took 4% of the workers' CPU, because real blocks are small and scattered, and were
+served by a `pread` each rather than by `sendfile`.
+
+A run must still reach the disk, to be offered again after a restart. So it stays in memory, and is
+written if it is still wanted some seconds later. The figures are CPU seconds of four workers in a night
+at scale 0.625 that lasted 23 to 32 s, on four eight-core machines.
+
+| Design | System time in slots | Background writing and deleting |
+|---|---|---|
+| Straight to a file (before ba68721) | 3.6 to 5.0 | about 0.5 |
+| In memory, sorted by bucket and written after 5 s (ba68721) | 1.4 to 2.3 | 1.6 to 7.6 |
+| In memory, written as it lies after 10 s (fdbbe1d, kept) | 2.6 to 5.9 | under 1 |
+
+The second design lost whenever runs outlived the delay, since sorting copies and checks each block
+again. The third was measured on a later, faster build, whose night lasted 17 to 26 s, so its row
+cannot be set exactly against the first. Its system time was mostly first touches of the pages, which a
+worker now makes as it starts (013123f); that change was not measured by itself. The gain
+is a percent or two, and the price is that a crash loses the runs of the last 10 s.
+
+A run that outgrows memory goes to disk in sorted segments of up to 128 MiB, so that a consumer's part
+of it is a few long reads.
+
+## Starting cold
 
 The first round of each run costs 3.6 to 4.9 s/GB, three times the last. We had expected system
 calls to be what mattered. On a pool that lives for seconds, compiling Netty and Jackson costs as
 much as several gigabytes of shuffle.
+
+A class cache (`-XX:AOTCache`) trained on small jobs cut a cold pool's first 24 jobs from 6.1 to 9.0 s
+down to 4.3 to 6.8 s on four machines, but the night after them by only 2 to 7%, which is within the
+noise of single runs. It would have added a training run to every build, and workers do not use one.
 
 ## Checksums twice
 
