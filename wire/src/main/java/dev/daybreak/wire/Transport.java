@@ -141,14 +141,14 @@ public final class Transport implements AutoCloseable {
     if (cause instanceof SslClosedEngineException
         || (cause instanceof IOException && !(cause instanceof SSLException))) {
       LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
-    } else if (cause instanceof DecoderException
-        && (cause.getCause() == null || cause.getCause() instanceof SSLException)) {
-      LOG.warn("Refused {}: {}", channel.remoteAddress(), cause.getMessage());
     } else if (cause.getCause() instanceof SSLHandshakeException refusal) {
       LOG.warn(
           "No TLS with {}: {}. Give both nodes the same credentials folder.",
           channel.remoteAddress(),
           refusal.getMessage());
+    } else if (cause instanceof DecoderException
+        && (cause.getCause() == null || cause.getCause() instanceof SSLException)) {
+      LOG.warn("Refused {}: {}", channel.remoteAddress(), cause.getMessage());
     } else {
       LOG.warn("Closed the connection with {}", channel.remoteAddress(), cause);
     }
