@@ -1,6 +1,6 @@
 # What the code assumes of S3 and Parquet
 
-Someone who had not written `storage` read its assumptions against these sources. None of it was run
+A model that had not written `storage` read its assumptions against these sources. None of it was run
 against AWS itself. Each fix has a test that failed before it.
 
 - **S3:** the user guide's [multipart limits](https://docs.aws.amazon.com/AmazonS3/latest/userguide/qfacts.html),

@@ -1,6 +1,6 @@
 # The independent check
 
-The check was written from the design, the interface and the manual, by an author who wrote none of
+The check was written from the design, the interface and the manual, by a model that wrote none of
 the system and fixed none of it. [The fault check](../docs/fault-check.md) says how to run it.
 
 ## What is promised to a client or a reader
