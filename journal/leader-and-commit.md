@@ -47,7 +47,8 @@ time, but not its metadata.
 The last needs two things. The store's client may not silently repeat the call that opens an upload.
 And workers may hear of an id only once it is witnessed, or an old disk could forget an upload that has
 parts. The witness catches up within 200 ms anyway, so only a shorter job waits for one more write. A
-job with no fault now makes no listing at all.
+job with no fault now makes no listing at all. A job that does no work took a median of 62 ms before
+and 71 ms after, in one run each on a busy machine.
 
 ## A commit that the store refuses
 
