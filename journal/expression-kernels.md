@@ -40,6 +40,17 @@ The first run, of 109 queries at 2 million rows, agreed on every answer. These w
 
 A short `IN` list was 2.9, and then 3.9 at 10 million rows.
 
+Later runs at 10 million rows, at a load of 40 to 75, timed those again:
+
+| Feature | Times DuckDB's, each run | Cause of what is left |
+|---|---|---|
+| Integer arithmetic | 4.4, 6.6, 4.3 as the JVM's first query; 2.1 later in a run | It is first in the list, so it pays for the JIT |
+| Decimal product; date parts; `date_diff`; `regexp_extract` | 2.2; 2.4; 2.7; 1.5 | |
+| `sum() OVER ()` | 6.5; then 0.9, 0.8 with [a second read](sql-front-end.md#totals-over-all-rows) | |
+| Variance with correlation | 2.9, 4.1, 3.4 | Seven exact sums a row |
+| Median | 5.3, 4.9, 3.6, 4.4 | A full sort |
+| `row_number() OVER ()` | 11.2, 10.6, 4.5 | DuckDB numbers rows as they come, in 13 ms. Numbers that do not depend on arrival need all rows first |
+
 ## Regular expressions
 
 The first version used RE2/J (commit 5c8be58), on the guess that a port of RE2 would be about as fast

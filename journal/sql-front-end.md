@@ -49,6 +49,26 @@ All keywords but those that shape a query become plain names, so columns may be 
 `value` or `user`. A grammar of our own would be cleaner than the markers, and we would reconsider
 that if the list grew much longer.
 
+## What we assume of Calcite's parser
+
+These were read against the sources of calcite-core 1.42.0: the generated `SqlParserImpl`, whose
+productions Babel shares, `SqlLiteral`, `SqlIdentifier` and `SqlCase`. Babel's own additions were
+tried by query only.
+
+| Assumption | What the source does | Outcome |
+|---|---|---|
+| The tree is no larger than the text | `SqlCase.createSwitched` puts the one operand of a `CASE` under every `WHEN` | Wrong. Sixty nested operands, 2 KB of text, made 2^60 parts for our depth check to walk. It now counts parts too |
+| The parser has limits of its own | Only a name's length. It recurses for nested parentheses, queries and `CASE` | Size and nesting are checked on the tokens, before it runs |
+| Errors are `ParseException`s | Also `CalciteContextException`, `TokenMgrError` from the lexer, and assertions in the constructors of nodes | All are caught. We skip `normalizeException`, which builds a second parser to list the expected words |
+| A marker cannot be a user's name | A quoted name gives the same node, but for a flag on its position | Wrong: `1 + "$concat" + 2` was a concatenation. The flag is now read |
+| A name's text tells its parts | `toString` joins them with dots | Wrong: `ORDER BY a.b` chose the alias `"a.b"`. Mended |
+| Comments are DuckDB's | They do not nest | Wrong: the rest of an outer comment was read as SQL. `Lexer` now finds their ends |
+| Only standard clauses parse | Babel takes `SELECT … BY k`, which `SqlByRewriter` turns into a grouping | `BY` is a keyword only after `GROUP`, `ORDER` and `PARTITION` |
+| `IS DISTINCT FROM` binds as in DuckDB | By query: it binds as tightly as `>` | Wrong for `a IS DISTINCT FROM b > c`, which is now refused |
+| Quotes are doubled, and a backslash is plain | So in `parseString` and `stripQuotes`; `E'…'` has escapes | Holds |
+| Numbers are exact | A `BigDecimal` of any length. `5.` has scale 0 | Values hold. `5.`, `.5` and `00.1` get other types than in DuckDB |
+| `WHERE` can stand alone | It is read only after `FROM` | `Shorthands` adds a `FROM` of one row |
+
 ## Subqueries
 
 Every subquery in an expression is first written as trees that give exactly one row. A value is
@@ -70,6 +90,12 @@ kind of join in the engine and the planner. It was not built.
 group's values. So they spill, and a hot group is cut like any hot window. They pay for a full sort
 where DuckDB selects: `bench features` had `median` at 3.5 times DuckDB's time on 2 million rows.
 
+## Totals over all rows
+
+`d / sum(d) OVER ()` held and moved every row, and took 6.5 times DuckDB's time on 10 million. Over
+a single table it is now a join with a second read of that table, at 0.8 to 0.9 times. Over a join
+or a grouping it stays a window, since the second read would repeat that work.
+
 ## Wrong guesses
 
 - A subquery's result stayed marked as one after its `SELECT` had ended, so an outer query could join
@@ -80,3 +106,6 @@ where DuckDB selects: `bench features` had `median` at 3.5 times DuckDB's time o
   totals. No generated query had that shape; it was found among odd queries that were written one by one.
 - Binding a `WITH` query at its first use overflowed the stack on a chain of 5,000. They are now bound
   in order.
+- The random queries had no `string_agg` over a window, and it ignored the window's order. Of about 400
+  queries written as analysts write them, others showed that `DISTINCT` was dropped from `corr` over a window,
+  that `ts - '2024-01-01'` subtracted 2,022 seconds, and that a quantile of decimals kept six digits of its fraction.

@@ -30,5 +30,10 @@ public enum AggregateFunction {
    */
   STRING_AGG,
   /** As {@link #STRING_AGG}, with the key descending, or the values if there is no key. */
-  STRING_AGG_DESC
+  STRING_AGG_DESC;
+
+  /** Whether this is either form of STRING_AGG. */
+  public boolean joinsStrings() {
+    return this == STRING_AGG || this == STRING_AGG_DESC;
+  }
 }

@@ -84,8 +84,7 @@ public record WindowPieces(
     }
     // A state cannot give rows back, so a frame may leave out none of what is carried.
     return !isCarried(call)
-        || (call.aggregate() != AggregateFunction.STRING_AGG
-            && call.aggregate() != AggregateFunction.STRING_AGG_DESC
+        || ((call.aggregate() == null || !call.aggregate().joinsStrings())
             && (end.side() != Side.PRECEDING || size(end.offset()) <= 1)
             && (start.side() != Side.FOLLOWING || size(start.offset()) <= 1));
   }

@@ -86,6 +86,10 @@ class SqlCompilerTest {
       SELECT 1 FROM shipments WHERE date > 'soon' | BAD_CAST | 31 | soon
       SELECT random() | NOT_SUPPORTED | 8 | same answer
       SELECT INTERVAL 1 MONTH | NOT_SUPPORTED | 8 | added to a date
+      SELECT 1 /* a /* b */ + 1 | SYNTAX_ERROR | 10 | left open
+      SELECT sum(charge) BY shipment_id FROM scans | SYNTAX_ERROR | 23 | near "shipment_id"
+      SELECT true IS DISTINCT FROM 2 > 1 | NOT_SUPPORTED | 16 | without parentheses
+      SELECT array_agg(charge ORDER BY 1) FROM scans | UNKNOWN_NAME | 8 | no function "array_agg"
       SELECT [1, 2] | NOT_SUPPORTED | 8 | list
       WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r | NOT_SUPPORTED | 6 | RECURSIVE
       SELECT 1 FROM scans POSITIONAL JOIN shipments | NOT_SUPPORTED | 21 | POSITIONAL

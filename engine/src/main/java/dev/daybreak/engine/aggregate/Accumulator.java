@@ -1,5 +1,6 @@
 package dev.daybreak.engine.aggregate;
 
+import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Type;
@@ -60,7 +61,7 @@ public interface Accumulator {
   default Column statesOfRows(Column[] args, int count) {
     ensureCapacity(count);
     clear(0, count);
-    addValues(Scratch.IDENTITY, args, count);
+    addValues(Batch.ALL_ROWS, args, count);
     return states(0, count);
   }
 }

@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class JoinedStrings implements Accumulator {
   private static final int MAX_GROUP_BYTES = 16 << 20;
 
+  /** Combining copies values many times over, before the pool can be asked for the memory. */
+  private static final long MAX_COMBINED_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 24, 256 << 20);
+
+  private static final int OVERHEAD_PER_VALUE = 3 * Integer.BYTES;
+
   private final @Nullable KeyedValues keyed;
   private final boolean reversed;
   private final ExtremeString separators = new ExtremeString(false);
@@ -100,6 +106,12 @@ final class JoinedStrings implements Accumulator {
   public void combine(int[] targets, int[] sources, int count) {
     separators.combine(targets, sources, count);
     for (int i = 0; i < count; i++) {
+      if (values.usedBytes() + (long) OVERHEAD_PER_VALUE * values.size() > MAX_COMBINED_BYTES) {
+        throw new JobException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "The frames of STRING_AGG pass %d MiB for one batch of rows. Use shorter frames, or GROUP BY."
+                .formatted(MAX_COMBINED_BYTES >> 20));
+      }
       StringColumn held = values.view(null);
       for (int link = heads[sources[i]]; link != 0; link = links[link - 1]) {
         add(targets[i], held.bytes(), held.starts()[link - 1], held.lengths()[link - 1]);

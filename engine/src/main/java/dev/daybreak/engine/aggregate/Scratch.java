@@ -1,13 +1,10 @@
 package dev.daybreak.engine.aggregate;
 
 import dev.daybreak.engine.column.Batch;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The arrays in which an accumulator lends its columns, made when first needed. */
 final class Scratch {
-  /** Row numbers, for a batch. */
-  static final int[] IDENTITY = IntStream.range(0, Batch.MAX_ROWS).toArray();
 
   private long[] values = {};
   private long[] high = {};

@@ -93,6 +93,11 @@ public final class Int128 {
         : compare(high, low, limit.high, limit.low) < 0;
   }
 
+  /** Whether this is a value of a type, whose bounds as longs are given. */
+  public boolean fits(Type type, Bounds bounds) {
+    return type.wide() ? fitsDigits(type.precision()) : fitsLong() && bounds.contains(low);
+  }
+
   public void negate() {
     set(low == 0 ? -high : ~high, -low);
   }

@@ -5,10 +5,10 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Symbol;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * An expression that only some rows of a batch reach. It raises no error for the others.
@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
  * <p>Rows are listed in ascending order, so a list as long as the batch is all of it.
  */
 final class Branch {
-  private static final int[] ALL_ROWS = IntStream.range(0, Batch.MAX_ROWS).toArray();
 
   private final Evaluator evaluator;
   private final int[] positions;
@@ -26,7 +25,7 @@ final class Branch {
   private final boolean harmless;
 
   Branch(Expr expr, Compiler compiler) {
-    List<Symbol> used = Compiler.symbols(expr);
+    List<Symbol> used = List.copyOf(Exprs.symbols(expr));
     evaluator = new Compiler(used, compiler.perEntry()).compile(expr);
     positions = used.stream().mapToInt(compiler::position).toArray();
     columns = new Column[positions.length];
@@ -38,7 +37,7 @@ final class Branch {
 
   /** Lists every row of a batch. */
   static void selectAll(int[] rows, int count) {
-    System.arraycopy(ALL_ROWS, 0, rows, 0, count);
+    System.arraycopy(Batch.ALL_ROWS, 0, rows, 0, count);
   }
 
   /**

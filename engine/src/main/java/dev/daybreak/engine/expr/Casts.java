@@ -111,8 +111,7 @@ final class Casts {
             (row, out) -> {
               Int128 value = row.exact(0);
               Rounding.dropDigits(value, Math.max(-shift, 0), Function.ROUND);
-              boolean fits =
-                  value.scaleUp(Math.max(shift, 0)) && ExactArithmetic.fits(value, to, bounds);
+              boolean fits = value.scaleUp(Math.max(shift, 0)) && value.fits(to, bounds);
               if (fits) {
                 out.set(value);
               }
@@ -246,7 +245,7 @@ final class Casts {
       } else {
         return false;
       }
-      boolean fits = ExactArithmetic.fits(value, to, bounds);
+      boolean fits = value.fits(to, bounds);
       if (fits) {
         out.set(value);
       }

@@ -3,12 +3,11 @@ package dev.daybreak.engine.expr;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Turns an expression into a tree of precompiled kernels.
@@ -35,22 +34,8 @@ record Compiler(List<Symbol> layout, boolean perEntry) {
     return position;
   }
 
-  static List<Symbol> symbols(Expr expr) {
-    Set<Symbol> found = new LinkedHashSet<>();
-    collect(expr, found);
-    return List.copyOf(found);
-  }
-
-  private static void collect(Expr expr, Set<Symbol> found) {
-    switch (expr) {
-      case Symbol symbol -> found.add(symbol);
-      case Call call -> call.args().forEach(arg -> collect(arg, found));
-      case Literal _ -> {}
-    }
-  }
-
   private Evaluator compileCall(Call call) {
-    List<Symbol> used = perEntry ? symbols(call) : List.of();
+    List<Symbol> used = perEntry ? List.copyOf(Exprs.symbols(call)) : List.of();
     if (used.size() == 1 && used.getFirst().type().equals(Type.VARCHAR)) {
       Evaluator direct = new Compiler(used, false).compile(call);
       return new PerEntry(position(used.getFirst()), direct, call.type());

@@ -40,13 +40,6 @@ final class ExactArithmetic implements Kernel {
     return new ExactArithmetic(call);
   }
 
-  /** Whether a value is one of a type, whose bounds as longs are given. */
-  static boolean fits(Int128 value, Type type, Bounds bounds) {
-    return type.wide()
-        ? value.fitsDigits(type.precision())
-        : value.fitsLong() && bounds.contains(value.low());
-  }
-
   @Override
   public Column apply(Column[] args, int rows) {
     if (args[0] instanceof LongColumn first && args[args.length - 1] instanceof LongColumn last) {
@@ -171,7 +164,7 @@ final class ExactArithmetic implements Kernel {
       }
       default -> value.set(value.signum());
     }
-    if (!fitted || !fits(value, type, bounds)) {
+    if (!fitted || !value.fits(type, bounds)) {
       throw row.overflow();
     }
     out.set(value);

@@ -2,6 +2,7 @@ package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.Dictionary;
 import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.Gatherer;
@@ -18,7 +19,9 @@ final class Repeated implements Evaluator {
   private boolean spread;
 
   Repeated(Literal literal) {
-    column = Constants.column(literal.type(), List.of(literal));
+    spread = literal instanceof Literal.Null;
+    column =
+        spread ? Columns.nulls(literal.type()) : Constants.column(literal.type(), List.of(literal));
     if (column instanceof StringColumn text
         && text.nulls() == null
         && literal.type().equals(Type.VARCHAR)) {

@@ -32,7 +32,7 @@ final class Rounding {
               if (value.signum() != 0
                   && !(zeros <= Type.MAX_PRECISION
                       && value.scaleUp(zeros)
-                      && ExactArithmetic.fits(value, type, bounds))) {
+                      && value.fits(type, bounds))) {
                 throw row.overflow();
               }
               out.set(value);

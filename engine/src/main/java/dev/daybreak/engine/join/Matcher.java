@@ -5,13 +5,10 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.hash.KeyTable;
-import dev.daybreak.plan.Call;
-import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the pairs that one left batch makes with a table, a batch of them at a time. */
@@ -38,17 +35,9 @@ final class Matcher {
     final int[] passed = new int[Batch.MAX_ROWS];
 
     Residual(Node.Join join) {
-      List<Symbol> used = join.residual().stream().flatMap(Residual::symbols).distinct().toList();
+      List<Symbol> used = List.copyOf(Exprs.symbols(join.residual()));
       columns = new PairColumns(join, used);
       predicate = Predicate.of(join.residual(), used);
-    }
-
-    private static Stream<Symbol> symbols(Expr expr) {
-      return switch (expr) {
-        case Symbol symbol -> Stream.of(symbol);
-        case Literal _ -> Stream.empty();
-        case Call call -> call.args().stream().flatMap(Residual::symbols);
-      };
     }
   }
 

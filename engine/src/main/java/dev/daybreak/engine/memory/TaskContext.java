@@ -123,10 +123,6 @@ public final class TaskContext implements AutoCloseable {
     cancelled = true;
   }
 
-  public boolean isCancelled() {
-    return cancelled;
-  }
-
   /** Called by every loop that can run long without asking its input for a batch. */
   public void checkCancelled() {
     if (cancelled) {

@@ -9,7 +9,6 @@ import dev.daybreak.engine.hash.KeyTable;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Node;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,6 @@ public final class TopPerGroupOperator implements BatchStream {
 
   /** After so many rows have passed through, it tries again, since other keys may be hot by now. */
   private static final long ROWS_PER_TRIAL = 1 << 21;
-
-  private static final int[] ALL_ROWS = IntStream.range(0, Batch.MAX_ROWS).toArray();
 
   private final Node.TopPerGroup node;
   private final BatchStream input;
@@ -97,7 +94,7 @@ public final class TopPerGroupOperator implements BatchStream {
     Column[] keys = Columns.pick(batch.columns(), keyPositions);
     if (finder == null) {
       table.insert(keys, rows, groups);
-      contenders.offer(batch, ALL_ROWS, rows, groups, table.size());
+      contenders.offer(batch, Batch.ALL_ROWS, rows, groups, table.size());
       rowsTaken += rows;
       if (node.partial()
           && table.size() >= TRIAL_GROUPS

@@ -121,12 +121,12 @@ public final class TextParser {
   private boolean parseExact(byte[] bytes, int from, int to) {
     if (scanPlain(bytes, from, to)) {
       if (fractionDigits <= type.scale()) {
-        return value.set(digits).scaleUp(type.scale() - fractionDigits) && fits();
+        return value.set(digits).scaleUp(type.scale() - fractionDigits) && value.fits(type, bounds);
       }
       long divisor = Int128.powerOfTen(fractionDigits - type.scale());
       exact = digits % divisor == 0;
       value.set((digits + Long.signum(digits) * (divisor / 2)) / divisor);
-      return fits();
+      return value.fits(type, bounds);
     }
     if (from == to || bytes[from] > '9') {
       return false;
@@ -134,7 +134,7 @@ public final class TextParser {
     String text = numberText(bytes, from, to);
     if (type.integral() && RADIX.matcher(text).matches()) {
       value.set(new BigInteger(text.substring(2), text.charAt(1) == 'x' ? 16 : 2));
-      return fits();
+      return value.fits(type, bounds);
     }
     return NUMBER.matcher(text).matches() && round(new BigDecimal(text));
   }
@@ -152,13 +152,7 @@ public final class TextParser {
     BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
     exact = rounded.compareTo(number) == 0;
     value.set(rounded.unscaledValue());
-    return fits();
-  }
-
-  private boolean fits() {
-    return type.wide()
-        ? value.fitsDigits(type.precision())
-        : value.fitsLong() && bounds.contains(value.low());
+    return value.fits(type, bounds);
   }
 
   private boolean parseReal(byte[] bytes, int from, int to) {

@@ -28,6 +28,10 @@ final class FrameAggregate implements WindowKernel {
 
   private final Frames frames;
   private final boolean fixedStart;
+
+  /** Such a state is as large as its rows, so none is kept from one batch to the next. */
+  private final boolean keepsValues;
+
   private final RowReader args;
   private final Accumulator states;
   private final Gatherer gatherer = new Gatherer();
@@ -69,6 +73,7 @@ final class FrameAggregate implements WindowKernel {
     fixedStart = call.frame().start().side() == Side.UNBOUNDED_PRECEDING;
     args = outline.rows().reader(call.args());
     states = accumulator(call);
+    keepsValues = Objects.requireNonNull(call.aggregate()).joinsStrings();
     batchRows = outline.rows().batchRows();
     firstTail = (int) Math.min(Batch.MAX_ROWS, outline.rows().count());
     carry = fixedStart ? firstTail : 2 * firstTail;
@@ -108,7 +113,7 @@ final class FrameAggregate implements WindowKernel {
     if (repeated != null && frameCount == 1 && start(0) == repeatedStart && end(0) == repeatedEnd) {
       return repeated;
     }
-    states.clear(0, frameCount);
+    states.clear(0, keepsValues ? carry : frameCount);
     if (fixedStart) {
       growForward();
     } else {
@@ -203,7 +208,7 @@ final class FrameAggregate implements WindowKernel {
   }
 
   private void addStretch(int group, long from, long to) {
-    if (to - from < 2 * PAGE_ROWS) {
+    if (keepsValues || to - from < 2 * PAGE_ROWS) {
       addRows(group, from, to);
       return;
     }

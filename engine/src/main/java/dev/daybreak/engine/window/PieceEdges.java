@@ -18,7 +18,6 @@ import dev.daybreak.plan.WindowPieces.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The first and last few rows of each piece, from which the other pieces' neighbours are taken. */
 final class PieceEdges {
@@ -27,8 +26,6 @@ final class PieceEdges {
   interface Receiver {
     void accept(Batch rows, int piece, Role role);
   }
-
-  private static final int[] ALL_ROWS = IntStream.range(0, Batch.MAX_ROWS).toArray();
 
   private final int reach;
   private final int[] valuePositions;
@@ -57,8 +54,8 @@ final class PieceEdges {
 
   /** Takes the window's columns, and then the piece. */
   void offer(Batch batch, int[] pieceOfRow, int pieceCount) {
-    firsts.offer(batch, ALL_ROWS, batch.rows(), pieceOfRow, pieceCount);
-    lasts.offer(batch, ALL_ROWS, batch.rows(), pieceOfRow, pieceCount);
+    firsts.offer(batch, Batch.ALL_ROWS, batch.rows(), pieceOfRow, pieceCount);
+    lasts.offer(batch, Batch.ALL_ROWS, batch.rows(), pieceOfRow, pieceCount);
   }
 
   long retainedBytes() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
@@ -185,8 +186,8 @@ class AggregationTest {
       accumulator.ensureCapacity(count);
       for (int round = 0; round < 2; round++) {
         accumulator.clear(0, count);
-        accumulator.addValues(Scratch.IDENTITY, args, count);
-        accumulator.combine(later, Scratch.IDENTITY, count - 1);
+        accumulator.addValues(Batch.ALL_ROWS, args, count);
+        accumulator.combine(later, Batch.ALL_ROWS, count - 1);
         Column results = accumulator.results(0, count);
         for (int row = 0; row < count; row++) {
           assertEquals(

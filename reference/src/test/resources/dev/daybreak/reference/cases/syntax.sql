@@ -45,3 +45,7 @@ SELECT a.id, b.id, (a.s, a.b) <> (b.s, b.b) FROM few a JOIN mid b ON (a.k, a.g) 
 SELECT k, g, count(*) FROM mid GROUP BY k, g WITH ROLLUP;
 -- same as SELECT id FROM mid WHERE regexp_matches(s, 'b') EXCEPT SELECT id FROM few
 SELECT id FROM mid WHERE s REGEXP 'b' MINUS SELECT id FROM few;
+SELECT 1 /* a /* nested */ + 1 -- */ + 2;
+SELECT 1 + "$concat" + 7 % "$divide" % 2 AS by FROM (SELECT 5 AS "$concat", 5 AS "$divide");
+SELECT id, 1 AS "a.b" FROM few a ORDER BY a.b, id;
+SELECT id FROM (SELECT id FROM few ORDER BY id DESC FETCH FIRST ROW ONLY);

@@ -45,9 +45,7 @@ final class Context {
   private void charge(Expr expr, int depth) {
     count(1);
     if (depth > Limits.EXPRESSION_DEPTH) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "This expression is more than %d calls deep.".formatted(Limits.EXPRESSION_DEPTH));
+      throw new JobException(ErrorCode.LIMIT_EXCEEDED, Limits.TOO_DEEP);
     }
     if (expr instanceof Call call) {
       call.args().forEach(arg -> charge(arg, depth + 1));

@@ -157,10 +157,7 @@ final class ExprBinder {
 
   private Expr bindOperand(SqlNode node) {
     if (++depth > Limits.EXPRESSION_DEPTH) {
-      throw text.error(
-          ErrorCode.LIMIT_EXCEEDED,
-          node,
-          "This expression is more than %d calls deep.".formatted(Limits.EXPRESSION_DEPTH));
+      throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_DEEP);
     }
     Expr expr =
         text.at(

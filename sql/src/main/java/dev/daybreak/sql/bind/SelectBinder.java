@@ -163,12 +163,7 @@ final class SelectBinder {
     }
     List<Ordering> keys =
         order.stream()
-            .map(
-                key ->
-                    new Ordering(
-                        Trees.replace(perGroup.apply(key.value()), computed),
-                        key.descending(),
-                        key.nullsFirst()))
+            .map(key -> key.by(Trees.replace(perGroup.apply(key.value()), computed)))
             .toList();
     if (distinct) {
       rows.set(Trees.distinct(rows.node(), visible));

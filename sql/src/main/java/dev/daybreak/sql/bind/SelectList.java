@@ -116,7 +116,9 @@ final class SelectList {
 
   private Expr byName(SqlNode node) {
     for (Column column : columns) {
-      if (node instanceof SqlIdentifier name && column.name().equalsIgnoreCase(name.toString())) {
+      if (node instanceof SqlIdentifier name
+          && name.isSimple()
+          && column.name().equalsIgnoreCase(name.toString())) {
         return column.value();
       }
     }

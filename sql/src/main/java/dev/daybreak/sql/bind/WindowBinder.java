@@ -238,16 +238,10 @@ final class WindowBinder {
     Ordering key = order.getFirst();
     Type type = Arithmetic.add(key.value(), amount).type();
     if (Coercion.isNumber(type) && !type.integral()) {
-      order.set(
-          0, new Ordering(Coercion.to(type, key.value()), key.descending(), key.nullsFirst()));
+      order.set(0, key.by(Coercion.to(type, key.value())));
       return Literals.constant(Coercion.to(type, amount), "A frame's offset");
     }
-    order.set(
-        0,
-        new Ordering(
-            type.integral() ? key.value() : Coercion.to(type, key.value()),
-            key.descending(),
-            key.nullsFirst()));
+    order.set(0, key.by(type.integral() ? key.value() : Coercion.to(type, key.value())));
     return Literals.constant(
         Coercion.to(
             type.integral() || type.equals(Type.DATE) ? Type.BIGINT : Type.INTERVAL, amount),
@@ -269,10 +263,7 @@ final class WindowBinder {
       List<Expr> values = new ArrayList<>(args);
       if (Aggregates.isDistinct(call) && !args.isEmpty()) {
         // The other arguments of STRING_AGG are its separator and its order.
-        boolean joins =
-            function == AggregateFunction.STRING_AGG
-                || function == AggregateFunction.STRING_AGG_DESC;
-        values.set(0, firstOccurrence(joins ? args.subList(0, 1) : args));
+        values.set(0, firstOccurrence(function.joinsStrings() ? args.subList(0, 1) : args));
       }
       return windows.add(
           Windows.Request.of(function, values), spec, Accumulator.resultType(function, args));

@@ -141,12 +141,7 @@ final class Windows {
               List<SortKey> order =
                   rows.computeOrder(
                       layout.order.stream()
-                          .map(
-                              key ->
-                                  new Ordering(
-                                      rewrite.apply(key.value()),
-                                      key.descending(),
-                                      key.nullsFirst()))
+                          .map(key -> key.by(rewrite.apply(key.value())))
                           .toList());
               List<WindowCall> windowCalls = new ArrayList<>();
               framed.forEach(

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.scalar;
 
+import dev.daybreak.engine.column.Bounds;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
@@ -164,14 +165,10 @@ public final class Coercion {
         && number.type().integral()
         && other.type().integral()
         && !(other instanceof Literal.Exact)
-        && number.value().bitLength() < bits(other.type())) {
+        && Bounds.of(other.type()).contains(number.value().longValue())) {
       return other.type();
     }
     return value.type();
-  }
-
-  private static int bits(Type integer) {
-    return Byte.SIZE << (integer.kind().ordinal() - Type.Kind.TINYINT.ordinal());
   }
 
   /** The type that both convert to without being asked, if there is one. */

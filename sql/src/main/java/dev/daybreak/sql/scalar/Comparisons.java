@@ -1,6 +1,7 @@
 package dev.daybreak.sql.scalar;
 
 import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -96,8 +97,8 @@ public final class Comparisons {
     if (value.type().equals(Type.TIMESTAMP)
         && other.type().equals(Type.DATE)
         && Constants.fold(value) instanceof Literal.Exact instant
-        && instant.value().longValue() % Intervals.MICROS_PER_DAY == 0) {
-      return Literal.of(Type.DATE, instant.value().longValue() / Intervals.MICROS_PER_DAY);
+        && instant.value().longValue() % Civil.MICROS_PER_DAY == 0) {
+      return Literal.of(Type.DATE, instant.value().longValue() / Civil.MICROS_PER_DAY);
     }
     return value;
   }

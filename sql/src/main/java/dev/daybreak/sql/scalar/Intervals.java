@@ -1,5 +1,10 @@
 package dev.daybreak.sql.scalar;
 
+import static dev.daybreak.engine.text.Civil.MICROS_PER_DAY;
+import static dev.daybreak.engine.text.Civil.MICROS_PER_HOUR;
+import static dev.daybreak.engine.text.Civil.MICROS_PER_MINUTE;
+import static dev.daybreak.engine.text.Civil.MICROS_PER_SECOND;
+
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
@@ -22,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * as {@code ADD_MONTHS(interval, months)}, which no kernel takes.
  */
 public final class Intervals {
-  static final long MICROS_PER_SECOND = 1_000_000;
-  static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
-
   private static final Literal ZERO = Literal.of(Type.INTERVAL, 0);
   private static final Pattern MONTHS_TERM =
       Pattern.compile(
@@ -69,8 +71,8 @@ public final class Intervals {
       case MONTH -> months(amount, 1);
       case WEEK -> micros(whole(amount), 7 * MICROS_PER_DAY);
       case DAY -> micros(whole(amount), MICROS_PER_DAY);
-      case HOUR -> micros(whole(amount), 3600 * MICROS_PER_SECOND);
-      case MINUTE -> micros(whole(amount), 60 * MICROS_PER_SECOND);
+      case HOUR -> micros(whole(amount), MICROS_PER_HOUR);
+      case MINUTE -> micros(whole(amount), MICROS_PER_MINUTE);
       case SECOND -> micros(amount, MICROS_PER_SECOND);
       case MILLISECOND -> micros(amount, 1000);
       case MICROSECOND -> micros(whole(amount), 1);

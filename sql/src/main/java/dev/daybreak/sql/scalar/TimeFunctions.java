@@ -1,6 +1,7 @@
 package dev.daybreak.sql.scalar;
 
 import com.google.common.collect.Sets;
+import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
@@ -37,7 +38,7 @@ public final class TimeFunctions {
       case "current_date", "today" -> Optional.of(Literal.of(Type.DATE, day));
       case "current_time", "localtime" -> Optional.of(Literal.of(Type.TIME, micros));
       case "current_timestamp", "localtimestamp", "now" ->
-          Optional.of(Literal.of(Type.TIMESTAMP, day * Intervals.MICROS_PER_DAY + micros));
+          Optional.of(Literal.of(Type.TIMESTAMP, day * Civil.MICROS_PER_DAY + micros));
       default -> Optional.empty();
     };
   }
@@ -153,7 +154,7 @@ public final class TimeFunctions {
               Functions.call("make_time", args.all().subList(3, 6)));
         });
     functions.define(
-        "to_timestamp", 1, 1, args -> sinceEpoch(args.number(0), Intervals.MICROS_PER_SECOND));
+        "to_timestamp", 1, 1, args -> sinceEpoch(args.number(0), Civil.MICROS_PER_SECOND));
     functions.define(
         "epoch_us", 1, 1, args -> Intervals.reinterpret(Type.BIGINT, args.timestamp(0)));
     functions.define(
@@ -202,7 +203,7 @@ public final class TimeFunctions {
     if (Literals.whole(width, args.describe(0)) <= 0) {
       throw new JobException(ErrorCode.INVALID_ARGUMENT, args.describe(0) + " must be above 0.");
     }
-    Expr origin = Build.bigint(LocalDate.of(2000, 1, 3).toEpochDay() * Intervals.MICROS_PER_DAY);
+    Expr origin = Build.bigint(LocalDate.of(2000, 1, 3).toEpochDay() * Civil.MICROS_PER_DAY);
     Expr micros = Functions.call("epoch_us", args.get(1));
     Expr start =
         Arithmetic.subtract(

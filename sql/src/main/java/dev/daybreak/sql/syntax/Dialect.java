@@ -1,5 +1,6 @@
 package dev.daybreak.sql.syntax;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.sql.SqlException;
 import java.util.ArrayList;
@@ -41,6 +42,14 @@ public final class Dialect implements SqlBabelParserImplConstants {
           "(millennium|decade|year|quarter|month|week|day|hour|minute|(milli|micro)?second)s?|century|centuries",
           Pattern.CASE_INSENSITIVE);
 
+  private static final Set<Integer> COMPARISONS = Set.of(EQ, NE, NE2, LT, LE, GT, GE);
+  private static final Set<Integer> ENDS_OPERAND =
+      Sets.union(
+          COMPARISONS,
+          Set.of(
+              AND, OR, COMMA, CASE, WHEN, THEN, ELSE, END, SELECT, FROM, JOIN, WHERE, BY, HAVING,
+              QUALIFY));
+
   private final SqlText text;
   private final Map<String, String> parameters;
   private final Cursor in;
@@ -73,7 +82,9 @@ public final class Dialect implements SqlBabelParserImplConstants {
   }
 
   static boolean isMarker(SqlNode node, String marker) {
-    return node instanceof SqlIdentifier name && name.names.equals(List.of(marker));
+    return node instanceof SqlIdentifier name
+        && name.names.equals(List.of(marker))
+        && !name.isComponentQuoted(0);
   }
 
   /** Rewrites one token, or the construct that it starts. */
@@ -103,6 +114,10 @@ public final class Dialect implements SqlBabelParserImplConstants {
       case PRECISION -> keepUnless(in.kind(-2) == DOUBLE, token);
       case NOT -> keepUnless(in.kind(-2) == AS && in.isWord(0, "materialized"), token);
       case DISTINCT -> {
+        if (following == FROM && COMPARISONS.contains(in.kind(in.seek(1, ENDS_OPERAND)))) {
+          // Calcite would apply the comparison last, and DuckDB applies it first.
+          throw unsupported(token, "A comparison without parentheses after IS DISTINCT FROM");
+        }
         if (following == ON && in.kind(1) == LPAREN) {
           in.take();
           emit(token, IDENTIFIER, DISTINCT_ON);

@@ -12,7 +12,6 @@ final class Keywords implements SqlBabelParserImplConstants {
           FROM,
           WHERE,
           GROUP,
-          BY,
           HAVING,
           WINDOW,
           QUALIFY,
@@ -103,6 +102,7 @@ final class Keywords implements SqlBabelParserImplConstants {
       case LEFT, RIGHT -> after != LPAREN;
       case SEMI, ANTI -> after == JOIN;
       case PARTITION -> after == BY;
+      case BY -> before == GROUP || before == ORDER || before == PARTITION;
       case GROUPING -> after == SETS;
       case CURRENT -> after == ROW;
       case IGNORE, RESPECT -> after == NULLS;

@@ -20,8 +20,10 @@ final class Lexer implements SqlBabelParserImplConstants {
   /** Quoted text and comments, which are kept, and what Calcite would misread outside them. */
   private static final Pattern MISREAD =
       Pattern.compile(
-          "\\b[eE]'(?:[^'\\\\]++|\\\\.)*+'|'[^']*+'|\"[^\"]*+\"|--[^\r\n]*+|/\\*.*?(?:\\*/|\\z)|`[^`\"]*+`|//|==|\\x{FEFF}",
+          "\\b[eE]'(?:[^'\\\\]++|\\\\.)*+'|'[^']*+'|\"[^\"]*+\"|--[^\r\n]*+|/\\*|`[^`\"]*+`|//|==|\\x{FEFF}",
           Pattern.DOTALL);
+
+  private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
 
   private Lexer() {}
 
@@ -78,9 +80,30 @@ final class Lexer implements SqlBabelParserImplConstants {
 
   /** Every replacement keeps its length, so that positions hold for the original text. */
   private static String respell(String sql) {
-    return MISREAD
-        .matcher(sql)
-        .replaceAll(match -> Matcher.quoteReplacement(respelt(match.group())));
+    StringBuilder out = new StringBuilder(sql);
+    Matcher found = MISREAD.matcher(sql);
+    for (int end = 0; found.find(end); ) {
+      end = sql.startsWith("/*", found.start()) ? endOfComment(sql, found.end()) : found.end();
+      if (end < 0) {
+        // A character that Calcite refuses, as it might not refuse the comment.
+        out.setCharAt(found.start(), '#');
+        break;
+      }
+      out.replace(found.start(), end, respelt(sql.substring(found.start(), end)));
+    }
+    return out.toString();
+  }
+
+  /** Comments nest, which they do not for Calcite. Returns -1 if this one is never closed. */
+  private static int endOfComment(String sql, int start) {
+    Matcher mark = COMMENT_MARK.matcher(sql).region(start, sql.length());
+    for (int depth = 1; mark.find(); ) {
+      depth += sql.startsWith("/*", mark.start()) ? 1 : -1;
+      if (depth == 0) {
+        return mark.end();
+      }
+    }
+    return -1;
   }
 
   private static String respelt(String found) {
@@ -89,10 +112,7 @@ final class Lexer implements SqlBabelParserImplConstants {
       case '`' -> found.replace('`', '"');
       case '=' -> "= ";
       // To Calcite, two slashes start a comment, and some comments are hints.
-      case '/' ->
-          found.equals("//")
-              ? "/%"
-              : found.endsWith("*/") ? found.replaceAll("[^\r\n]", " ") : found;
+      case '/' -> found.equals("//") ? "/%" : found.replaceAll("[^\r\n]", " ");
       default -> " ";
     };
   }

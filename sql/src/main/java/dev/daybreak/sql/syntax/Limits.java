@@ -13,6 +13,9 @@ public final class Limits {
   /** Of an expression, once functions are written in terms of kernels. */
   public static final int EXPRESSION_DEPTH = 200;
 
+  public static final String TOO_DEEP =
+      "This expression is more than %d calls deep.".formatted(EXPRESSION_DEPTH);
+
   public static final int PLAN_DEPTH = 500;
 
   /** Operators and parts of expressions, with aliases and WITH queries written out at each use. */

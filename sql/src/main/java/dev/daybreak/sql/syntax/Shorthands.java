@@ -56,6 +56,9 @@ final class Shorthands implements SqlBabelParserImplConstants {
       } else if (kind != COMMA || !endsList()) {
         out.add(token);
       }
+      if (before == FETCH && (in.kind(0) == ROW || in.kind(0) == ROWS)) {
+        out.add(Lexer.token(token, UNSIGNED_INTEGER_LITERAL, "1"));
+      }
       if (kind == LPAREN) {
         if (before == FILTER && in.kind(0) != WHERE) {
           add(token, WHERE);

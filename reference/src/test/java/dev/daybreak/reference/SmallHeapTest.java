@@ -1,0 +1,103 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Queries over more rows than the JVM's whole heap holds. Unlike a small pool in a large heap, this
+ * also finds memory that no operator counts.
+ */
+class SmallHeapTest {
+  private static final String HEAP = "-Xmx160m";
+  private static final long POOL_BYTES = 64 << 20;
+
+  /** About 230 MB. Half of the rows have one key. */
+  private static final String ROWS =
+      "SELECT i AS id, if(i % 2 = 0, 0, i) AS k, md5(i::VARCHAR) || repeat('x', 180) AS s FROM range(1000000) r(i)";
+
+  private static final List<String> QUERIES =
+      List.of(
+          "SELECT count(*), max(n) FROM (SELECT count(*) AS n FROM t GROUP BY s)",
+          "SELECT count(*), max(a.s), min(b.s) FROM t a FULL JOIN t b ON a.id = b.k",
+          "SELECT max(before), sum(n) FROM (SELECT lag(s) OVER w AS before, rank() OVER w AS n FROM t WINDOW w AS (PARTITION BY k ORDER BY s))",
+          "SELECT id FROM (SELECT id FROM t ORDER BY s LIMIT 10 OFFSET 900000)",
+          "SELECT max(md5(v)) FROM (SELECT repeat(s, 2000) AS v FROM t WHERE id < 1000 ORDER BY v LIMIT 3)",
+          "SELECT count(*) FROM (SELECT count(*) FROM t WHERE id < 100 GROUP BY CUBE (id, k, s, id + 1, id + 2, id + 3, id + 4, id + 5, id + 6, id + 7))");
+
+  /** Its frames add up to 100 TB. */
+  private static final String HOPELESS =
+      "SELECT max(v) FROM (SELECT string_agg(s) OVER (ORDER BY id) AS v FROM t)";
+
+  @Test
+  void queriesFinishOrFailCleanly(@TempDir Path tables, @TempDir Path outputs)
+      throws IOException, InterruptedException {
+    Path table = Files.createDirectory(tables.resolve("t"));
+    try (DuckDb db = DuckDb.open(1)) {
+      db.execute(
+          "COPY (%s) TO %s (ROW_GROUP_SIZE 20000)"
+              .formatted(ROWS, DuckDb.quote(table.resolve("1.parquet"))));
+    }
+    Path log = outputs.resolve("log");
+    Process child =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                HEAP,
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Child.class.getName(),
+                table.toString(),
+                outputs.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      int exit = child.waitFor();
+      assertThat(exit).as(Files.readString(log)).isZero();
+    } finally {
+      child.destroyForcibly();
+    }
+    assertThat(log).content().contains("LIMIT_EXCEEDED");
+    try (Warehouse warehouse = Warehouse.overFiles(tables, outputs)) {
+      for (int i = 0; i < QUERIES.size(); i++) {
+        Answer actual = Answer.read(warehouse.db, outputs.resolve(i + ".parquet"));
+        assertThat(Answer.expected(warehouse.db, QUERIES.get(i)).difference(actual))
+            .as(QUERIES.get(i))
+            .isEmpty();
+      }
+    }
+  }
+
+  /** Takes the table's folder, and one for the outputs. */
+  static final class Child {
+    private Child() {}
+
+    public static void main(String[] args) {
+      Map<String, TableSpec> tables = Map.of("t", TableSpec.of(args[0]));
+      Reference.Options options = Reference.Options.defaults().withPool(1, 2, POOL_BYTES);
+      try (ObjectStores stores = ObjectStores.fromEnvironment()) {
+        for (int i = 0; i < QUERIES.size(); i++) {
+          System.out.println(QUERIES.get(i));
+          Reference.run(QUERIES.get(i), tables, args[1] + "/" + i + ".parquet", stores, options);
+        }
+        try {
+          Reference.run(HOPELESS, tables, args[1] + "/hopeless.parquet", stores, options);
+        } catch (JobException e) {
+          System.out.println(e.code());
+        }
+      }
+    }
+  }
+}
