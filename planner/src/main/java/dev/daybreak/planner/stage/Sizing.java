@@ -18,6 +18,15 @@ public record Sizing(long laneRows) {
     return minSplitMicros() * 200;
   }
 
+  /**
+   * A split asks every holder of its input for its part, so it should have this much work for each
+   * of them: 2 ms by default. Otherwise a large pool spends its time on requests for a few
+   * kilobytes.
+   */
+  double microsPerHolder() {
+    return 2000.0 * (double) laneRows / (double) DEFAULT.laneRows;
+  }
+
   /** A run may always cover this much work, however few ranges that leaves its stage. */
   double minRangeMicros() {
     return minSplitMicros() * 4;

@@ -15,12 +15,6 @@ final class SplitLayout {
   /** Several splits for each slot let the scheduler even out the stage's end. */
   private static final int SPLITS_PER_SLOT = 4;
 
-  /**
-   * A split asks every holder of its input for its part, so it should have this much work for each
-   * of them. Otherwise a large pool spends its time on requests for a few kilobytes.
-   */
-  private static final double MICROS_PER_HOLDER = 2000;
-
   private final Cutter cutter;
   private final Node root;
   private final double micros;
@@ -52,7 +46,7 @@ final class SplitLayout {
         Math.clamp(
             Math.max(
                 micros / Math.max(1, cutter.pool().slots()) / SPLITS_PER_SLOT,
-                holders(cutter, root) * MICROS_PER_HOLDER),
+                holders(cutter, root) * sizing.microsPerHolder()),
             sizing.minSplitMicros(),
             sizing.maxSplitMicros());
     return Math.max(1, rows * splitMicros / Math.max(micros, splitMicros));
