@@ -24,7 +24,6 @@ workers say until all plans are loaded: 0.15 to 0.2 s with 12 and 50 jobs.
 |---|---|---|
 | The upload is opened when a job starts | When its layout is known | Saves a store call and a log write at the end, and an output that cannot be written fails the job before its work |
 | Work starts once Raft has committed | Once the witness has it | Only clients and the upload need the witness |
-| Success is reported once Raft has committed | Once the witness has it | If the record is lost, the next leader finds the object and logs success again. Failures and cancellations do wait |
 | One batch is in flight, and all that comes up meanwhile is the next | Pipelined appends | Ratis does not keep the order of requests that are submitted in-process. A burst of 5,201 jobs, at least seven records each, took about 1,590 entries |
 | Ratis does not log its commit index | Its default | That is a second sync for each entry |
 | Plans are opaque bytes in the log; over 64 KiB they go to the store | Parsed records | Followers do no planning work. A job over 300,000 files left 1.3 KB in the log and 1 MB in the store, and was acknowledged in 4.7 s |
@@ -70,6 +69,10 @@ JIT compiler, with a quarter; the loop itself took 1.4 of 33 CPU-seconds. Nothin
 
 ## Wrong guesses
 
+- Success was first reported as soon as Raft had committed it, to save a write to the witness: a leader
+  that lost the record would find the object and log success again. On old disks the fault check saw
+  a job go from `succeeded` back to `committing`. Had its client deleted the output, the job would have
+  published twice. Every end now waits for the witness.
 - Setting Ratis's minimum wait between appends to zero looked like a free millisecond. The call ids in
   its log then rose by 128,000 in 14 s towards a follower that was restarting, so the default went
   back. That was not the cause: such bursts happen with the default too. They do not last, and the

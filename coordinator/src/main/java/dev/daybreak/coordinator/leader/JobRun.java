@@ -332,8 +332,9 @@ final class JobRun implements Commit.Context {
   /** Whether the job's end, if it has one, can be told to clients. */
   boolean endStands() {
     LoggedJob job = logged();
-    return job.state() == JobState.SUCCEEDED
-        || (job.ending() != null && job.version() <= leader.witnessed());
+    // Even a success waits: its client may remove the output, and a leader that had forgotten the
+    // success would then publish again.
+    return job.ending() != null && job.version() <= leader.witnessed();
   }
 
   boolean isLoading() {

@@ -53,7 +53,10 @@ public final class Reports {
   public JobState state(LoggedJob job) {
     JobRun run = runs.get(job.id());
     boolean unsettled = job.ending() != null && run != null && !run.endStands();
-    return unsettled ? JobState.RUNNING : job.state();
+    if (!unsettled) {
+      return job.state();
+    }
+    return job.upload().committing() ? JobState.COMMITTING : JobState.RUNNING;
   }
 
   /** Whether there is no more to wait for: the job has ended, or there is none. */

@@ -380,4 +380,14 @@ class CommitTest {
     assertThat(store.listUploads(output.toString()))
         .containsExactly(world.logged("next").upload().id());
   }
+
+  /** MAPREDUCE-4819 */
+  @Test
+  void aReportedSuccessSurvivesOldDisksThoughItsOutputIsConsumed() {
+    World world = start(store, false);
+    world.runUntil(() -> world.status(JOB).state() == JobState.SUCCEEDED);
+    store.delete(output.toString());
+    crash(world, Crash.OLD_DISKS, () -> {});
+    assertOutcome(world, JobState.SUCCEEDED, null);
+  }
 }
