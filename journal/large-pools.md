@@ -51,7 +51,7 @@ worker had spent about 18 s of CPU fetching and serving, and 3 s in its slots. T
 
 - **Tiny requests.** The planner cut a stage into four splits a slot. One stage had 1,201 splits that
   each asked some 500 holders for 8 KB. A split now gets 2 ms of work for each holder that it must ask
-  (b276370), which changes nothing below 11 workers. The next night took 146 s and half the slot time,
+  (b276370; c38acf1 made it scale with the other sizes, which tests rely on), which changes nothing below 11 workers. The next night took 146 s and half the slot time,
   but its workers were also warmer, so the gain cannot be put down to this alone.
 - **Handshake storms.** When hundreds of workers opened TLS to one core at once, they hit the 4 s limit
   on silence, gave up, and tried again. One server logged 717 abandoned handshakes, and healthy workers
