@@ -37,3 +37,49 @@ size of the leader's state, eviction by rank, and a split that kills its worker.
   jobs up, and damage counts as a fault only if it met a file.
 - The first version healed every fault within 20 s. That cannot tell a job that routes round a dead
   node from one that waits for it, so nights now end with faults that are never healed.
+
+To see that the whole check can fail, and not only its judge, a bug was planted in a private copy:
+the leader took a failed `CompleteMultipartUpload` for a success. One night of 100 s (seed 2) gave
+two `MISSING_OUTPUT`s.
+
+## What it found
+
+| | Violation | Cause | Fix | Verified by |
+|---|---|---|---|---|
+| 1 | `LEFT_BEHIND`, with no fault at all | A cancelled job's upload was aborted while a part was on its way. MinIO then keeps the part and lists the upload for good, and a second abort does nothing | 06ab418: abort 2 s after the workers are told to stop | Not seen again. A part from a worker that is paused for longer can still stay |
+| 2 | `LEFT_BEHIND` | A stalled `CreateMultipartUpload` took effect after its job had succeeded and been swept | 7ae208e: sweep again after 30 s | A proxy that stalls that one call: 1 open upload after 4 s, 0 after 40 s |
+| 3 | `NODE_FAILED` | With `raft-meta` cut short, a coordinator exited at every start. Two such disks stopped the cluster | ceb7588: that is a damaged disk | 26 kinds of damage to two coordinators' files: 25 passed |
+| 4 | The 26th | A bit flipped in `raft-meta.conf`, which has no checksum | d9f0be9: delete it before Ratis starts | All 26 pass |
+| 5 | `LEFT_BEHIND` | As 2, with a change of leader. The manual listed this as a rare limit, but the same stall causes both | d9f0be9: a new leader sweeps every inherited job again | The same proxy, with the leader killed: 1, then 0 |
+| 6 | `CHANGED_ENDING`, and behind it a **duplicate output** | Success was reported before the witness held it. When every coordinator then lost its disk, the job went back to `committing`; if its output had been consumed and deleted, it was published again | 571d985: report success only once it is witnessed | Wait for success, wipe all coordinators, delete the output: published again in 3 of 6 tries before, and 0 of 16 after |
+
+The sixth needs a fault within milliseconds of a success, and a client that asks again at once. The
+hour did not meet it; two shorter runs did, once each. It was nearly missed, as one line among
+47,249: the rest were the checker's own doing, for that run's tables were deleted by mistake while
+it went on. It was found by sorting the violations by kind before discarding the run.
+
+Reading `Blame` gave one more, which no run showed: a worker that was only paused or cut off for 5 s
+counted as a crash of the split that ran alone on it (fixed in eeda5d7).
+
+Of the 22 faults that other engines shipped, four had no test (SPARK-23207, 24589, 39195 and 33402),
+and two were tested less widely than their rows ask (TEZ-3582, Delta #91). Each id is now named
+above a test, which `git grep` finds. No test injects a failure of `close` on a local output.
+
+Two things are allowed by the promises, but may surprise. With 4 MB of disk a worker, two jobs that
+could not fit took 150 s to fail, and two small ones were refused meanwhile because the disks were
+full. And if no leader answers for 60 s, `night` gives up on the jobs that it has not yet submitted.
+
+## Recovery under load
+
+`bench faults --recovery`, four workers and eight clients, on 12 cores of a machine whose load
+average was 60 to 90. Seed 3 at scale 0.2 on 98b3c10, and seed 8 at scale 0.3 on 34fd625.
+
+| Fault | Trials | Work resumed | The next success | All jobs that were running had ended |
+|---|---|---|---|---|
+| None | 11 | | 0.05 to 0.9 s | 1.9 to 4.2 s |
+| The leader is killed | 9 | 1.0 to 1.8 s | 1.1 to 1.9 s, and once 4.8 s | 1.9 to 5.5 s |
+| A worker is paused | 9 | 3.2 to 3.6 s | 3.4 to 4.7 s | 3.9 to 7.1 s |
+
+No leader's death lowered a job's count of finished splits, or added recomputed slot time. Both are
+the leader's own figures, and the first also fell by one in a trial with no fault. No worker was
+suspected or benched in any of the 29 busy, healthy periods of 10 s.
