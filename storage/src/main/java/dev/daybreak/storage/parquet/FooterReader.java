@@ -16,6 +16,7 @@ import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.LittleEndian;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
@@ -65,6 +66,7 @@ final class FooterReader {
       return new Footer(
           reader.columns, reader.readGroups(), tail.length() == file.size() ? tail : null);
     } catch (MalformedException e) {
+      Versions.requireUnchanged(store, file);
       throw e.at(file.url());
     }
   }

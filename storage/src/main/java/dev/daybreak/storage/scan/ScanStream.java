@@ -6,17 +6,22 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.storage.source.ConstantColumns;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
+import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.store.Versions;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
@@ -29,6 +34,7 @@ final class ScanStream implements BatchStream {
   private final List<Symbol> symbols;
   private final @Nullable TableFormat declaredFormat;
   private final Iterator<FilePiece> pieces;
+  private final ObjectStore store;
   private final TaskContext task;
   private final Function<TableFormat, RowSource> sourceFactory;
   private final Map<TableFormat, RowSource> sources = new EnumMap<>(TableFormat.class);
@@ -48,17 +54,20 @@ final class ScanStream implements BatchStream {
   private final Column[] result;
   private final int[] selected = new int[Batch.MAX_ROWS];
   private @Nullable RowSource source;
+  private @Nullable PinnedFile file;
   private @Nullable String folder;
 
   ScanStream(
       Node.Scan scan,
       ScanRequest request,
       List<FilePiece> pieces,
+      ObjectStore store,
       TaskContext task,
       Function<TableFormat, RowSource> sourceFactory) {
     this.symbols = scan.columns();
     this.declaredFormat = request.schema().format();
     this.pieces = pieces.iterator();
+    this.store = store;
     this.task = task;
     this.sourceFactory = sourceFactory;
     predicate = scan.filters().isEmpty() ? null : Predicate.of(scan.filters(), symbols);
@@ -93,11 +102,17 @@ final class ScanStream implements BatchStream {
       }
     } catch (StoreException e) {
       throw e.asJobException();
+    } catch (JobException e) {
+      if (e.code() == ErrorCode.BAD_DATA && file != null) {
+        Versions.requireUnchanged(store, file);
+      }
+      throw e;
     }
   }
 
   private void open(FilePiece piece) {
-    String url = piece.file().url();
+    file = piece.file();
+    String url = file.url();
     source = sources.computeIfAbsent(FileKind.of(url, declaredFormat).format(), sourceFactory);
     source.open(piece);
     if (!Partitions.folderOf(url).equals(folder)) {

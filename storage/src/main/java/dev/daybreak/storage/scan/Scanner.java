@@ -50,6 +50,7 @@ public final class Scanner {
         scan,
         request,
         pieces,
+        store,
         task,
         format ->
             format == TableFormat.PARQUET

@@ -183,6 +183,11 @@ final class S3Store implements ObjectStore {
       String url, GetObjectRequest request, long offset, byte[] into, int at, int length)
       throws IOException {
     try (var body = client.getObject(request)) {
+      String etag = body.response().eTag();
+      if (etag != null && !Versions.same(etag, request.ifMatch())) {
+        body.abort();
+        throw StoreException.changed(url);
+      }
       String range = body.response().contentRange();
       if (range == null ? offset != 0 : !range.startsWith("bytes " + offset + "-")) {
         body.abort();

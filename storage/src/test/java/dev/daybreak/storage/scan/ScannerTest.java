@@ -12,10 +12,13 @@ import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.DuckFiles;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.Reading;
+import dev.daybreak.storage.parquet.Footers;
+import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.store.Condition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -153,6 +156,15 @@ class ScannerTest {
       assertThat(pool.cachedBytes()).isZero();
       assertThat(sum(scanner, "b")).isEqualTo(SUM);
     }
+  }
+
+  @Test
+  void oneVersionsSizeWithAnothersEtagIsAChangeAndNotBadData() {
+    PinnedFile torn =
+        new PinnedFile(FILE, second.length - 1, store.put(FILE, second, Condition.ALWAYS));
+    assertThatThrownBy(() -> BackgroundReads.await(new Footers(store, 1 << 20).of(torn), null))
+        .isInstanceOfSatisfying(
+            JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INPUT_CHANGED));
   }
 
   @Test
