@@ -96,6 +96,17 @@ where DuckDB selects: `bench features` had `median` at 3.5 times DuckDB's time o
 a single table it is now a join with a second read of that table, at 0.8 to 0.9 times. Over a join
 or a grouping it stays a window, since the second read would repeat that work.
 
+## Where the random queries disagree
+
+Of 4,000 queries with seed 311, nine failed only here. Three were the refusal of a correlated `LIMIT`.
+The other six overflow on a real row that DuckDB happens to skip, as it does under a `WHERE` that is
+never true. None had a guard before the overflow.
+
+Query 5,742 of seed 9157 gives other values, and fails the test. DuckDB folds `(CASE WHEN NULL THEN 0.5 END) % 2.5`
+to a null without a type, so a sum over it is a `HUGEINT`, and a set operation with a `DECIMAL(9, 2)`
+keeps two digits. We keep the type, and get one digit, as DuckDB does once the `CASE` reads a column.
+We did not copy that.
+
 ## Wrong guesses
 
 - A subquery's result stayed marked as one after its `SELECT` had ended, so an outer query could join
