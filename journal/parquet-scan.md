@@ -97,4 +97,6 @@ evidence. A lent slot that nobody borrows now counts as idle, not as waiting.
 `storage/fuzz` runs Jazzer with a 512 MB heap and a 20 s limit for each input. Besides crashes, it
 looks for a file whose two halves give other rows than the whole. Three processes for 20 minutes, 7.1
 million inputs, found nothing in the readers as they were at bb7476a. That was before our own snappy
-decoder, which a seeded test compares with the library on sound and damaged input.
+decoder, which a seeded test compares with the library on sound and damaged input. A second run, with that
+decoder, was meant to last an hour and was cut off after 12 minutes: three processes, 2.8 million inputs, no
+finding. The full hour has not been run.

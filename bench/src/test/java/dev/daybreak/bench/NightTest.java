@@ -77,12 +77,28 @@ class NightTest {
     assertRight(running, "clean-" + extension, extension);
   }
 
+  /**
+   * A night this small can end before the faults land. Every night is checked, until one is hit.
+   */
   @Test
   void losingThreeWorkersAndTheLeaderChangesNoByte() throws Exception {
-    Process running = startNight("faults", "parquet");
+    boolean hit = false;
+    for (int number = 0; !hit; number++) {
+      Process running = startNight("faults-" + number, "parquet");
+      hit = loseMachinesDuring(running);
+      assertRight(running, "faults-" + number, "parquet");
+    }
+  }
+
+  /**
+   * Whether the night was still running when the three fullest workers and the leader were dead.
+   */
+  private static boolean loseMachinesDuring(Process running) throws Exception {
     Client client = cluster.client();
     while (client.nodes().stream().filter(node -> node.storedBytes() > 0).count() < 2) {
-      assertThat(running.isAlive()).as("the night is running").isTrue();
+      if (!running.isAlive()) {
+        return false;
+      }
       Thread.sleep(10);
     }
     List<String> fullestFirst =
@@ -97,10 +113,9 @@ class NightTest {
       }
     }
     cluster.kill(cluster.leader());
-    assertThat(running.isAlive()).as("the faults came during the night").isTrue();
+    boolean hit = running.isAlive();
     cluster.up();
-
-    assertRight(running, "faults", "parquet");
+    return hit;
   }
 
   private static Process startNight(String output, String extension) throws IOException {
