@@ -99,7 +99,8 @@ final class S3Calls {
       return StoreException.uploadGone(url);
     }
     Kind kind;
-    if (status == 429 || IGNORED_FOR_NOW.contains(code)) {
+    // The reply to a HEAD has no body, and so no code: only its date shows that a clock is wrong.
+    if (status == 429 || IGNORED_FOR_NOW.contains(code) || failure.isClockSkewException()) {
       kind = Kind.TRY_AGAIN;
     } else if ((status >= 500 && status != 501)
         || status < 300

@@ -24,6 +24,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The S3 client against a server that plays a script of replies. */
 class S3FaultsTest {
@@ -150,6 +153,28 @@ class S3FaultsTest {
     String body = "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>";
     play(reply(200, "", body.length(), body));
     assertThat(failureOf(() -> store.list(URL, 10))).isEqualTo(Kind.REFUSED);
+  }
+
+  @Test
+  void aRefusalWithNoCodeFromAStoreOnAnotherClockIsTriedAgain() {
+    var reply =
+        SdkHttpResponse.builder().putHeader("Date", "Mon, 01 Jan 2001 00:00:00 GMT").build();
+    var refusal =
+        S3Exception.builder()
+            .statusCode(403)
+            .clockSkew(Duration.ZERO)
+            .awsErrorDetails(AwsErrorDetails.builder().sdkHttpResponse(reply).build())
+            .build();
+    int attempts =
+        S3Calls.repeatable(
+            URL,
+            () -> {
+              if (requests.incrementAndGet() == 1) {
+                throw refusal;
+              }
+              return requests.get();
+            });
+    assertThat(attempts).isEqualTo(2);
   }
 
   @Test
