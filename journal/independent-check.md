@@ -52,6 +52,8 @@ two `MISSING_OUTPUT`s.
 | 4 | The 26th | A bit flipped in `raft-meta.conf`, which has no checksum | d9f0be9: delete it before Ratis starts | All 26 pass |
 | 5 | `LEFT_BEHIND` | As 2, with a change of leader. The manual listed this as a rare limit, but the same stall causes both | d9f0be9: a new leader sweeps every inherited job again | The same proxy, with the leader killed: 1, then 0 |
 | 6 | `CHANGED_ENDING`, and behind it a **duplicate output** | Success was reported before the witness held it. When every coordinator then lost its disk, the job went back to `committing`; if its output had been consumed and deleted, it was published again | 571d985: report success only once it is witnessed | Wait for success, wipe all coordinators, delete the output: published again in 3 of 6 tries before, and 0 of 16 after |
+| 7 | `UNJUSTIFIED_ENDING`, in one run of `FaultCheckTest` in CI | S3Proxy served a replaced input's bytes despite `If-Match`, and the job failed with `BAD_DATA` | cac72e8: compare the reply's ETag, and look again before blaming the data | Not seen again in the last run on S3Proxy |
+| 8 | `UNJUSTIFIED_ENDING`, on separate machines | As the leader's clock jumped by 30 hours, three submissions were refused for good with `ACCESS_DENIED`. The store's 403 to a `HEAD` has no body to say that the clock is the cause | dfea4d3: try again when the SDK sees that the clock is wrong | |
 
 The sixth needs a fault within milliseconds of a success, and a client that asks again at once. The
 hour did not meet it; two shorter runs did, once each. It was nearly missed, as one line among
@@ -68,6 +70,45 @@ above a test, which `git grep` finds. No test injects a failure of `close` on a 
 Two things are allowed by the promises, but may surprise. With 4 MB of disk a worker, two jobs that
 could not fit took 150 s to fail, and two small ones were refused meanwhile because the disks were
 full. And if no leader answers for 60 s, `night` gives up on the jobs that it has not yet submitted.
+
+## The runs
+
+Each is `bench faults` on MinIO unless it says otherwise, on a shared machine whose load average was
+25 to 400. "Other" jobs were cancelled, lost a race for their output, or had an input replaced. The
+first run of all, with seed 1, ended when the machine's disk filled, and was repeated.
+
+| Commit | Seed and options | Seconds | Faults | Jobs: succeeded, other | Violations |
+|---|---|---|---|---|---|
+| 1507db2 | 1 | 133 | 6 | 244, 64 | Finding 1 |
+| 1507db2 | 2, scale 0.02, S3Proxy | 74 | 10 | 408, 84 | 0 |
+| **98b3c10** | **11, scale 0.1, nights of 150 s** | **3,602** | **483** | **9,907, 2,189** | **Finding 2, once** |
+| a3a2589 | 4, scale 0.5, 320 MB workers | 276 | 46 | 175, 46 | 0 |
+| fe74b35 | 5, scale 0.03 | 450 | 72 | 2,285, 440 | Finding 3, as 6 lines |
+| e744fe2 | 6, scale 0.03, six workers | 630 | 96 | 4,284, 788 | 0 |
+| c0d3799 | 7, scale 0.2, 320 MB workers | 654 | 116 | 967, 249 | Finding 5, once |
+| 5bda1b3 | 9, scale 0.02; until its tables were deleted | 415 | 62 | 3,412, 803 | Finding 6, once |
+| d9f0be9 | 10 | 612 | 106 | 2,079, 492 | Finding 6, once |
+| d9f0be9 | 21, separate machines | 406 | 25 | 2,356, 554 | 0 |
+| 571d985 | 9, as above | 310 | 56 | 2,349, 523 | 0 |
+| cac72e8 | 22, separate machines | 238 | 15 | 2,943, 603 | Finding 8, three times |
+| cac72e8 | 12 | 482 | 80 | 1,962, 458 | 0 |
+| cac72e8 | 13, scale 0.01, S3Proxy | 466 | 83 | 3,818, 691 | 0 |
+
+The hour made 223,690 reads, and saw no wrong, partial, duplicate or missing output and no lost job.
+**It ran before every fix above**, and before damaged coordinator disks, live wipes and lasting faults
+joined the check (from seed 5 on). Later commits have only the shorter runs.
+
+The separate machines were virtual: three coordinators and 14 workers, then 12, with mutual TLS and
+one MinIO. Their faults came from a fixed list, injected from outside: partitions between workers,
+between coordinators, and from the store, some of them one-way; power lost on one or all coordinators
+and on workers; destroyed workers and a destroyed coordinator, replaced by empty machines; a wiped
+and a paused leader; and clocks that jumped by up to 60 hours. The first run also had full disks and
+a slow, lossy worker. Its only gaps of over 3.5 s between successes, four of 9 to 14 s, began while no
+majority could work. Afterwards no worker had a file left.
+
+The `night` command was also run on local files with the leader paused for good, three of four
+workers paused for good, all coordinators wiped, all workers wiped, every node killed, and the leader
+killed three times. Each gave the same 80 digests as a night with no fault, and left no file.
 
 ## Recovery under load
 
