@@ -25,6 +25,10 @@ each of 200 workers keeps its own copy until the job ends, and an 8 MB key filte
 is 64 GB. The planner prices a broadcast for a job's crew, but an idle pool lends every worker. That is
 not fixed.
 
+At scale 0.25 on a quieter machine, 200 workers ran the night twice with no false suspicion, and the
+loss of ten changed no byte. At scale 0.05 the night ended before half of them held a run, so the
+benchmark killed nobody, and refused to pass.
+
 ## 558 machines: the store collapsed
 
 We asked for 600 workers and could get 558, so the run on 1,000 was never made. We also skipped the
