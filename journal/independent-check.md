@@ -53,7 +53,7 @@ two `MISSING_OUTPUT`s.
 | 5 | `LEFT_BEHIND` | As 2, with a change of leader. The manual listed this as a rare limit, but the same stall causes both | d9f0be9: a new leader sweeps every inherited job again | The same proxy, with the leader killed: 1, then 0 |
 | 6 | `CHANGED_ENDING`, and behind it a **duplicate output** | Success was reported before the witness held it. When every coordinator then lost its disk, the job went back to `committing`; if its output had been consumed and deleted, it was published again | 571d985: report success only once it is witnessed | Wait for success, wipe all coordinators, delete the output: published again in 3 of 6 tries before, and 0 of 16 after |
 | 7 | `UNJUSTIFIED_ENDING`, in one run of `FaultCheckTest` in CI | S3Proxy served a replaced input's bytes despite `If-Match`, and the job failed with `BAD_DATA` | cac72e8: compare the reply's ETag, and look again before blaming the data | Not seen again in the last run on S3Proxy |
-| 8 | `UNJUSTIFIED_ENDING`, on separate machines | As the leader's clock jumped by 30 hours, three submissions were refused for good with `ACCESS_DENIED`. The store's 403 to a `HEAD` has no body to say that the clock is the cause | dfea4d3: try again when the SDK sees that the clock is wrong | |
+| 8 | `UNJUSTIFIED_ENDING`, on separate machines | As the leader's clock jumped by 30 hours, three submissions were refused for good with `ACCESS_DENIED`. The store's 403 to a `HEAD` has no body to say that the clock is the cause | dfea4d3: try again when the SDK sees that the clock is wrong | **Still open.** With that change, 15 jumps gave four such refusals. No acknowledged job was harmed |
 
 The sixth needs a fault within milliseconds of a success, and a client that asks again at once. The
 hour did not meet it; two shorter runs did, once each. It was nearly missed, as one line among
@@ -93,18 +93,21 @@ first run of all, with seed 1, ended when the machine's disk filled, and was rep
 | cac72e8 | 22, separate machines | 238 | 15 | 2,943, 603 | Finding 8, three times |
 | cac72e8 | 12 | 482 | 80 | 1,962, 458 | 0 |
 | cac72e8 | 13, scale 0.01, S3Proxy | 466 | 83 | 3,818, 691 | 0 |
+| 1e480f7 | 14 | 254 | 33 | 792, 162 | 0 |
+| 1e480f7 | 22, separate machines | 193 | 12 | 2,840, 605 | Finding 8, four times |
 
 The hour made 223,690 reads, and saw no wrong, partial, duplicate or missing output and no lost job.
 **It ran before every fix above**, and before damaged coordinator disks, live wipes and lasting faults
 joined the check (from seed 5 on). Later commits have only the shorter runs.
 
-The separate machines were virtual: three coordinators and 14 workers, then 12, with mutual TLS and
+The separate machines were virtual: three coordinators and 14 workers, then 12 (twice), with mutual TLS and
 one MinIO. Their faults came from a fixed list, injected from outside: partitions between workers,
 between coordinators, and from the store, some of them one-way; power lost on one or all coordinators
 and on workers; destroyed workers and a destroyed coordinator, replaced by empty machines; a wiped
 and a paused leader; and clocks that jumped by up to 60 hours. The first run also had full disks and
 a slow, lossy worker. Its only gaps of over 3.5 s between successes, four of 9 to 14 s, began while no
-majority could work. Afterwards no worker had a file left.
+majority could work. Afterwards no worker had a file left. The third run repeated the first eight
+faults of the second, and then made the leader's clock jump twelve more times.
 
 The `night` command was also run on local files with the leader paused for good, three of four
 workers paused for good, all coordinators wiped, all workers wiped, every node killed, and the leader
