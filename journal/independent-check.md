@@ -55,6 +55,9 @@ two `MISSING_OUTPUT`s.
 | 7 | `UNJUSTIFIED_ENDING`, in one run of `FaultCheckTest` in CI | S3Proxy served a replaced input's bytes despite `If-Match`, and the job failed with `BAD_DATA` | cac72e8: compare the reply's ETag, and look again before blaming the data | Not seen again in the last run on S3Proxy |
 | 8 | `UNJUSTIFIED_ENDING`, on separate machines | As the leader's clock jumped by 30 hours, three submissions were refused for good with `ACCESS_DENIED`. The store's 403 to a `HEAD` has no body to say that the clock is the cause | dfea4d3: try again when the SDK sees that the clock is wrong | **Still open.** With that change, 15 jumps gave four such refusals. No acknowledged job was harmed |
 
+After the last run, the eighth got a second change: a 403 with no code is believed only the third time.
+A unit test covers it, and no clock jump on separate machines has been tried against it.
+
 The sixth needs a fault within milliseconds of a success, and a client that asks again at once. The
 hour did not meet it; two shorter runs did, once each. It was nearly missed, as one line among
 47,249: the rest were the checker's own doing, for that run's tables were deleted by mistake while

@@ -36,6 +36,9 @@ import java.util.stream.IntStream;
 
 /** Real coordinators in this process, on loopback, with a fake worker. */
 final class TestCluster implements AutoCloseable {
+  /** A port looks free until its node starts, and must not be given to another meanwhile. */
+  private static final Set<Integer> PORTS_GIVEN = ConcurrentHashMap.newKeySet();
+
   static final String TOKEN = "the operator's token".replace(' ', '-');
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -68,7 +71,9 @@ final class TestCluster implements AutoCloseable {
     while (true) {
       int port = 10_000 + new SecureRandom().nextInt(20_000);
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return port;
+        if (PORTS_GIVEN.add(port)) {
+          return port;
+        }
       } catch (IOException taken) {
         // Try another.
       }

@@ -51,7 +51,7 @@ final class S3Calls {
       try {
         return attempt.run();
       } catch (AwsServiceException e) {
-        failure = classify(url, e, unknown);
+        failure = classify(url, e, unknown, failures);
       } catch (SdkException | IOException | UncheckedIOException e) {
         failure =
             new StoreException(
@@ -89,7 +89,8 @@ final class S3Calls {
     return inTransit || failure.getCause() != null ? unknown : Kind.REFUSED;
   }
 
-  private static StoreException classify(String url, AwsServiceException failure, Kind unknown) {
+  private static StoreException classify(
+      String url, AwsServiceException failure, Kind unknown, int failures) {
     int status = failure.statusCode();
     String code = codeOf(failure);
     if (status == 412) {
@@ -99,8 +100,11 @@ final class S3Calls {
       return StoreException.uploadGone(url);
     }
     Kind kind;
-    // The reply to a HEAD has no body, and so no code: only its date shows that a clock is wrong.
-    if (status == 429 || IGNORED_FOR_NOW.contains(code) || failure.isClockSkewException()) {
+    // The reply to a HEAD has no body, and so no code. Its date may show that a clock is wrong, but
+    // not once another call has corrected the client's, so such a refusal is not believed at first.
+    boolean mayBeClock =
+        failure.isClockSkewException() || (status == 403 && code.isEmpty() && failures < 2);
+    if (status == 429 || IGNORED_FOR_NOW.contains(code) || mayBeClock) {
       kind = Kind.TRY_AGAIN;
     } else if ((status >= 500 && status != 501)
         || status < 300

@@ -178,6 +178,15 @@ class S3FaultsTest {
   }
 
   @Test
+  void aRefusalWithNoCodeIsBelievedTheThirdTime() {
+    play(reply(403, "", -1, ""), reply(403, "", -1, ""), reply(403, "", -1, ""));
+    assertThatThrownBy(() -> store.head(URL))
+        .isInstanceOfSatisfying(
+            StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.REFUSED));
+    assertThat(requests).hasValue(3);
+  }
+
+  @Test
   void aRefusalIsNotRetriedAndQuotesNoSecret() {
     play(error(403, "SignatureDoesNotMatch"));
     assertThatThrownBy(() -> store.get(URL))
