@@ -6,7 +6,6 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.daybreak.api.Api;
-import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.bench.cluster.RealCluster;
@@ -26,18 +25,16 @@ import dev.daybreak.testkit.EmbeddedS3;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A small night on real processes and a real S3 service, against DuckDB and the reference run. */
@@ -79,40 +76,39 @@ class NightTest {
 
   /**
    * A night this small can end before the faults land. Every night is checked, until one is hit.
+   * With three workers lost some runs survive, and with all four none does.
    */
-  @Test
-  void losingThreeWorkersAndTheLeaderChangesNoByte() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void losingWorkersAndTheLeaderChangesNoByte(int lost) throws Exception {
     boolean hit = false;
     for (int number = 0; !hit; number++) {
-      Process running = startNight("faults-" + number, "parquet");
-      hit = loseMachinesDuring(running);
-      assertRight(running, "faults-" + number, "parquet");
+      String output = "faults-" + lost + "-" + number;
+      Process running = startNight(output, "parquet");
+      hit = loseMachinesDuring(running, lost);
+      assertRight(running, output, "parquet");
     }
   }
 
   /**
-   * Whether the night was still running when the three fullest workers and the leader were dead.
+   * Whether the workers and the leader died after jobs had made runs, and before the night ended.
    */
-  private static boolean loseMachinesDuring(Process running) throws Exception {
+  private static boolean loseMachinesDuring(Process running, int lost) throws Exception {
     Client client = cluster.client();
-    while (client.nodes().stream().filter(node -> node.storedBytes() > 0).count() < 2) {
+    ClusterFile.Node leader = cluster.leader();
+    while (client.jobs(Map.of("state", "running")).jobs().stream()
+            .filter(job -> job.splitsDone() > 0)
+            .count()
+        < 2) {
       if (!running.isAlive()) {
         return false;
       }
-      Thread.sleep(10);
+      Thread.sleep(2);
     }
-    List<String> fullestFirst =
-        client.nodes().stream()
-            .filter(node -> node.role() == Role.WORKER)
-            .sorted(Comparator.comparingLong(NodeStatus::storedBytes).reversed())
-            .map(NodeStatus::name)
-            .toList();
-    for (ClusterFile.Node worker : cluster.nodes(Role.WORKER)) {
-      if (fullestFirst.indexOf(worker.name()) < 3) {
-        cluster.lose(worker);
-      }
+    for (ClusterFile.Node worker : cluster.nodes(Role.WORKER).subList(0, lost)) {
+      cluster.lose(worker);
     }
-    cluster.kill(cluster.leader());
+    cluster.kill(leader);
     boolean hit = running.isAlive();
     cluster.up();
     return hit;
