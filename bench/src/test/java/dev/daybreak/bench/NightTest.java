@@ -95,7 +95,6 @@ class NightTest {
    */
   private static boolean loseMachinesDuring(Process running, int lost) throws Exception {
     Client client = cluster.client();
-    ClusterFile.Node leader = cluster.leader();
     while (client.jobs(Map.of("state", "running")).jobs().stream()
             .filter(job -> job.splitsDone() > 0)
             .count()
@@ -108,7 +107,7 @@ class NightTest {
     for (ClusterFile.Node worker : cluster.nodes(Role.WORKER).subList(0, lost)) {
       cluster.lose(worker);
     }
-    cluster.kill(leader);
+    cluster.kill(cluster.leader());
     boolean hit = running.isAlive();
     cluster.up();
     return hit;
