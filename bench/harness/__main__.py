@@ -110,15 +110,17 @@ def measure(engine: Engine, trial: Trial, args: argparse.Namespace) -> Outcome:
 
 
 def summary(runs: list[Json]) -> str:
-    lines = ["engine scenario | makespans, s | median | CPU s | small jobs' p95, s"]
+    lines = ["engine scenario | makespans, s | median | CPU s | small jobs' p95, s | GB between workers"]
     for engine, scenario in dict.fromkeys((run["engine"], run["scenario"]) for run in runs):
         chosen = [run for run in runs if (run["engine"], run["scenario"]) == (engine, scenario)]
         makespans = [run["makespan_s"] for run in chosen]
         cpu_s = statistics.median(sum(run["cpu_s"].values()) for run in chosen)
         p95s = [run["small_job_p95_s"] for run in chosen if run["small_job_p95_s"]]
+        moved = [run["details"]["moved_bytes"] for run in chosen if run["details"].get("moved_bytes") is not None]
         lines.append(
             f"{engine} {scenario} | {', '.join(f'{s:.1f}' for s in makespans)} | {statistics.median(makespans):.1f}"
             f" | {cpu_s:.0f} | {f'{statistics.median(p95s):.1f}' if p95s else '-'}"
+            f" | {f'{statistics.median(moved) / 1e9:.1f}' if moved else '-'}"
         )
     return "\n".join(lines)
 

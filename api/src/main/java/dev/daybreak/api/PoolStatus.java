@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param now by the leader's clock
  * @param term grows with each new leader
  * @param slotS since the cluster began; the difference of two readings describes a night
+ * @param movedBytes of runs, between workers and under this leader, copies included
  * @param forecast when the jobs that have not ended are expected to
  * @param events the most recent, oldest first
  */
@@ -22,6 +23,7 @@ public record PoolStatus(
     int tasksRunning,
     int jobsUnfinished,
     SlotSeconds slotS,
+    long movedBytes,
     @Nullable Instant forecast,
     List<TeamShare> teams,
     List<PoolEvent> events) {

@@ -30,8 +30,16 @@ public sealed interface ToLeader {
       List<HeldTask> tasks)
       implements ToLeader {}
 
-  /** The answer to a ping. */
-  record Heartbeat(long ping, Disk disk) implements ToLeader {}
+  /**
+   * The answer to a ping.
+   *
+   * @param movedBytes of blocks fetched and runs copied from peers since the last heartbeat
+   */
+  record Heartbeat(long ping, Disk disk, long movedBytes) implements ToLeader {
+    public Heartbeat(long ping, Disk disk) {
+      this(ping, disk, 0);
+    }
+  }
 
   /** The task has its inputs and has taken a slot. */
   record TaskStarted(long task) implements ToLeader {}

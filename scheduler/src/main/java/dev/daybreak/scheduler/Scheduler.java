@@ -233,7 +233,7 @@ public final class Scheduler {
               });
       case ToLeader.InputsMissing report ->
           withAttempt(worker, report.task(), attempt -> missingInputs.complain(attempt, report));
-      case ToLeader.Heartbeat(long ping, ToLeader.Disk disk) -> {
+      case ToLeader.Heartbeat(long ping, ToLeader.Disk disk, _) -> {
         worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
         worker.disk = disk;
       }

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  * How a night went. Times count from the first submission, by the client's clock.
  *
  * @param slotS of the whole pool during the night; null if the leader could not be asked
+ * @param movedBytes between workers during the night; null also if the leader has changed
  */
 public record NightReport(
     @JsonProperty("makespan_s") double makespanS,
     List<Job> jobs,
-    @JsonProperty("slot_s") @Nullable SlotSeconds slotS) {
+    @JsonProperty("slot_s") @Nullable SlotSeconds slotS,
+    @JsonProperty("moved_bytes") @Nullable Long movedBytes) {
   /**
    * One job's end.
    *

@@ -2,6 +2,7 @@ package dev.daybreak.cli.night;
 
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.PoolStatus;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
@@ -25,7 +26,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Submits each job of a night at its time, and follows them all to their ends. */
 public final class NightRun {
@@ -68,7 +68,7 @@ public final class NightRun {
   }
 
   public NightReport run() throws InterruptedException {
-    SlotSeconds before = client.pool().slotS();
+    PoolStatus before = client.pool();
     double firstS = night.jobs().stream().mapToDouble(NightFile.Job::submitAtS).min().orElse(0);
     try (progress;
         ScheduledExecutorService submitters =
@@ -91,7 +91,16 @@ public final class NightRun {
             .map(job -> Objects.requireNonNull(endedByName.get(job.name())))
             .toList();
     double makespanS = jobs.stream().mapToDouble(NightReport.Job::finishedS).max().orElse(0);
-    return new NightReport(makespanS, jobs, slotTimeSince(before));
+    try {
+      PoolStatus after = client.pool();
+      return new NightReport(
+          makespanS,
+          jobs,
+          slotTimeBetween(before.slotS(), after.slotS()),
+          after.term() == before.term() ? after.movedBytes() - before.movedBytes() : null);
+    } catch (UnreachableException _) {
+      return new NightReport(makespanS, jobs, null, null);
+    }
   }
 
   /** Whether the cluster refused any submission. */
@@ -208,19 +217,14 @@ public final class NightRun {
    * A leader that dies takes the pool's latest counts with it, so they can even fall. The night's
    * own jobs used at least what they report.
    */
-  private @Nullable SlotSeconds slotTimeSince(SlotSeconds before) {
-    try {
-      SlotSeconds after = client.pool().slotS();
-      SlotSeconds own = slotTimeById.values().stream().reduce(SlotSeconds.NONE, SlotSeconds::plus);
-      return new SlotSeconds(
-          rounded(Math.max(own.useful(), after.useful() - before.useful())),
-          rounded(Math.max(own.recomputed(), after.recomputed() - before.recomputed())),
-          rounded(Math.max(own.discarded(), after.discarded() - before.discarded())),
-          rounded(Math.max(own.waiting(), after.waiting() - before.waiting())),
-          rounded(Math.max(own.idle(), after.idle() - before.idle())));
-    } catch (UnreachableException _) {
-      return null;
-    }
+  private SlotSeconds slotTimeBetween(SlotSeconds before, SlotSeconds after) {
+    SlotSeconds own = slotTimeById.values().stream().reduce(SlotSeconds.NONE, SlotSeconds::plus);
+    return new SlotSeconds(
+        rounded(Math.max(own.useful(), after.useful() - before.useful())),
+        rounded(Math.max(own.recomputed(), after.recomputed() - before.recomputed())),
+        rounded(Math.max(own.discarded(), after.discarded() - before.discarded())),
+        rounded(Math.max(own.waiting(), after.waiting() - before.waiting())),
+        rounded(Math.max(own.idle(), after.idle() - before.idle())));
   }
 
   private double elapsedS() {

@@ -156,6 +156,11 @@ final class Metrics {
                 "waiting", time.waiting(),
                 "idle", time.idle())),
         counter(
+            "moved_bytes",
+            "Bytes of runs that have moved between workers under this leader, copies included.",
+            "",
+            Map.of("", (double) pool.movedBytes())),
+        counter(
             "team_slot_seconds",
             "Slot time that each team has used under this leader.",
             "team",

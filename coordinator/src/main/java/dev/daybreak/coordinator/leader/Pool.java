@@ -4,6 +4,7 @@ import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.coordinator.log.Tally;
 import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Command;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.JobView;
@@ -30,6 +31,7 @@ final class Pool {
   private final List<Event> told = new ArrayList<>();
   private final List<Event> heard = new ArrayList<>();
   private @Nullable Scheduler scheduler;
+  private long movedBytes;
 
   Pool(String leader, long epoch, Policy policy, Tally tally, Moment now) {
     this.leader = leader;
@@ -47,6 +49,13 @@ final class Pool {
 
   void hear(Event event) {
     heard.add(event);
+    if (event instanceof Event.Received(_, ToLeader.Heartbeat heartbeat)) {
+      movedBytes += heartbeat.movedBytes();
+    }
+  }
+
+  long movedBytes() {
+    return movedBytes;
   }
 
   /** The first call starts the scheduler, and its wait for workers. */

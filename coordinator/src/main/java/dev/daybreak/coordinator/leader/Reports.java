@@ -252,6 +252,7 @@ public final class Reports {
         view.workers().stream().mapToInt(PoolView.WorkerView::tasksRunning).sum(),
         log.unfinished(),
         tally.slotS(),
+        pool.movedBytes(),
         now.wallAtIfAny(view.forecastMicros()),
         view.teams().stream().map(this::share).toList(),
         tally.events());

@@ -80,7 +80,7 @@ final class Transfers {
     }
     boolean whole = content.run == null || !content.rows.isEmpty();
     self.disk.put(file, whole ? content : new SimFile(content.stage, null));
-    self.handle(new Event.Fetched(file, content.bytes, missing, corrupt));
+    self.handle(new Event.Fetched(file, content.bytes, content.bytes, missing, corrupt));
   }
 
   /** The server's function gives what the asker does when the answer reaches it. */

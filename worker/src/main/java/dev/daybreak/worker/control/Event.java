@@ -29,11 +29,12 @@ public sealed interface Event {
   /**
    * A fetch or a copy has arrived and passed its checksums, but for the ranges named here.
    *
+   * @param bytes of all the blocks that came
    * @param diskBytes zero if it is kept in memory
    * @param missing those that the peer does not have
    * @param corrupt those that failed a checksum
    */
-  record Fetched(long file, long diskBytes, List<Range> missing, List<Range> corrupt)
+  record Fetched(long file, long bytes, long diskBytes, List<Range> missing, List<Range> corrupt)
       implements Event {}
 
   /** The peer did not answer a fetch or a copy. Nothing was kept. */

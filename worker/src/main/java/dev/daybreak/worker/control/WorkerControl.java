@@ -35,6 +35,7 @@ public final class WorkerControl {
   private final Copies copies;
   private final Summaries summaries;
   private int poolSize;
+  private long movedBytes;
 
   public WorkerControl(Identity self) {
     this.self = self;
@@ -110,7 +111,8 @@ public final class WorkerControl {
       case ToWorker.Lead _ -> register();
       case ToWorker.Ping ping -> {
         poolSize = ping.poolSize();
-        out.tell(new ToLeader.Heartbeat(ping.number(), blobs.disk()));
+        out.tell(new ToLeader.Heartbeat(ping.number(), blobs.disk(), movedBytes));
+        movedBytes = 0;
       }
       case ToWorker.DefineStage define -> holdings.stage(define.stage()).definition = define;
       case ToWorker.Holders(StageId stage, List<Peer> holders) ->
@@ -150,6 +152,7 @@ public final class WorkerControl {
   }
 
   private void fetched(Event.Fetched fetched) {
+    movedBytes += fetched.bytes();
     Blob blob = blobs.awaited(fetched.file());
     if (blob == null || blob.source == null) {
       out.add(new Command.Delete(fetched.file()));

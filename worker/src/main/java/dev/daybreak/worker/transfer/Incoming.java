@@ -32,6 +32,7 @@ final class Incoming {
   private final Map<Range, Placed> placed = new HashMap<>();
   private final Set<Range> corrupt = new LinkedHashSet<>();
   private final CRC32C crc = new CRC32C();
+  private final long size;
   private long bytesLeft;
   private int run;
   private int block;
@@ -47,6 +48,7 @@ final class Incoming {
       placed.put(indexed.range(), new Placed(index, bytesLeft));
       bytesLeft += index.bytes();
     }
+    size = bytesLeft;
     target = label.length > 0 ? store.newCopy(file) : store.newFetch(file, bytesLeft);
   }
 
@@ -84,7 +86,7 @@ final class Incoming {
           label.length > 0 && corrupt.isEmpty()
               ? target.keepAsRun(runs.getFirst().range, runs.getFirst().index, label)
               : target.keep(placed);
-      return new Event.Fetched(file, stored.diskBytes(), missing, List.copyOf(corrupt));
+      return new Event.Fetched(file, size, stored.diskBytes(), missing, List.copyOf(corrupt));
     } catch (IOException e) {
       discard();
       return new Event.StoreFailed(

@@ -215,7 +215,7 @@ class WorkerControlTest {
   @Test
   void aFullDiskCostsFetchedBlocksFirstAndThenFailsTheTask() {
     Command.Fetch cached = fetchFromA(consumeBroadcast(100, 2));
-    step(new Event.Fetched(cached.file(), 50, List.of(), List.of()));
+    step(new Event.Fetched(cached.file(), 50, 50, List.of(), List.of()));
     step(new Event.TaskSealed(one(Command.Start.class).work().task(), 20, 1, 0));
     make(1, run(2, 3), 40);
     assertThat(one(Command.Delete.class).file()).isEqualTo(cached.file());
@@ -235,13 +235,25 @@ class WorkerControlTest {
     order(new ToWorker.DropJob("job"));
     assertThat(all(Command.ReleaseJob.class)).isEmpty();
     arrive(fetch);
-    step(new Event.Fetched(copy, 1, List.of(), List.of()));
+    step(new Event.Fetched(copy, 1, 1, List.of(), List.of()));
     step(new Event.TaskSealed(1, 1, 1, 0));
     assertThat(all(Command.Delete.class))
         .map(Command.Delete::file)
         .containsExactly(fetch.file(), copy, output);
     assertThat(one(Command.ReleaseJob.class).job()).isEqualTo("job");
     assertThat(control.isEmpty()).isTrue();
+  }
+
+  @Test
+  void reportsTheBytesOfFetchesAndCopiesOnce() {
+    Command.Fetch fetch = fetchFromA(consumeBroadcast(100, 2));
+    order(new ToWorker.CopyRuns(1, A, List.of(run(5, 6))));
+    step(new Event.Fetched(fetch.file(), 7, 0, List.of(), List.of()));
+    step(new Event.Fetched(one(Command.Copy.class).file(), 20, 20, List.of(), List.of()));
+    order(new ToWorker.Ping(1, 2), new ToWorker.Ping(2, 2));
+    assertThat(all(ToLeader.Heartbeat.class))
+        .map(ToLeader.Heartbeat::movedBytes)
+        .containsExactly(27L, 0L);
   }
 
   @Test
@@ -276,7 +288,7 @@ class WorkerControlTest {
   }
 
   private void arrive(Command.Fetch fetch) {
-    step(new Event.Fetched(fetch.file(), 0, List.of(), List.of()));
+    step(new Event.Fetched(fetch.file(), 1, 0, List.of(), List.of()));
   }
 
   private List<Range> cover() {
