@@ -289,6 +289,26 @@ class ApiTest {
     assertThat(reply.statusCode()).as(reply.body()).isEqualTo(400);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"name\": \"\\ud800\"",
+        "\"parameters\": {\"\\udc00\": \"\"}",
+        "\"sql\": \"SELECT 2\""
+      })
+  void brokenTextOrARepeatedFieldIsRefusedAndTheLeaderStays(String field) {
+    long term = operator.pool().term();
+    String body = "{\"sql\": \"SELECT 1\", \"output\": \"%s\", %s}".formatted(output(), field);
+    assertThat(http("POST", Api.JOBS, TestCluster.TOKEN, body).statusCode()).isEqualTo(400);
+    assertThat(operator.pool().term()).isEqualTo(term);
+  }
+
+  @Test
+  void halfASurrogatePairInALiteralIsRefused() {
+    assertRefused(
+        ErrorCode.SYNTAX_ERROR, "Unicode", () -> operator.submit(job("SELECT E'\\ud800'")));
+  }
+
   @Test
   void aBodyOverTheLimitIsRefused() {
     String body = " ".repeat(Api.MAX_REQUEST_BYTES) + "{}";

@@ -27,6 +27,9 @@ public final class Codec {
                   .build())
           .enable(SmileWriteFeature.CHECK_SHARED_STRING_VALUES)
           .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
+          // A message that was cut short can end in half a surrogate pair. Failing to encode that
+          // would close a link, or depose the leader whose log it was for.
+          .enable(SmileWriteFeature.LENIENT_UTF_ENCODING)
           // A record's isSomething() method is written as a property, and has no component.
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();

@@ -145,6 +145,12 @@ class TransportTest {
   }
 
   @Test
+  void aTextThatWasCutInsideACharacterIsStillEncoded() {
+    String cut = "late 🚚".substring(0, 6);
+    assertThat(Codec.decode(Codec.encode(cut), String.class)).isEqualTo("late \uFFFD");
+  }
+
+  @Test
   void listensOffLoopbackOnlyWithTls() {
     assertThatThrownBy(() -> ours.requireTlsOffLoopback(new InetSocketAddress(0)))
         .isInstanceOf(JobException.class)

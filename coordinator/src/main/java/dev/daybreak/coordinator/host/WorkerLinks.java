@@ -4,14 +4,21 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.wire.Link;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Every worker keeps a link to every coordinator, so that a new leader can greet them at once. */
 public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerLinks.class);
+
+  private final Set<String> warned = new HashSet<>();
   private final Map<String, Link<ToWorker>> links = new ConcurrentHashMap<>();
   private @Nullable Consumer<Event> listener;
 
@@ -36,6 +43,11 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
   public synchronized void opened(Link<ToWorker> link) {
     Link<ToWorker> replaced = links.put(link.peer(), link);
     if (replaced != null) {
+      if (warned.add(link.peer())) {
+        LOG.warn(
+            "{} connected while its last link was open. If it keeps joining, two workers have that name: rename one.",
+            link.peer());
+      }
       replaced.close();
       report(new Event.WorkerDisconnected(link.peer()));
     }

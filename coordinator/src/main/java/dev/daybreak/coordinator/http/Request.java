@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 
 /**
@@ -53,9 +55,15 @@ record Request(HttpExchange exchange, Identity caller, Map<String, String> value
           Api.JSON
               .readerFor(type)
               .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
               .readValue(bytes);
       if (body == null) {
         throw new JobException(ErrorCode.INVALID_ARGUMENT, "The body must be a JSON object.");
+      }
+      // JSON can escape half a surrogate pair, which the log could not hold unchanged.
+      if (!UTF_8.newEncoder().canEncode(Api.JSON.writeValueAsString(body))) {
+        throw new JobException(
+            ErrorCode.INVALID_ARGUMENT, "The body has text that is not valid Unicode.");
       }
       return body;
     } catch (JacksonException e) {

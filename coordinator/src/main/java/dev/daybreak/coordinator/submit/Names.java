@@ -11,7 +11,7 @@ public final class Names {
 
   private Names() {}
 
-  /** Returns the name of a team, table or worker, or refuses it. */
+  /** Returns the name of a team, table or node, or refuses it. */
   public static String check(String what, @Nullable String name) {
     if (name == null || !PLAIN.matcher(name).matches()) {
       throw new JobException(

@@ -44,7 +44,8 @@ public final class PathGuard {
     if (denied.stream().anyMatch(folder -> holds(folder, place))) {
       throw new JobException(
           ErrorCode.ACCESS_DENIED,
-          "%s is among the cluster's own files, which jobs cannot use.".formatted(url));
+          "%s is closed to jobs: it is among the cluster's own files, or the operator has denied it."
+              .formatted(url));
     }
     return place;
   }

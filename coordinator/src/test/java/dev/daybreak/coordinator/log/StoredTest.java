@@ -3,9 +3,11 @@ package dev.daybreak.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.SlotSeconds;
+import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.Token;
@@ -80,6 +82,15 @@ class StoredTest {
     assertThat(testimony.changes().decode(Snapshot.class)).isEqualTo(log.since(0));
     assertThat(testimony.marks()).containsEntry("c", new Mark(3, 4));
     assertThat(testimony.generation().members()).containsExactly(new Member("c", "host", 1, 2, 3));
+  }
+
+  @Test
+  void anEndedJobsSavedProfileStillMeansTheSame() throws IOException {
+    JobProfile profile = Stored.decode(sample("profile"), JobProfile.class);
+    assertThat(profile.plan()).isEqualTo("plan");
+    assertThat(profile.redone()).containsExactly(new JobProfile.Redo(AT, "w", "text"));
+    assertThat(profile.stages().getFirst().hotKeys())
+        .containsExactly(new StageProfile.HotKey("k", 9));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.daybreak.sql.bind;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -234,11 +236,21 @@ final class ExprBinder {
     return switch (literal.getTypeName()) {
       case NULL -> Literals.NULL;
       case BOOLEAN -> Literal.of(literal.booleanValue());
-      case CHAR -> Literal.of(literal.getValueAs(String.class));
+      case CHAR -> string(literal);
       case DECIMAL -> Literals.exact(literal.getValueAs(BigDecimal.class));
       case DOUBLE -> Build.real(literal.getValueAs(BigDecimal.class).doubleValue());
       default -> throw text.unsupported(literal, "This kind of literal");
     };
+  }
+
+  private Literal string(SqlLiteral literal) {
+    String value = literal.getValueAs(String.class);
+    // Calcite turns each escape into one UTF-16 unit, and does not check that they pair up.
+    if (!UTF_8.newEncoder().canEncode(value)) {
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR, literal, "An escape here is not a whole Unicode character.");
+    }
+    return Literal.of(value);
   }
 
   private Expr call(SqlCall call) {
