@@ -36,7 +36,10 @@ final class LocalStore implements ObjectStore {
         new SimpleFileVisitor<Path>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes about) {
-            if (about.isRegularFile()) {
+            // Links are followed, so this one leads nowhere. It is listed, so that reading it
+            // fails:
+            // its disk may be unmounted, and a table must not lose a file in silence.
+            if (about.isRegularFile() || about.isSymbolicLink()) {
               found.add(
                   new ObjectInfo(file.toString(), about.size(), LocalFiles.etagOf(about), null));
             }

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.table;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -12,6 +14,7 @@ import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.source.Bounds;
+import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.source.Pruning;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.source.Widening;
@@ -23,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,9 @@ final class Survey {
     String typeFrom = "";
     @Nullable TypeGuess guess;
     @Nullable String conflict;
+
+    /** A file that holds the column, and lies below no partition folder of that name. */
+    @Nullable String onlyInside;
 
     Seen(String name) {
       this.name = name;
@@ -62,8 +69,9 @@ final class Survey {
     wholeSchemas++;
     examinedBytes += files.get(file).size();
     examinedRows += footer.groups().stream().mapToLong(Footer.Group::rows).sum();
+    Set<String> folders = folderColumns(file);
     for (FileColumn column : footer.columns()) {
-      Seen known = seen(column.name());
+      Seen known = seen(column.name(), file, folders);
       if (column.storage() != Storage.NULL) {
         widen(known, column.type(), files.get(file).url());
       }
@@ -74,17 +82,40 @@ final class Survey {
     wholeSchemas += sample.hasAllColumns() ? 1 : 0;
     examinedBytes += files.get(file).size();
     examinedRows += sample.estimatedRows();
+    Set<String> folders = folderColumns(file);
     sample
         .columns()
         .forEach(
             (name, guess) -> {
-              Seen known = seen(name);
+              Seen known = seen(name, file, folders);
               known.guess = known.guess == null ? guess : known.guess.merge(guess);
             });
   }
 
-  private Seen seen(String name) {
-    return seen.computeIfAbsent(ScanRequest.keyOf(name), _ -> new Seen(name));
+  private Set<String> folderColumns(int file) {
+    return Partitions.in(Partitions.folderOf(files.get(file).url())).keySet().stream()
+        .map(ScanRequest::keyOf)
+        .collect(toSet());
+  }
+
+  private Seen seen(String name, int file, Set<String> folderColumns) {
+    String key = ScanRequest.keyOf(name);
+    Seen column = seen.computeIfAbsent(key, _ -> new Seen(name));
+    if (!folderColumns.contains(key)) {
+      column.onlyInside = files.get(file).url();
+    }
+    return column;
+  }
+
+  /** A partition column is never read from a file, so values that only a file has would be lost. */
+  void requireOnlyInFolders(Field partitionColumn) {
+    Seen column = seen.get(ScanRequest.keyOf(partitionColumn.name()));
+    if (column != null && column.onlyInside != null) {
+      throw new JobException(
+          ErrorCode.BAD_DATA,
+          "\"%1$s\" is a partition column, but %2$s holds it and is in no %1$s=VALUE folder. Move the file, or read it as another table."
+              .formatted(partitionColumn.name(), column.onlyInside));
+    }
   }
 
   private static void widen(Seen column, Type type, String url) {

@@ -87,6 +87,7 @@ public final class Tables {
     }
     Survey survey = examine(listing.files(), spec);
     List<Field> partitions = partitionColumns(listing, spec);
+    partitions.forEach(survey::requireOnlyInFolders);
     List<Field> columns =
         new ArrayList<>(spec.columns().isEmpty() ? survey.columns() : spec.columns());
     columns.removeIf(

@@ -65,6 +65,13 @@ class OutputEncoderTest {
     }
   }
 
+  /** Users compare digests across releases. Other bytes need a new version in the file's footer. */
+  @Test
+  void theSavedOutputIsStillWrittenByteForByte() throws IOException {
+    Path saved = Path.of("src/test/resources/output-v1.parquet");
+    assertThat(parquetOf(Reading.of(saved))).hasSameBinaryContentAs(saved);
+  }
+
   @Test
   void noRowsMakeAValidFile() throws IOException {
     Reading none = Reading.of(input).where(Literal.of(false));

@@ -68,6 +68,23 @@ class TablesTest {
   }
 
   @Test
+  void aPartitionColumnThatOnlyAFileHoldsIsNotReadAsNull() throws IOException {
+    write("t/day=2/new.csv", "n\n2\n");
+    write("t/old.csv", "n,Day\n1,1\n");
+    assertThatThrownBy(() -> Reading.of(folder.resolve("t")).csv())
+        .hasMessageContainingAll("partition column", "old.csv");
+  }
+
+  @Test
+  void aLinkThatLeadsNowhereIsAnErrorUnlessItIsHidden() throws IOException {
+    write("t/a.csv", "n\n1\n");
+    Files.createSymbolicLink(folder.resolve("t/.lock"), folder.resolve("gone"));
+    assertThat(Reading.of(folder.resolve("t")).csv()).isEqualTo("n\n1\n");
+    Files.createSymbolicLink(folder.resolve("t/b.csv"), folder.resolve("gone"));
+    assertThatThrownBy(() -> Reading.of(folder.resolve("t")).csv()).hasMessageContaining("b.csv");
+  }
+
+  @Test
   void partitionFoldersBecomeColumnsAndPrune() throws IOException {
     write("x=1/t/day=2026-01-01/zip=007/city=a%2Fb+c%/1.csv", "n\n1\n");
     write("x=1/t/day=2026-01-02/zip=12/city=__HIVE_DEFAULT_PARTITION__/1.csv", "n\n2\n");
