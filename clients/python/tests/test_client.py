@@ -28,6 +28,8 @@ def test_jobs_succeed_fail_and_are_refused_truthfully(cluster: Cluster) -> None:
     with pytest.raises(Refused, match="amount") as refusal:
         client.submit("SELECT amont FROM sales", tables=tables, output=cluster.folder / "b.csv")
     assert refusal.value.code == "UNKNOWN_NAME"
+    with pytest.raises(TypeError, match="NoneType"):
+        client.submit("SELECT $p", parameters={"p": None}, output=cluster.folder / "c.csv")  # type: ignore[dict-item]
     assert [each.id for each in client.jobs()] == [bad.id, job.id]
     assert [each.id for each in client.jobs(state=State.FAILED)] == [bad.id]
 

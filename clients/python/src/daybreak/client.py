@@ -21,6 +21,7 @@ Location = str | os.PathLike[str]
 
 CLUSTER_FILE_VERSION = 1
 POLL_S = 10.0
+MAX_WAIT_S = 30.0
 
 
 class Client:
@@ -38,11 +39,15 @@ class Client:
         if not name:
             raise DaybreakError("Set DAYBREAK_CLUSTER to the path of a cluster.json.")
         file = Path(name)
-        cluster = json.loads(file.read_bytes())
+        try:
+            cluster = json.loads(file.read_bytes())
+            coordinators, token = cluster["coordinators"], cluster["token"]
+        except (OSError, ValueError, KeyError, TypeError) as error:
+            raise DaybreakError(f"Cannot read {file} as a cluster.json: {error!r}") from error
         if cluster.get("version", CLUSTER_FILE_VERSION) > CLUSTER_FILE_VERSION:
             raise DaybreakError(f"{file} needs a newer client.")
         authority = file.parent / cluster["authority"] if cluster.get("authority") else None
-        return cls(cluster["coordinators"], cluster["token"], authority=authority, patience_s=patience_s)
+        return cls(coordinators, token, authority=authority, patience_s=patience_s)
 
     def submit(
         self,
@@ -63,19 +68,20 @@ class Client:
             "sql": sql,
             "output": _absolute(output),
             "tables": {table: _definition(source) for table, source in (tables or {}).items()},
-            "parameters": {parameter: str(value) for parameter, value in (parameters or {}).items()},
+            "parameters": {parameter: _text(parameter, value) for parameter, value in (parameters or {}).items()},
             "team": team,
             "name": name,
             # Without a key, a request that is repeated after a lost reply would make a second job.
-            "key": key or str(uuid.uuid4()),
+            "key": str(uuid.uuid4()) if key is None else key,
             "deadline": deadline.astimezone().isoformat() if deadline else None,
-            "after": list(after),
+            "after": [after] if isinstance(after, str) else list(after),
             "overwrite": overwrite,
         }
         return Job.from_json(self._leader.send("POST", "/v1/jobs", submission))
 
     def status(self, job_id: str, *, wait_s: float = 0) -> Job:
-        """Return the job's status, after up to `wait_s` if it has not ended."""
+        """Return the job's status, after up to `wait_s`, and 30 s at most, if it has not ended."""
+        wait_s = min(wait_s, MAX_WAIT_S)
         return Job.from_json(self._leader.send("GET", f"{_route(job_id)}?wait_ms={wait_s * 1000:.0f}", held_s=wait_s))
 
     def wait(self, job_id: str, *, timeout_s: float = float("inf")) -> Job:
@@ -106,6 +112,13 @@ class Client:
 
 def _route(job_id: str) -> str:
     return f"/v1/jobs/{quote(job_id, safe='')}"
+
+
+def _text(name: str, value: Parameter) -> str:
+    """Anything has a `str`, and a query would take None for the text 'None'."""
+    if not isinstance(value, Parameter):
+        raise TypeError(f"Parameter {name} must be a string, number, boolean or date, not {type(value).__name__}.")
+    return str(value)
 
 
 def _absolute(location: Location) -> str:

@@ -10,6 +10,7 @@ import dev.daybreak.bench.workload.Workload;
 import dev.daybreak.cli.Exit;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.Terminal;
+import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.io.Words;
 import dev.daybreak.testkit.DuckDb;
 import dev.daybreak.testkit.EmbeddedS3;
@@ -37,6 +38,9 @@ final class Demo implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (!(scale > 0)) {
+      throw UserFiles.invalid("--scale must be above 0.");
+    }
     Path folder = Files.createTempDirectory("daybreak-demo");
     EmbeddedS3 store = EmbeddedS3.start(folder.resolve("store"));
     RealCluster cluster = new RealCluster(folder.resolve("cluster"), store.environment());

@@ -78,7 +78,10 @@ public final class Checker {
     if (files.getFirst().toString().endsWith(".csv")) {
       // Compared as text, so that a cast cannot round a wrong value into the right one.
       want = "SELECT COLUMNS(*)::VARCHAR " + want;
-      got = "FROM read_csv(" + paths + ", header = true, delim = ',', all_varchar = true)";
+      got =
+          "FROM read_csv("
+              + paths
+              + ", header = true, delim = ',', all_varchar = true, allow_quoted_nulls = false)";
     }
     try {
       return match == Match.EXACT ? exactDifference(want, got) : roundedDifference(want, got);

@@ -43,6 +43,12 @@ class CheckerTest {
   }
 
   @Test
+  void anEmptyStringInCsvIsNotANull() throws IOException {
+    assertThat(check("SELECT 1 k, NULL::VARCHAR s", "SELECT 1 k, '' s", "csv", Checker.Match.EXACT))
+        .startsWith("1 rows missing");
+  }
+
+  @Test
   void roundedMatchForgivesOnlyTheRoundingOfFractions() throws IOException {
     String answer = "SELECT 1 / 3 AS mean, 2.50 AS total";
     var match = Checker.Match.ROUNDED;

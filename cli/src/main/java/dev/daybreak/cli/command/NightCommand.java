@@ -51,8 +51,9 @@ public final class NightCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (reportFile != null && !Files.isDirectory(UserFiles.folderOf(reportFile))) {
-      throw UserFiles.invalid("The folder of --report %s does not exist.".formatted(reportFile));
+    if (reportFile != null && !UserFiles.canWrite(reportFile)) {
+      throw UserFiles.invalid(
+          "--report must be a file that you can write, in a folder that exists.");
     }
     var places =
         new NightRun.Places(

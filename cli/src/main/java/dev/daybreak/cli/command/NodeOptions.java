@@ -2,6 +2,7 @@ package dev.daybreak.cli.command;
 
 import dev.daybreak.cli.Exit;
 import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.coordinator.submit.Names;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ final class NodeOptions {
   }
 
   String name() {
-    return name;
+    return Names.check("node", name);
   }
 
   Path dir() {

@@ -25,8 +25,8 @@ public final class TokenCommand {
       @Mixin ClusterOption cluster)
       throws IOException {
     ClusterFile own = ClusterFile.read(cluster.file());
-    if (Files.exists(output) || !Files.isDirectory(UserFiles.folderOf(output))) {
-      throw UserFiles.invalid("--output must be a new file in a folder that exists.");
+    if (Files.exists(output) || !UserFiles.canWrite(output)) {
+      throw UserFiles.invalid("--output must be a new file in a folder that you can write to.");
     }
     Token token = cluster.connect().createToken(team);
     String authority = null;

@@ -31,7 +31,8 @@ public record ClusterFile(
     /** Its process, unless that has died: the pid may be a zombie's or a stranger's by now. */
     public Optional<ProcessHandle> process() {
       return ProcessHandle.of(pid)
-          .filter(process -> process.info().commandLine().orElse("").contains(dir));
+          .filter(
+              process -> (process.info().commandLine().orElse("") + " ").contains(" " + dir + " "));
     }
   }
 

@@ -40,7 +40,7 @@ public final class Terminal {
       for (int i = 0; i < widths.length; i++) {
         line.append(row.get(i)).repeat(' ', widths[i] - row.get(i).length() + 2);
       }
-      print(line.toString().stripTrailing());
+      print(line.toString().stripTrailing().replace('\n', ' '));
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
@@ -56,13 +57,14 @@ public final class UserFiles {
     }
   }
 
-  /** Refuses unknown keys, which are usually misspelt ones. */
+  /** Refuses unknown keys, which are usually misspelt ones, and keys that come twice. */
   public static <T> T readJson(Path file, Class<T> type) {
     try {
       T value =
           Api.JSON
               .readerFor(type)
               .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
               .readValue(readText(file));
       if (value == null) {
         throw invalid(file + " must hold a JSON object.");
@@ -78,6 +80,13 @@ public final class UserFiles {
     Path next = Files.createTempFile(folderOf(file), ".", ".json");
     Files.writeString(next, json(value));
     Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  public static boolean canWrite(Path file) {
+    Path folder = folderOf(file);
+    return Files.exists(file)
+        ? Files.isWritable(file) && !Files.isDirectory(file)
+        : Files.isDirectory(folder) && Files.isWritable(folder);
   }
 
   public static String json(Object value) {

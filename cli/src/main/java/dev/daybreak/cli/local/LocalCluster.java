@@ -60,7 +60,12 @@ public final class LocalCluster {
     if (first && shape.workers() == null) {
       throw invalid("%s holds no cluster. To make one, add --workers N --slots S.".formatted(dir));
     }
-    Files.createDirectories(dir.resolve("logs"));
+    try {
+      Files.createDirectories(dir.resolve("logs"));
+    } catch (IOException _) {
+      throw invalid(
+          "Cannot keep a cluster in %s. Name a folder that you can write to.".formatted(dir));
+    }
     List<Node> started;
     try (FileChannel lock = FileChannel.open(dir.resolve("lock"), CREATE, WRITE)) {
       lock.lock(); // Two restarts at once must not both start the same node.

@@ -13,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param movedBytes between workers during the night; null also if the leader has changed
  */
 public record NightReport(
+    int version,
     @JsonProperty("makespan_s") double makespanS,
     List<Job> jobs,
     @JsonProperty("slot_s") @Nullable SlotSeconds slotS,
     @JsonProperty("moved_bytes") @Nullable Long movedBytes) {
+  /** Raised when a field goes or changes its meaning. New fields leave it as it is. */
+  public static final int VERSION = 1;
+
   /**
    * One job's end.
    *

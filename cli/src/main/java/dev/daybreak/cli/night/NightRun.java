@@ -94,12 +94,13 @@ public final class NightRun {
     try {
       PoolStatus after = client.pool();
       return new NightReport(
+          NightReport.VERSION,
           makespanS,
           jobs,
           slotTimeBetween(before.slotS(), after.slotS()),
           after.term() == before.term() ? after.movedBytes() - before.movedBytes() : null);
     } catch (UnreachableException _) {
-      return new NightReport(makespanS, jobs, null, null);
+      return new NightReport(NightReport.VERSION, makespanS, jobs, null, null);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.coordinator.CoordinatorConfig;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.wire.NodeCredentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,9 +79,12 @@ public record PoolConfig(
                 + " its own.");
       }
     }
-    for (String folder : allowed) {
+    // A relative path would mean another place on each node, and so would close nothing.
+    for (String folder :
+        Stream.concat(allowed.stream(), denied.stream().filter(ObjectStores::isLocal)).toList()) {
       if (!Path.of(folder).isAbsolute()) {
-        throw invalid("The allowed folder %s must be an absolute path.".formatted(folder));
+        throw invalid(
+            "The allowed or denied folder %s must be an absolute path.".formatted(folder));
       }
     }
   }
@@ -97,7 +102,7 @@ public record PoolConfig(
     return new PoolConfig(
         pool.version,
         folder.resolve(pool.credentials).toString(),
-        pool.state.contains("://") ? pool.state : folder.resolve(pool.state).toString(),
+        ObjectStores.isLocal(pool.state) ? folder.resolve(pool.state).toString() : pool.state,
         pool.coordinators,
         pool.workers,
         pool.allowed,

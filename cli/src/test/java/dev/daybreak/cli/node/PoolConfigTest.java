@@ -35,6 +35,16 @@ class PoolConfigTest {
     assertThat(cluster.toString()).doesNotContain(cluster.token());
   }
 
+  /** Operators hold the token and runs hold the id, so neither may change with a release. */
+  @Test
+  void theSavedSecretStillGivesTheSameTokenAndClusterId() {
+    PoolConfig pool = PoolConfig.read(SAMPLES.resolve("pool-v1.json"));
+
+    assertThat(pool.clusterFile(null, List.of()).token())
+        .isEqualTo("8c17ae131966eaad17c9ce3dd9ce7bc2d24ec27c63c0530904cd71c4223a87c2");
+    assertThat(pool.loadCredentials().clusterId()).isEqualTo("1c595b019787b651");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -51,6 +61,8 @@ class PoolConfigTest {
           7402           | 7401               | of its own
           "allowed": []  | "allowed": ["dat"] | absolute path
           "denied": []   | "denied": [        | pool.json
+          "denied": []   | "denied": ["dat"]  | absolute path
+          "allowed": []  | "denied": ["/dat"] | Duplicate
           """)
   void aMistakeIsNamed(String right, String wrong, String message) throws IOException {
     String text = Files.readString(SAMPLES.resolve("pool-v1.json")).replace(right, wrong);

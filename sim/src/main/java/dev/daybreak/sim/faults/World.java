@@ -62,8 +62,8 @@ final class World {
     return workers.stream().filter(worker -> worker.name.equals(name)).findAny().orElseThrow();
   }
 
-  Recipe recipe(String output) {
-    return recipes.get(Recipe.numberIn(output));
+  Recipe recipe(String jobOrSql) {
+    return recipes.get(Recipe.numberIn(jobOrSql));
   }
 
   void trace(String who, Object what) {
