@@ -3,6 +3,7 @@ package dev.daybreak.bench;
 import dev.daybreak.bench.faults.FaultCheck;
 import dev.daybreak.bench.features.FeatureTimes;
 import dev.daybreak.bench.oracle.Checker;
+import dev.daybreak.bench.oracle.Digest;
 import dev.daybreak.bench.oracle.Oracle;
 import dev.daybreak.bench.scale.Burst;
 import dev.daybreak.bench.scale.Crowd;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -58,12 +60,14 @@ final class BenchCommands {
               description = "night, demo, warm_up, tpch, keys or skew.")
           Kind kind,
       @Option(names = "--scale", defaultValue = "1.25") double scale,
-      @Option(names = "--seed", defaultValue = "1", description = "0 to 99999.") int seed)
+      @Option(names = "--seed", defaultValue = "1", description = "0 to 99999.") int seed,
+      @Option(names = "--part", defaultValue = "0", description = "Of a night on several stores.")
+          int part)
       throws IOException {
     try (DuckDb duckDb = Oracle.open(folder)) {
       Workload workload =
           switch (kind) {
-            case NIGHT -> Night.create(folder, Night.Jobs.ALL, scale, seed, duckDb);
+            case NIGHT -> Night.createPart(folder, Night.Jobs.ALL, scale, seed, part, duckDb);
             case DEMO -> Night.create(folder, Night.Jobs.DEMO, scale, seed, duckDb);
             case WARM_UP -> Night.create(folder, Night.Jobs.WARM_UP, scale, seed, duckDb);
             case TPCH -> Tpch.create(folder, scale);
@@ -84,11 +88,41 @@ final class BenchCommands {
     Workload workload = new Workload(folder);
     try (DuckDb duckDb = Oracle.open(folder)) {
       Map<String, String> problems = new Checker(duckDb, match).problems(workload, outputs);
-      problems.forEach((job, problem) -> System.out.println(job + ": " + problem));
-      int passed = workload.night().jobs().size() - problems.size();
-      System.out.printf("%d passed, %d failed%n", passed, problems.size());
-      return problems.isEmpty() ? 0 : 1;
+      return verdict(workload.night().jobs().size(), problems);
     }
+  }
+
+  @Command(name = "digest", description = "List a digest of the rows of each Parquet file.")
+  int digest(
+      @Parameters(paramLabel = "FOLDER") Path folder,
+      @Option(
+              names = "--sum-of",
+              paramLabel = "LISTS",
+              description = "Instead, compare each with its sum over a folder of such lists.")
+          @Nullable Path lists)
+      throws IOException {
+    try (DuckDb duckDb = Oracle.open(folder)) {
+      Map<String, Digest> digests = Digest.ofFiles(folder, duckDb);
+      if (lists == null) {
+        digests.forEach((name, digest) -> System.out.println(digest.line(name)));
+        return 0;
+      }
+      Map<String, Digest> expected = Digest.sumOfLists(lists);
+      Map<String, String> problems = new LinkedHashMap<>();
+      digests.forEach(
+          (name, digest) -> {
+            if (!digest.equals(expected.get(name))) {
+              problems.put(name, digest + ", expected " + expected.get(name));
+            }
+          });
+      return verdict(digests.size(), problems);
+    }
+  }
+
+  private static int verdict(int outputs, Map<String, String> problems) {
+    problems.forEach((job, problem) -> System.out.println(job + ": " + problem));
+    System.out.printf("%d passed, %d failed%n", outputs - problems.size(), problems.size());
+    return problems.isEmpty() ? 0 : 1;
   }
 
   @Command(name = "duckdb", description = "Time a night on DuckDB, with sorted outputs.")

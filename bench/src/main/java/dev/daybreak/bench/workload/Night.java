@@ -78,6 +78,13 @@ public final class Night {
   /** Writes the jobs and the tables that they read. Scale 1 is 100 million scans. */
   public static Workload create(Path folder, Jobs chosen, double scale, int seed, DuckDb duckDb)
       throws IOException {
+    return createPart(folder, chosen, scale, seed, 0, duckDb);
+  }
+
+  /** As {@link #create}, with one of several parts of the tables, which share no key. */
+  public static Workload createPart(
+      Path folder, Jobs chosen, double scale, int seed, int part, DuckDb duckDb)
+      throws IOException {
     List<Workload.Job> jobs = new ArrayList<>();
     List<Kind> mix = mix();
     Set<String> templatesSeen = new HashSet<>();
@@ -99,7 +106,7 @@ public final class Night {
             .toList();
     Workload workload = new Workload(folder);
     workload.write(tables, jobs);
-    generate(workload.data(), tables, scale, seed, duckDb);
+    generate(workload.data(), tables, scale, seed, part, duckDb);
     return workload;
   }
 
@@ -136,7 +143,8 @@ public final class Night {
   }
 
   private static void generate(
-      Path data, List<String> tables, double scale, int seed, DuckDb duckDb) throws IOException {
+      Path data, List<String> tables, double scale, int seed, int part, DuckDb duckDb)
+      throws IOException {
     for (String sql : resource("gen.sql").split(";\n", -1)) {
       boolean writesUnusedTable =
           sql.contains("{dir}")
@@ -145,6 +153,7 @@ public final class Night {
         duckDb.execute(
             sql.replace("{scale}", Double.toString(scale))
                 .replace("{seed}", Integer.toString(seed))
+                .replace("{part}", Integer.toString(part))
                 .replace("{dir}", data.toString().replace("'", "''")));
       }
     }

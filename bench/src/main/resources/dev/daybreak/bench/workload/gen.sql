@@ -1,6 +1,8 @@
 -- The night's input tables, as multi-file Parquet. DuckDB SQL, which Night.java runs.
 -- Placeholders, each in braces: dir (an existing folder), scale (1 = 100 million scans and
--- 5 million shipments) and seed (0 to 99999).
+-- 5 million shipments), seed (0 to 99999) and part (from 0). The parts of one scale and seed share
+-- no shipment, customer, country, hub or lane, so a job's answer over all of them is the union of
+-- its answers over each.
 -- Every value is a hash of its row number and the seed, so the rows are the same on every run
 -- of one DuckDB version. Which file a row lands in depends on thread timing.
 --
@@ -16,7 +18,7 @@ CREATE TEMP MACRO n_customers() AS scaled(200000, 50);
 CREATE TEMP MACRO scans_per_day() AS 20 * n_shipments() // 38;
 
 -- Independent draws for row i, one per salt (0-63).
-CREATE TEMP MACRO bits(i, salt) AS (hash(i::BIGINT * 64 + salt + ({seed}::BIGINT << 44)) >> 11)::BIGINT;
+CREATE TEMP MACRO bits(i, salt) AS (hash(i::BIGINT * 64 + salt + (({seed} + {part})::BIGINT << 44)) >> 11)::BIGINT;
 CREATE TEMP MACRO pick(i, salt, n) AS bits(i, salt) % n;
 CREATE TEMP MACRO unit(i, salt) AS bits(i, salt) / 9007199254740992;
 -- A power-law draw from 0..n-1; the multiplier scatters the popular values over the range.
@@ -25,15 +27,19 @@ CREATE TEMP MACRO skewed(i, salt, n) AS
 CREATE TEMP MACRO cents(n) AS (n::DECIMAL(12, 0) * 0.01)::DECIMAL(12, 2);
 CREATE TEMP MACRO day_date(d) AS DATE '2026-01-01' + d::INTEGER;
 
+CREATE TEMP MACRO customer_key(c) AS (1 + c + {part} * n_customers())::INTEGER;
+CREATE TEMP MACRO hub_key(h) AS (1 + h + {part} * 400)::INTEGER;
+CREATE TEMP MACRO lane_key(l) AS (1 + l + {part} * 5000)::INTEGER;
+
 -- Attributes of shipment number s. Both keys are unique and sparse.
-CREATE TEMP MACRO scrambled(s) AS (s * 2654435761 + {seed}) % 4294967311;
+CREATE TEMP MACRO scrambled(s) AS ((s + {part} * 2 * n_shipments()) * 2654435761 + {seed}) % 4294967311;
 CREATE TEMP MACRO shipment_key(s) AS 100000000000000 + scrambled(s) * 1000 + pick(s, 0, 1000);
 CREATE TEMP MACRO tracking_key(s) AS
   'LF' || (1000 + pick(s, 1, 9000)) || (10000000000 + scrambled(s)) || 'X';
 CREATE TEMP MACRO ship_day(s) AS s * 38 // n_shipments();
 -- Customer 1 is hot: it has 15% of the shipments.
 CREATE TEMP MACRO customer_of(s) AS
-  (CASE WHEN pick(s, 2, 100) < 15 THEN 1 ELSE 1 + skewed(s, 3, n_customers()) END)::INTEGER;
+  customer_key(CASE WHEN pick(s, 2, 100) < 15 THEN 0 ELSE skewed(s, 3, n_customers()) END);
 
 -- Row numbers lo..hi-1, read from a table so that DuckDB uses all its threads.
 CREATE TEMP TABLE blocks AS SELECT range AS b FROM range(30 * scans_per_day() // 16 + 1);
@@ -46,7 +52,7 @@ CREATE TEMP MACRO numbers(lo, hi) AS TABLE
 CREATE TEMP MACRO scans(first_day, days) AS TABLE
   SELECT i + 1 AS scan_id,
          shipment_key(s) AS shipment_id,
-         (1 + skewed(i, 13, 400))::INTEGER AS hub_id,
+         hub_key(skewed(i, 13, 400)) AS hub_id,
          day_date(second // 86400) AS scan_date,
          1767225600 + second AS scan_time,
          CASE WHEN kind < 45 THEN 'IN_TRANSIT' WHEN kind < 65 THEN 'ARRIVED'
@@ -74,7 +80,7 @@ COPY (
   SELECT shipment_key(i) AS shipment_id,
          tracking_key(i) AS tracking_no,
          customer_of(i) AS customer_id,
-         (1 + skewed(i, 4, 5000))::INTEGER AS lane_id,
+         lane_key(skewed(i, 4, 5000)) AS lane_id,
          ['GROUND', 'GROUND', 'GROUND', 'EXPRESS', 'OVERNIGHT', 'FREIGHT'][1 + pick(i, 5, 6)] AS service,
          day_date(ship_day(i)) AS ship_date,
          cents(500 + pick(i, 6, 500000)) AS declared_value
@@ -99,26 +105,27 @@ COPY (
   (FORMAT parquet, COMPRESSION snappy, ROW_GROUP_SIZE 500000, ROW_GROUPS_PER_FILE 2, PER_THREAD_OUTPUT);
 
 COPY (
-  SELECT (i + 1)::INTEGER AS customer_id,
+  SELECT customer_key(i) AS customer_id,
          ['Alder', 'Birch', 'Cedar', 'Elm', 'Hazel', 'Maple', 'Rowan'][1 + pick(i, 30, 7)]
-           || [' Foods ', ' Metals ', ' Retail ', ' Textiles '][1 + pick(i, 31, 4)] || (i + 1) AS customer_name,
+           || [' Foods ', ' Metals ', ' Retail ', ' Textiles '][1 + pick(i, 31, 4)] || customer_key(i) AS customer_name,
          ['RETAIL', 'INDUSTRY', 'HEALTH', 'PUBLIC', 'TRADE'][1 + pick(i, 32, 5)] AS segment,
-         ['US', 'US', 'US', 'CA', 'MX', 'GB', 'DE', 'FR', 'NL', 'PL', 'JP', 'AU'][1 + pick(i, 33, 12)] AS country
+         ['US', 'US', 'US', 'CA', 'MX', 'GB', 'DE', 'FR', 'NL', 'PL', 'JP', 'AU'][1 + pick(i, 33, 12)]
+           || coalesce(nullif({part}, 0)::VARCHAR, '') AS country
   FROM numbers(0, n_customers())
 ) TO '{dir}/customers'
   (FORMAT parquet, COMPRESSION snappy, ROW_GROUP_SIZE 500000, ROW_GROUPS_PER_FILE 4, PER_THREAD_OUTPUT);
 
 COPY (
-  SELECT (i + 1)::INTEGER AS hub_id,
-         'HUB-' || (1001 + i) AS hub_code,
+  SELECT hub_key(i) AS hub_id,
+         'HUB-' || (1000 + hub_key(i)) AS hub_code,
          ['NORTH', 'SOUTH', 'EAST', 'WEST', 'CENTRAL', 'OVERSEAS'][1 + pick(i, 40, 6)] AS region
   FROM range(400) t(i)
 ) TO '{dir}/hubs' (FORMAT parquet, COMPRESSION snappy, ROW_GROUPS_PER_FILE 4);
 
 COPY (
-  SELECT (i + 1)::INTEGER AS lane_id,
-         (1 + pick(i, 41, 400))::INTEGER AS origin_hub_id,
-         (1 + pick(i, 42, 400))::INTEGER AS dest_hub_id,
+  SELECT lane_key(i) AS lane_id,
+         hub_key(pick(i, 41, 400)) AS origin_hub_id,
+         hub_key(pick(i, 42, 400)) AS dest_hub_id,
          (20 + pick(i, 43, 4000))::INTEGER AS distance_km
   FROM range(5000) t(i)
 ) TO '{dir}/lanes' (FORMAT parquet, COMPRESSION snappy, ROW_GROUPS_PER_FILE 4);
