@@ -32,10 +32,19 @@ final class CrewSizes {
           };
       double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
       double useful = job.remainingMicros / (MIN_SLOT_MICROS * pool.slotsPerWorker());
-      double width = Math.min(spread * workers * part, useful);
+      double width = Math.min(spread * workers * part, Math.min(useful, reach(job, pool)));
       job.crew.dropUnusable();
       job.crew.setWidth(Math.clamp((long) Math.ceil(width), 1, workers));
     }
+  }
+
+  /** No more of a crew than this could have work at once. */
+  private static int reach(Job job, Pool pool) {
+    int workers = 0;
+    for (StageState stage : job.stages.values()) {
+      workers += stage.satisfied() ? 0 : Reach.width(stage, pool.slotsPerWorker());
+    }
+    return workers > 0 ? workers : job.crew.width();
   }
 
   private static double remainingIn(Tier tier, List<Job> jobs) {

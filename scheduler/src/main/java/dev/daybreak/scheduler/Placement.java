@@ -13,7 +13,8 @@ import java.util.function.Predicate;
  * Hands pending splits to workers, once a step.
  *
  * <p>Repairs go anywhere, first. Then jobs, by rank, fill their crews' idle slots; any slots that
- * are still idle are lent; and last the crews' queues are filled, a little ahead of need.
+ * are still idle are lent, within each stage's {@link Reach}; and last the crews' queues are
+ * filled, a little ahead of need.
  */
 final class Placement {
 
@@ -133,7 +134,7 @@ final class Placement {
     for (Worker worker : firstOf(idle, job)) {
       boolean more = true;
       while (more && idle.contains(worker)) {
-        more = handOne(job, worker, this::worthMoving);
+        more = handOne(job, worker, this::soonerAway);
       }
     }
   }
@@ -145,7 +146,19 @@ final class Placement {
       splits += stage.splits.count() - stage.splits.coveredCount() + stage.writtenOff;
       splits += stage.suspects.isolated().isEmpty() ? 0 : open.size();
     }
-    return open.stream().filter(worker -> job.mayUse(worker, state.now)).limit(splits).toList();
+    return open.stream()
+        .filter(worker -> job.mayUse(worker, state.now) && reaches(job, worker))
+        .limit(splits)
+        .toList();
+  }
+
+  private static boolean reaches(Job job, Worker worker) {
+    for (StageState stage : job.runnable) {
+      if (stage.splits.pendingCost() > 0 && Reach.admits(stage, worker)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void overtake(Job job) {
@@ -164,8 +177,14 @@ final class Placement {
     }
   }
 
-  /** Whether a split would end sooner away from its crew's bytes than by waiting for the crew. */
+  /** Whether an idle slot would be given a split of the stage. */
   boolean worthMoving(StageState stage) {
+    return soonerAway(stage)
+        && state.pool.idle.stream().anyMatch(worker -> Reach.admits(stage, worker));
+  }
+
+  /** Whether a split would end sooner away from its crew's bytes than by waiting for the crew. */
+  private boolean soonerAway(StageState stage) {
     List<Worker> crew = stage.job.crew.members();
     if (stage.inputs.isEmpty() || crew.isEmpty()) {
       return true;
@@ -195,7 +214,10 @@ final class Placement {
       return false;
     }
     for (StageState stage : job.runnable) {
-      if (stage.splits.pendingCost() == 0 || !allowed.test(stage) || worker.isBlockedOn(stage)) {
+      if (stage.splits.pendingCost() == 0
+          || !Reach.admits(stage, worker)
+          || !allowed.test(stage)
+          || worker.isBlockedOn(stage)) {
         continue;
       }
       int split = chooseSplit(stage, worker);

@@ -62,6 +62,31 @@ class PlacementTest {
   }
 
   @Test
+  void anIdlePoolLendsAStageOnlyTheWorkersThatItsWorkPaysFor() {
+    Rig rig = new Rig(200, 8);
+    rig.submit("job", Rig.withSplits(0, Collections.nCopies(1300, costing(20 * MILLI)), 1));
+
+    // 26 s over 40 workers of 8 slots is 2 ms a slot for each of them.
+    assertThat(rig.tasks.stream().map(Held::worker).distinct()).hasSize(40);
+    rig.finishAll();
+    assertThat(rig.finished).hasSize(1300);
+    assertThat(rig.finished.stream().map(Held::worker).distinct()).hasSize(40);
+  }
+
+  @Test
+  void aStageWhoseWorkersAreDrainedMovesToOthers() {
+    Rig rig = new Rig(200, 8);
+    rig.submit("job", Rig.withSplits(0, Collections.nCopies(1300, costing(20 * MILLI)), 1));
+    List<String> first = rig.tasks.stream().map(Held::worker).distinct().toList();
+    first.forEach(worker -> rig.tell(new Event.Drain(worker, true)));
+    rig.finishWhile(task -> first.contains(task.worker()));
+
+    assertThat(rig.tasks.stream().map(Held::worker).distinct()).hasSizeBetween(10, 40);
+    rig.finishAll();
+    assertThat(rig.finished).hasSize(1300);
+  }
+
+  @Test
   void jobsThatScanOneTableSendItsPiecesToTheSameWorkers() {
     Rig rig = new Rig(4, 1);
     Map<String, Map<Range, String>> readers = new HashMap<>();

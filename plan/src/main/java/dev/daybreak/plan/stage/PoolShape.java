@@ -6,4 +6,28 @@ package dev.daybreak.plan.stage;
  * @param slots in the whole pool
  * @param slotMemoryBytes a worker's memory pool divided by its slots; the least, if workers differ
  */
-public record PoolShape(int workers, int slots, long slotMemoryBytes) {}
+public record PoolShape(int workers, int slots, long slotMemoryBytes) {
+  /**
+   * A task asks every holder of its input for its part, so it should have this much work for each
+   * of them. Otherwise a large pool spends its time on requests for a few kilobytes.
+   */
+  public static final double MICROS_PER_PEER = 2000;
+
+  /** Among so few workers, requests cost less than an idle slot does. */
+  private static final int FEW_WORKERS = 8;
+
+  /**
+   * The most workers that a stage of this much work should run on. Each one more shortens every
+   * slot's share, and is one more peer for every task that reads the stage.
+   */
+  public static int widthFor(double micros, int slotsPerWorker) {
+    return (int) Math.max(FEW_WORKERS, Math.sqrt(micros / MICROS_PER_PEER / slotsPerWorker));
+  }
+
+  /** The part of the pool that a stage of this much work will get. */
+  public PoolShape partFor(double micros) {
+    int slotsPerWorker = Math.max(1, slots / Math.max(1, workers));
+    int width = widthFor(micros, slotsPerWorker);
+    return width >= workers ? this : new PoolShape(width, width * slotsPerWorker, slotMemoryBytes);
+  }
+}

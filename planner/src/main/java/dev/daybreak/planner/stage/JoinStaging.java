@@ -146,7 +146,8 @@ final class JoinStaging {
         Math.clamp(
             probing / (double) cutter.sizing().laneRows() / LANES_PER_WORKER,
             1,
-            Math.max(1, cutter.pool().workers()));
+            Math.max(
+                1, cutter.sizing().partOf(cutter.pool(), cutter.costs().micros(join)).workers()));
     Sizing sizing = cutter.sizing();
     boolean outOfCache =
         copied > (double) sizing.cachedCopyRows() && probing < (double) sizing.cheapMoveRows();

@@ -1,5 +1,7 @@
 package dev.daybreak.planner.stage;
 
+import dev.daybreak.plan.stage.PoolShape;
+
 /**
  * How finely work is cut. Every threshold follows from one number, so that tests can make small
  * tables take the paths of large ones. It never changes an answer.
@@ -18,13 +20,13 @@ public record Sizing(long laneRows) {
     return minSplitMicros() * 200;
   }
 
-  /**
-   * A split asks every holder of its input for its part, so it should have this much work for each
-   * of them: 2 ms by default. Otherwise a large pool spends its time on requests for a few
-   * kilobytes.
-   */
   double microsPerHolder() {
-    return 2000.0 * (double) laneRows / (double) DEFAULT.laneRows;
+    return PoolShape.MICROS_PER_PEER * (double) laneRows / (double) DEFAULT.laneRows;
+  }
+
+  /** The part of the pool that a stage of this much work will get. */
+  PoolShape partOf(PoolShape pool, double micros) {
+    return pool.partFor(micros * (double) DEFAULT.laneRows / (double) laneRows);
   }
 
   /** A run may always cover this much work, however few ranges that leaves its stage. */

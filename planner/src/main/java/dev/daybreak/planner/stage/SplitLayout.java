@@ -2,6 +2,7 @@ package dev.daybreak.planner.stage;
 
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.table.PinnedFile;
@@ -42,23 +43,25 @@ final class SplitLayout {
   static double targetRows(Cutter cutter, Node root, double micros) {
     double rows = inputRows(cutter, root);
     Sizing sizing = cutter.sizing();
+    PoolShape part = sizing.partOf(cutter.pool(), micros);
     double splitMicros =
         Math.clamp(
             Math.max(
-                micros / Math.max(1, cutter.pool().slots()) / SPLITS_PER_SLOT,
-                holders(cutter, root) * sizing.microsPerHolder()),
+                micros / Math.max(1, part.slots()) / SPLITS_PER_SLOT,
+                holders(cutter, root, part) * sizing.microsPerHolder()),
             sizing.minSplitMicros(),
             sizing.maxSplitMicros());
     return Math.max(1, rows * splitMicros / Math.max(micros, splitMicros));
   }
 
-  private static int holders(Cutter cutter, Node root) {
+  /** The stages that it reads are taken to have been about as wide as it is. */
+  private static int holders(Cutter cutter, Node root, PoolShape part) {
     int runs =
         Nodes.find(root, Node.Read.class).stream()
             .filter(read -> !read.whole())
             .mapToInt(read -> cutter.input(read).splits())
             .sum();
-    return Math.min(runs, cutter.pool().workers());
+    return Math.min(runs, part.workers());
   }
 
   List<Split> splits(boolean single) {
