@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * other's challenge with the cluster's secret. No message is parsed before both have passed.
  */
 final class Handshake extends ByteToMessageDecoder {
-  /** Changes whenever a message between nodes changes its meaning. */
-  static final int VERSION = 1;
+  /** Raised whenever a message, a block or the hash of a key changes its meaning. */
+  static final int VERSION = 2;
 
   static final int MAGIC = 0x44425257;
   private static final int CHALLENGE_BYTES = 16;

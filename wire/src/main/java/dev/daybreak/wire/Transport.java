@@ -42,6 +42,9 @@ import org.slf4j.LoggerFactory;
  * the cluster's credentials, and use mutual TLS if those have a certificate.
  */
 public final class Transport implements AutoCloseable {
+  /** Nodes of different versions refuse each other. */
+  public static final int PROTOCOL_VERSION = Handshake.VERSION;
+
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
   private static final int CONNECT_LIMIT_MILLIS = 3000;
   private static final int FIRST_RETRY_MILLIS = 50;

@@ -3,7 +3,6 @@ package dev.daybreak.worker;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
-import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.task.run.CorruptRunException;
@@ -17,13 +16,11 @@ import dev.daybreak.worker.transfer.PeerClient;
 import dev.daybreak.worker.transfer.PeerServer;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +40,6 @@ public final class Worker implements AutoCloseable {
   private static final int LEAST_CONNECTIONS = 64;
   private static final int SUMMARIES_AT_ONCE = 64;
 
-  private final CountDownLatch registered = new CountDownLatch(1);
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final ControlHost host = new ControlHost(this::fail);
   private final LeaderLinks leader = new LeaderLinks(host::post);
@@ -60,7 +56,9 @@ public final class Worker implements AutoCloseable {
       WorkerConfig config, MemoryPool memory, Computation computation, Deque<Runnable> closers) {
     this.computation = computation;
     this.closers = closers;
-    store = new FileStore(config.dir(), config.credentials().clusterId(), config.blockBytes());
+    // Another version may encode or route rows differently, so its runs are as a stranger's.
+    String cluster = config.credentials().clusterId() + "/" + Transport.PROTOCOL_VERSION;
+    store = new FileStore(config.dir(), cluster, config.blockBytes());
     closers.push(store::close);
     List<Event.Recovered> recovered = store.recover();
 
@@ -121,11 +119,6 @@ public final class Worker implements AutoCloseable {
     return address;
   }
 
-  /** Waits until some leader has been told of this worker. */
-  public boolean awaitRegistered(Duration limit) throws InterruptedException {
-    return registered.await(limit.toNanos(), TimeUnit.NANOSECONDS);
-  }
-
   /** Waits until it is closed, or throws if it has stopped because of a fault of its own. */
   public void awaitClosed() {
     ended.join();
@@ -149,12 +142,7 @@ public final class Worker implements AutoCloseable {
 
   private void execute(Command command) {
     switch (command) {
-      case Command.Send send -> {
-        leader.send(send);
-        if (send.message() instanceof ToLeader.Register) {
-          registered.countDown();
-        }
-      }
+      case Command.Send send -> leader.send(send);
       case Command.ListRuns list -> peers.list(list);
       case Command.Fetch fetch -> peers.fetch(fetch);
       case Command.Copy copy -> peers.copy(copy);

@@ -65,7 +65,7 @@ class WorkerTest {
       first.finish(produce(3, 3, 4));
       first.worker.close();
       Files.write(first.files().getLast(), new byte[100]);
-      Files.writeString(dir.resolve("a/spill/left-over"), "x");
+      Files.writeString(dir.resolve("a/spill/spill-left-over"), "x");
 
       Node second = pool.start("a");
       assertThat(second.registration.incarnation()).isNotEqualTo(first.registration.incarnation());

@@ -24,6 +24,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ public final class FileStore implements AutoCloseable {
   private static final int WRITE_AFTER_SECONDS = 10;
   private static final String RUN = ".run";
   private static final String FETCHED = ".fetched";
+  private static final Pattern OWN_NAME = Pattern.compile("[0-9]{1,18}\\.(run|fetched)|spill-.*");
 
   private final Path runs;
   private final Path spills;
@@ -77,13 +79,16 @@ public final class FileStore implements AutoCloseable {
     }
   }
 
-  /** Keeps the intact runs that an earlier process of this cluster left, and deletes the rest. */
+  /**
+   * Keeps the intact runs that an earlier process of this cluster left, and deletes its other
+   * files.
+   */
   public List<Event.Recovered> recover() {
     List<Event.Recovered> found = new ArrayList<>();
     try (Stream<Path> spilled = Files.list(spills);
         Stream<Path> stored = Files.list(runs)) {
-      spilled.forEach(FileStore::deleteNow);
-      for (Path path : stored.toList()) {
+      spilled.filter(FileStore::isOwn).forEach(FileStore::deleteNow);
+      for (Path path : stored.filter(FileStore::isOwn).toList()) {
         Event.Recovered run = recover(path);
         if (run == null) {
           deleteNow(path);
@@ -228,9 +233,14 @@ public final class FileStore implements AutoCloseable {
     }
   }
 
+  /** The worker may have been given a folder that was in use, and "runs" is a common name. */
+  private static boolean isOwn(Path path) {
+    return OWN_NAME.matcher(String.valueOf(path.getFileName())).matches();
+  }
+
   private Event.@Nullable Recovered recover(Path path) {
     String name = String.valueOf(path.getFileName());
-    if (!name.matches("[0-9]{1,18}\\" + RUN)) {
+    if (!name.endsWith(RUN)) {
       return null;
     }
     try {

@@ -1,0 +1,47 @@
+package dev.daybreak.worker.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.worker.control.Event;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryTest {
+  @TempDir Path dir;
+
+  @Test
+  void aSavedRunIsOfferedAgainUnderItsName() throws IOException {
+    Path runs = Files.createDirectory(dir.resolve("runs"));
+    Files.copy(Path.of("src/test/resources/sample-v1.run"), runs.resolve("7.run"));
+
+    try (FileStore store = new FileStore(dir, "cluster", 0)) {
+      RunId run = new RunId(new StageId("job", 2, "digest"), new Range(4, 8));
+      assertThat(store.recover()).containsExactly(new Event.Recovered(7, run, 3));
+      assertThat(store.summary(7).bucketRows()).containsExactly(0, 3);
+    }
+  }
+
+  @Test
+  void onlyTheWorkersOwnFilesAreDeleted() throws IOException {
+    Path runs = Files.createDirectory(dir.resolve("runs"));
+    Path spills = Files.createDirectory(dir.resolve("spill"));
+    Files.createFile(runs.resolve("1.run"));
+    Files.createFile(runs.resolve("2.fetched"));
+    Files.createFile(spills.resolve("spill-" + new UUID(1, 2)));
+    Files.createFile(runs.resolve("results.csv"));
+    Files.createFile(spills.resolve("notes.txt"));
+
+    try (FileStore store = new FileStore(dir, "cluster", 0)) {
+      assertThat(store.recover()).isEmpty();
+    }
+    assertThat(runs.toFile().list()).containsExactly("results.csv");
+    assertThat(spills.toFile().list()).containsExactly("notes.txt");
+  }
+}
