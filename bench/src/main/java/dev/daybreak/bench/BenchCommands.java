@@ -56,11 +56,13 @@ final class BenchCommands {
       @Parameters(paramLabel = "FOLDER") Path folder,
       @Option(
               names = "--workload",
+              paramLabel = "KIND",
               defaultValue = "NIGHT",
               description = "night, demo, warm_up, tpch, keys or skew.")
           Kind kind,
-      @Option(names = "--scale", defaultValue = "1.25") double scale,
-      @Option(names = "--seed", defaultValue = "1", description = "0 to 99999.") int seed,
+      @Option(names = "--scale", paramLabel = "N", defaultValue = "1.25") double scale,
+      @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "0 to 99999.")
+          int seed,
       @Option(names = "--part", defaultValue = "0", description = "Of a night on several stores.")
           int part)
       throws IOException {
@@ -82,7 +84,11 @@ final class BenchCommands {
   int check(
       @Parameters(paramLabel = "FOLDER") Path folder,
       @Parameters(paramLabel = "OUTPUTS") Path outputs,
-      @Option(names = "--match", defaultValue = "EXACT", description = "exact or rounded.")
+      @Option(
+              names = "--match",
+              paramLabel = "HOW",
+              defaultValue = "EXACT",
+              description = "exact or rounded.")
           Checker.Match match)
       throws IOException {
     Workload workload = new Workload(folder);
