@@ -23,19 +23,26 @@ final class SnappyDecoder {
   private static final int BURST_BYTES = 8 << 10;
 
   private static final int LONGEST_INLINE_LITERAL = 60;
-  private static final int TOO_LONG = 0xFF;
 
-  /** By tag: a copy's length, and above it the bits of the offset that the tag holds. */
-  private static final int[] COPIES = new int[256];
+  /** More than any offset of two bytes, so it fails the fast loop's test for overlap. */
+  private static final int NOT_A_SHORT_COPY = 1 << 16;
+
+  // By tag: a copy's length, the bits of its offset that the tag holds, and a mask for the others.
+  private static final int[] SHORT_LENGTHS = new int[256];
+  private static final int[] HIGH_OFFSETS = new int[256];
+  private static final int[] OFFSET_MASKS = new int[256];
 
   static {
-    for (int tag = 0; tag < COPIES.length; tag++) {
-      COPIES[tag] =
+    for (int tag = 0; tag < SHORT_LENGTHS.length; tag++) {
+      int length =
           switch (tag & 3) {
-            case COPY_1 -> ((tag >>> 2 & 7) + 4) | ((tag >>> 5) << 16);
+            case COPY_1 -> (tag >>> 2 & 7) + 4;
             case COPY_2 -> (tag >>> 2) + 1;
-            default -> TOO_LONG;
+            default -> NOT_A_SHORT_COPY;
           };
+      SHORT_LENGTHS[tag] = length <= STRIDE ? length : NOT_A_SHORT_COPY;
+      HIGH_OFFSETS[tag] = (tag & 3) == COPY_1 ? tag >>> 5 << 8 : 0;
+      OFFSET_MASKS[tag] = (tag & 3) == COPY_1 ? 0xFF : 0xFFFF;
     }
   }
 
@@ -75,29 +82,28 @@ final class SnappyDecoder {
     int fromLimit = Math.min(inEnd - 2 * STRIDE, from + BURST_BYTES);
     int toLimit = outEnd - 2 * STRIDE;
     while (from < fromLimit && to < toLimit) {
+      // Each turn waits for the last one's value of from, so that takes as few steps as it can.
       int tag = source[from];
-      // All ones if this is a literal of at most 16 bytes. If not, the bytes moved are overwritten.
-      int isLiteral = ((tag & 0xC3) - 1) >> 31;
-      int literalLength = ((tag >>> 2) + 1) & isLiteral;
+      // Zero unless this is a literal of at most 16 bytes. The bytes moved are then overwritten.
+      int literalBytes = ((tag >>> 2) + 2) & (((tag & 0xC3) - 1) >> 31);
       putLong(target, to, getLong(source, from + 1));
       putLong(target, to + Long.BYTES, getLong(source, from + 1 + Long.BYTES));
-      to += literalLength;
-      from += literalLength - isLiteral;
+      to += literalBytes - (-literalBytes >>> 31);
+      from += literalBytes;
 
       int word = getInt(source, from);
-      int copy = COPIES[word & 0xFF];
-      int length = copy & 0xFF;
-      int offsetBytes = word & 3;
-      int offset = (copy >>> 8) | ((word >>> 8) & ((1 << (offsetBytes << 3)) - 1));
-      if (length > STRIDE || length > offset || offset > to) {
+      int length = SHORT_LENGTHS[word & 0xFF];
+      int offset = HIGH_OFFSETS[word & 0xFF] | (word >>> 8 & OFFSET_MASKS[word & 0xFF]);
+      int start = to - offset;
+      if (length > offset || start < 0) {
         break;
       }
-      long first = getLong(target, to - offset);
-      long second = getLong(target, to - offset + Long.BYTES);
+      from += 1 + (word & 3);
+      long first = getLong(target, start);
+      long second = getLong(target, start + Long.BYTES);
       putLong(target, to, first);
       putLong(target, to + Long.BYTES, second);
       to += length;
-      from += 1 + offsetBytes;
     }
     read = from;
     written = to;
@@ -112,7 +118,7 @@ final class SnappyDecoder {
               length <= LONGEST_INLINE_LITERAL
                   ? length
                   : 1 + number(length - LONGEST_INLINE_LITERAL));
-      case COPY_1 -> copy(COPIES[tag] & 0xFF, (COPIES[tag] >>> 8) | number(1));
+      case COPY_1 -> copy(SHORT_LENGTHS[tag], HIGH_OFFSETS[tag] | number(1));
       case COPY_2 -> copy(length, number(2));
       default -> copy(length, number(4));
     }
