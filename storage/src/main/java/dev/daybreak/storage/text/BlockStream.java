@@ -47,6 +47,10 @@ final class BlockStream extends InputStream {
     return delivered;
   }
 
+  long fileSize() {
+    return file.size();
+  }
+
   private void fetchAhead() {
     while (ahead.size() < BLOCKS_AHEAD && requested < expectedEnd) {
       fetch((int) Math.min(blockBytes, expectedEnd - requested));

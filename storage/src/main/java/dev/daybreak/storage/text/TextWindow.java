@@ -4,7 +4,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.storage.source.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a text that is in memory: from a position, which only moves on, to a limit. */
@@ -81,7 +80,7 @@ final class TextWindow {
     limit = kept;
     try {
       if (text == null) {
-        text = new GZIPInputStream(stored, FIRST_BYTES);
+        text = new WholeGzip(stored, FIRST_BYTES);
       }
       limit += text.readNBytes(bytes, kept, bytes.length - kept);
     } catch (IOException e) {
