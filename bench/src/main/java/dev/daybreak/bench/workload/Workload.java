@@ -1,9 +1,11 @@
 package dev.daybreak.bench.workload;
 
+import com.google.common.io.Resources;
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.night.NightFile;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,6 +42,10 @@ public record Workload(Path folder) {
 
   public String sql(NightFile.Job job) throws IOException {
     return Files.readString(folder.resolve(job.sql()));
+  }
+
+  static String resource(String name) throws IOException {
+    return Resources.toString(Resources.getResource(Workload.class, name), StandardCharsets.UTF_8);
   }
 
   void writeTable(String table, String query, DuckDb duckDb) {

@@ -120,13 +120,17 @@ public final class LocalCluster {
     for (int i = 1; i <= workers; i++) {
       wanted.add(unstarted("worker-" + i, Role.WORKER));
     }
+    // A pool that is running may be waiting for the worker.
+    boolean preTouch =
+        before.stream().allMatch(node -> node.process().isEmpty())
+            && NodeJvm.affordsPreTouch(pool.workers(), workers);
     List<Node> after = new ArrayList<>();
     for (Node node : wanted) {
       Optional<Node> running =
           before.stream()
               .filter(old -> old.name().equals(node.name()) && old.process().isPresent())
               .findAny();
-      after.add(running.isPresent() ? running.get() : start(node, pool, workers));
+      after.add(running.isPresent() ? running.get() : start(node, pool, preTouch));
     }
     UserFiles.writePrivateJson(clusterFile(), pool.clusterFile(null, after));
     return after.stream().filter(node -> !before.contains(node)).toList();
@@ -136,13 +140,13 @@ public final class LocalCluster {
     return new Node(name, role, 0, dir.resolve("nodes").resolve(name).toString());
   }
 
-  private Node start(Node node, PoolConfig pool, int workers) throws IOException {
+  private Node start(Node node, PoolConfig pool, boolean preTouch) throws IOException {
     Path home = Files.createDirectories(Path.of(node.dir()));
     List<String> java =
         switch (node.role()) {
           case COORDINATOR -> NodeJvm.coordinator(poolFile(), node.name(), home);
           case WORKER ->
-              NodeJvm.worker(poolFile(), node.name(), home, HOST, pool.workers(), workers);
+              NodeJvm.worker(poolFile(), node.name(), home, HOST, pool.workers(), preTouch);
         };
     // nohup becomes the JVM, under the same pid, and lets it outlive this terminal.
     Process process =

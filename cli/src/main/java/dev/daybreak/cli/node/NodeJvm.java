@@ -3,9 +3,11 @@ package dev.daybreak.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import dev.daybreak.api.NodeStatus.Role;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -47,12 +49,18 @@ public final class NodeJvm {
   }
 
   /**
-   * A worker whose resident memory stays within the settings' {@code memory}. It takes its heap
-   * from the system at once, rather than page by page in its first tasks' collections, unless the
-   * machine's {@code workers} would then hold over half of its memory.
+   * A worker whose resident memory stays within the settings' {@code memory}.
+   *
+   * @param preTouch whether it takes its memory from the system before it joins, which can take
+   *     seconds, rather than page by page in its first tasks
    */
   public static List<String> worker(
-      Path config, String name, Path dir, String host, PoolConfig.Workers settings, int workers) {
+      Path config,
+      String name,
+      Path dir,
+      String host,
+      PoolConfig.Workers settings,
+      boolean preTouch) {
     WorkerMemory memory = new WorkerMemory(settings.memory());
     List<String> options =
         List.of(
@@ -64,9 +72,7 @@ public final class NodeJvm {
             "-Xmx" + (memory.heapBytes() >> 20) + "m",
             "-XX:MaxDirectMemorySize=" + memory.directBytes(),
             "-XX:+UseTransparentHugePages",
-            workers * settings.memory().bytes() <= machineBytes() / 2
-                ? "-XX:+AlwaysPreTouch"
-                : "-XX:-AlwaysPreTouch",
+            preTouch ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
             "-XX:MetaspaceSize=128m",
             "-Dio.netty.leakDetection.level=disabled",
             "-XX:TrimNativeHeapInterval=5000");
@@ -76,8 +82,21 @@ public final class NodeJvm {
         List.of(config, name, dir, host, settings.slots(), settings.memory()));
   }
 
-  private static long machineBytes() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  /** The classes and profiles that {@code bin/make-caches} records for nodes of a role. */
+  public static Path cache(Role role) {
+    String name = role.name().toLowerCase(Locale.ROOT) + ".aot";
+    return Path.of(System.getProperty("daybreak.home", ""), "lib", name);
+  }
+
+  /** The variable that holds an operator's own JVM options for nodes of a role. */
+  public static String optionsVariable(Role role) {
+    return "DAYBREAK_" + role.name() + "_OPTS";
+  }
+
+  /** Whether this many workers could take all their memory, and leave half of the machine's. */
+  public static boolean affordsPreTouch(PoolConfig.Workers settings, int workers) {
+    var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return workers * settings.memory().bytes() <= machine.getTotalMemorySize() / 2;
   }
 
   private static List<String> command(List<String> options, Role role, List<Object> arguments) {
@@ -85,7 +104,10 @@ public final class NodeJvm {
     command.add(Path.of(System.getProperty("java.home", ""), "bin", "java").toString());
     command.addAll(COMMON_OPTIONS);
     command.addAll(options);
-    String extra = System.getenv().getOrDefault("DAYBREAK_" + role.name() + "_OPTS", "");
+    if (Files.exists(cache(role))) {
+      command.add("-XX:AOTCache=" + cache(role));
+    }
+    String extra = System.getenv().getOrDefault(optionsVariable(role), "");
     Pattern.compile("\\s+").splitAsStream(extra).filter(s -> !s.isEmpty()).forEach(command::add);
     command.addAll(
         List.of(
