@@ -34,6 +34,9 @@ final class Need {
 
   int tasks;
 
+  /** For a broadcast: the leader's pings since a task last ended with it. */
+  int idlePings;
+
   private final Blobs blobs;
   private final NavigableMap<Integer, Part> parts = new TreeMap<>();
   private final Set<Blob> awaited = new HashSet<>();

@@ -16,6 +16,9 @@ import java.util.function.Predicate;
 final class Needs {
   private static final Range ALL_SPLITS = new Range(0, Integer.MAX_VALUE);
 
+  /** Ten seconds. A stage that has sent no task for so long is over, or is running elsewhere. */
+  private static final int BROADCAST_IDLE_PINGS = 20;
+
   private record Producers(int stage, Range splits) {}
 
   private static final class Wanted {
@@ -88,6 +91,7 @@ final class Needs {
   void close(List<Need> needs, boolean read) {
     for (Need need : needs) {
       need.tasks--;
+      need.idlePings = 0;
       if (read) {
         need.stage.needs.stream()
             .filter(Need::isEarly)
@@ -95,6 +99,12 @@ final class Needs {
       }
       discard(need.stage, Needs::hasServed);
     }
+  }
+
+  /** Call at each ping, so that a long job does not keep the broadcasts of its earlier stages. */
+  void age(StageState stage) {
+    stage.needs.forEach(need -> need.idlePings++);
+    discard(stage, Needs::hasServed);
   }
 
   /** Lets go of all that no task is waiting for. */
@@ -105,7 +115,7 @@ final class Needs {
   private static boolean hasServed(Need need) {
     return switch (need.purpose) {
       case TASK -> need.tasks == 0;
-      case BROADCAST -> false;
+      case BROADCAST -> need.tasks == 0 && need.idlePings >= BROADCAST_IDLE_PINGS;
       case EARLY -> need.usedBuckets.nextClearBit(need.fromBucket) >= need.toBucket;
     };
   }

@@ -111,6 +111,7 @@ public final class WorkerControl {
       case ToWorker.Lead _ -> register();
       case ToWorker.Ping ping -> {
         poolSize = ping.poolSize();
+        holdings.stages().forEach(needs::age);
         out.tell(new ToLeader.Heartbeat(ping.number(), blobs.disk(), movedBytes));
         movedBytes = 0;
       }

@@ -195,6 +195,19 @@ class WorkerControlTest {
   }
 
   @Test
+  void deletesABroadcastThatNoTaskHasUsedForTwentyPings() {
+    Command.Fetch broadcast = fetchFromA(consumeBroadcast(100, 2));
+    arrive(broadcast);
+    IntStream.range(0, 30).forEach(ping -> order(new ToWorker.Ping(ping, 1)));
+    step(new Event.TaskSealed(100, 1, 1, 0));
+    IntStream.range(30, 49).forEach(ping -> order(new ToWorker.Ping(ping, 1)));
+    assertThat(all(Command.Delete.class)).isEmpty();
+
+    order(new ToWorker.Ping(49, 1));
+    assertThat(one(Command.Delete.class).file()).isEqualTo(broadcast.file());
+  }
+
+  @Test
   void tasksUseAnEarlyPullAndThenItIsDeleted() {
     order(new ToWorker.PullEarly(PRODUCER, 0, 4, List.of(A)));
     step(new Event.Listed(one(Command.ListRuns.class).request(), List.of(r(0, 2))));
