@@ -3,7 +3,7 @@ package dev.daybreak.plan;
 /**
  * A SQL type. Every type admits null.
  *
- * @param precision total digits of a decimal, otherwise 0
+ * @param precision total digits of a decimal; for an interval, which of the four it is; otherwise 0
  * @param scale digits after a decimal's point, otherwise 0
  */
 public record Type(Kind kind, int precision, int scale) {
@@ -48,7 +48,23 @@ public record Type(Kind kind, int precision, int scale) {
   public static final Type DATE = of(Kind.DATE);
   public static final Type TIME = of(Kind.TIME);
   public static final Type TIMESTAMP = of(Kind.TIMESTAMP);
+
+  /**
+   * A length of time whose division into days and hours is not known. DuckDB keeps the two apart,
+   * so that 36 hours has no day. Here only the length is held, and the next three types say how it
+   * divides.
+   */
   public static final Type INTERVAL = of(Kind.INTERVAL);
+
+  /** Days, and less than one more day of the same sign. */
+  public static final Type DAY_AND_TIME_INTERVAL = new Type(Kind.INTERVAL, 1, 0);
+
+  /** Days alone. */
+  public static final Type DAY_INTERVAL = new Type(Kind.INTERVAL, 2, 0);
+
+  /** No days, and any number of hours. */
+  public static final Type TIME_INTERVAL = new Type(Kind.INTERVAL, 3, 0);
+
   public static final Type VARCHAR = of(Kind.VARCHAR);
   public static final Type BINARY = of(Kind.BINARY);
 
@@ -81,6 +97,10 @@ public record Type(Kind kind, int precision, int scale) {
       case BIGINT -> 19;
       default -> precision - scale;
     };
+  }
+
+  public boolean interval() {
+    return kind == Kind.INTERVAL;
   }
 
   public boolean floating() {

@@ -97,6 +97,9 @@ final class Casts {
         (row, out) -> {
           Text text = row.text(0);
           boolean valid = parser.parse(text.bytes(), text.start(), text.size());
+          if (!valid && to.kind() == Kind.DATE) {
+            valid = parser.parseLeadingDate(text.bytes(), text.start(), text.size());
+          }
           if (valid) {
             out.set(parser.high(), parser.low());
           }

@@ -18,7 +18,7 @@ final class DateFunctions {
 
   static Kernel kernel(Call call) {
     return switch (call.function()) {
-      case DATE_PART -> part(partOf(call), call.args().get(1).type().kind());
+      case DATE_PART -> part(partOf(call), call.args().get(1).type());
       case DATE_TRUNC -> truncate(call, partOf(call));
       case DATE_DIFF -> boundariesCrossed(call, partOf(call));
       case DATE_SUB -> wholeParts(call, partOf(call));
@@ -38,7 +38,9 @@ final class DateFunctions {
     return DatePart.named(Constants.textArgument(call, 0));
   }
 
-  private static Kernel part(DatePart part, Kind kind) {
+  private static Kernel part(DatePart part, Type type) {
+    boolean hasDays = !type.equals(Type.TIME_INTERVAL);
+    Kind kind = type.kind();
     LongResult result = new LongResult();
     if (part == DatePart.EPOCH) {
       return result.unary(
@@ -51,7 +53,7 @@ final class DateFunctions {
           switch (kind) {
             case DATE -> _ -> 0;
             case TIMESTAMP -> micros -> timeField(part, Civil.timeOf(micros));
-            case INTERVAL -> micros -> timeField(part, micros % MICROS_PER_DAY);
+            case INTERVAL -> micros -> timeField(part, hasDays ? micros % MICROS_PER_DAY : micros);
             default -> micros -> timeField(part, micros);
           });
     }
@@ -66,7 +68,7 @@ final class DateFunctions {
         switch (kind) {
           case DATE -> days -> dateField(part, days);
           case TIMESTAMP -> micros -> dateField(part, Civil.dateOf(micros));
-          default -> micros -> part == DatePart.DAY ? micros / MICROS_PER_DAY : 0;
+          default -> micros -> part == DatePart.DAY && hasDays ? micros / MICROS_PER_DAY : 0;
         });
   }
 

@@ -9,10 +9,14 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The string functions. One whose result is a part of its argument copies no bytes. */
 final class StringFunctions {
   private static final long MAX_LEVENSHTEIN_STEPS = 1L << 26;
+
+  private static final Pattern GRAPHEME = Pattern.compile("\\X");
 
   private StringFunctions() {}
 
@@ -105,11 +109,21 @@ final class StringFunctions {
     }
   }
 
+  /** Keeps each accent with its letter, and each emoji whole. */
   private static void reverse(Row row, TextWriter out) {
     Text text = row.text(0);
-    for (int to = text.end(); to > text.start(); to = text.previous(to)) {
-      out.appendCodePoint(text.codePointAt(text.previous(to)));
+    if (text.codePoints() == text.size()) {
+      for (int at = text.end() - 1; at >= text.start(); at--) {
+        out.append(text.bytes()[at]);
+      }
+      return;
     }
+    String source = text.toString();
+    char[] reversed = new char[source.length()];
+    for (Matcher grapheme = GRAPHEME.matcher(source); grapheme.find(); ) {
+      source.getChars(grapheme.start(), grapheme.end(), reversed, reversed.length - grapheme.end());
+    }
+    out.append(new String(reversed));
   }
 
   private static RowWise.Body digest(String algorithm) {

@@ -65,6 +65,13 @@ public final class TextParser {
     };
   }
 
+  /** Returns whether the text starts with a date. As in DuckDB's casts, anything may follow it. */
+  public boolean parseLeadingDate(byte[] bytes, int start, int length) {
+    boolean valid = times.parseLeadingDate(bytes, start, start + length);
+    value.set(times.value());
+    return valid;
+  }
+
   /** The last value, as a column holds it; or a wide decimal's lower half. */
   public long low() {
     return value.low();

@@ -80,7 +80,7 @@ public final class TextWriter {
         append((byte) ' ');
         writeTime(Civil.timeOf(value));
       }
-      case INTERVAL -> writeInterval(value);
+      case INTERVAL -> writeInterval(value, !type.equals(Type.TIME_INTERVAL));
       case VARCHAR, BINARY -> throw new IllegalArgumentException(type + " is not held as a long");
     }
   }
@@ -244,9 +244,9 @@ public final class TextWriter {
     bytes[size++] = (byte) ('0' + value % 10);
   }
 
-  private void writeInterval(long micros) {
-    long days = micros / Civil.MICROS_PER_DAY;
-    long time = micros % Civil.MICROS_PER_DAY;
+  private void writeInterval(long micros, boolean hasDays) {
+    long days = hasDays ? micros / Civil.MICROS_PER_DAY : 0;
+    long time = micros - days * Civil.MICROS_PER_DAY;
     if (days != 0) {
       writeInteger(days, 1);
       append((Math.abs(days) == 1 ? " day" : " days") + (time == 0 ? "" : " "));

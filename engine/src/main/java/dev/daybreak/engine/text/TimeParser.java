@@ -33,6 +33,15 @@ final class TimeParser {
     return value != INVALID && at == end;
   }
 
+  boolean parseLeadingDate(byte[] text, int from, int to) {
+    bytes = text;
+    at = from;
+    end = to;
+    skipSpaces();
+    value = date();
+    return value != INVALID && !isDigit(peek());
+  }
+
   long value() {
     return value;
   }

@@ -28,3 +28,11 @@ SELECT nvl2(i, 1, 0), try_divide(i, g), pmod(i, 7), locate('b', s), replace(s, '
 SELECT date_add('month', g, dt), dateadd(hour, 3, ts), date_sub(dt, 3), datediff(dt, '2024-01-01'), datediff(day, dt, ts), unix_timestamp(ts) FROM mid;
 -- same as SELECT strftime(ts, '%Y-%m-%dT%H:%M:%S.%g %a'), strftime(ts, '%-d %B %Y %H:%M'), DATE '2024-02-03', TIMESTAMP '2024-02-03 04:05:00' FROM mid
 SELECT date_format(ts, 'yyyy-MM-dd''T''HH:mm:ss.SSS E'), date_format(ts, '%e %M %Y %H:%i'), to_date('3/2/2024', 'd/M/yyyy'), date_parse('20240203 04:05', '%Y%m%d %H:%i') FROM mid;
+SELECT hour(INTERVAL 36 HOUR), day(INTERVAL 36 HOUR), (INTERVAL 36 HOUR)::VARCHAR, INTERVAL 36 HOUR, hour(INTERVAL '1 day 2 hours'), day(INTERVAL '49:00:00'), (INTERVAL '2 hours ago')::VARCHAR, INTERVAL 1 DAY = INTERVAL 24 HOUR;
+SELECT hour(span), day(span), span::VARCHAR, day(gap), hour(gap), day(coalesce(gap, INTERVAL 0 SECOND)), hour(greatest(gap, INTERVAL 1 HOUR)), day(gap / 3), (span / 7)::VARCHAR, (span * x)::VARCHAR, (-gap)::VARCHAR, epoch(gap * 3), dt + INTERVAL 1 DAY * d, gap > span FROM (SELECT to_seconds(i * 1000) AS span, ts - dt AS gap, x, d, dt FROM mid);
+SELECT count(*) FROM few a JOIN mid b ON to_hours(a.g * 24) = to_days(b.g);
+-- same as SELECT day((ts - dt) * 3 + TIMESTAMP '2000-01-01' - TIMESTAMP '2000-01-01') FROM few
+SELECT day(justify_hours((ts - dt) * 3)) FROM few;
+SELECT reverse('e' || chr(769) || s), reverse('🇳🇴' || s), reverse(s), TRY_CAST('2024-01-01 10:00:00 Europe/Oslo' AS DATE), TRY_CAST('2024-01-011' AS DATE) FROM mid;
+SELECT sum((CASE WHEN NULL THEN 0.5 END) % 2.5) FROM few UNION ALL SELECT d FROM few;
+WITH blank AS (SELECT NULL AS nothing) SELECT coalesce(nothing, 'x'), coalesce(d * NULL, 1), coalesce(CASE WHEN b THEN NULL END, s) FROM blank, few;

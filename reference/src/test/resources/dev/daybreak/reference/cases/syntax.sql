@@ -49,3 +49,12 @@ SELECT 1 /* a /* nested */ + 1 -- */ + 2;
 SELECT 1 + "$concat" + 7 % "$divide" % 2 AS by FROM (SELECT 5 AS "$concat", 5 AS "$divide");
 SELECT id, 1 AS "a.b" FROM few a ORDER BY a.b, id;
 SELECT id FROM (SELECT id FROM few ORDER BY id DESC FETCH FIRST ROW ONLY);
+SELECT 'x' FROM few GROUP BY ALL;
+SELECT 'x', count(*) FROM zero GROUP BY ALL;
+SELECT i AS a, k AS a FROM few ORDER BY a;
+WITH a AS (SELECT id FROM few ORDER BY id DESC), c AS (SELECT * FROM a WHERE id > 0) SELECT * FROM (SELECT * FROM c LIMIT 2);
+SELECT id, row_number() OVER (), lag(id) OVER (), last_value(id) OVER (), sum(id) OVER (), rank() OVER () FROM (SELECT id FROM mid ORDER BY ts DESC, id);
+SELECT g, string_agg(code, ','), first(id), last(id), any_value(i) FROM (SELECT * FROM mid ORDER BY ts DESC, id) GROUP BY g;
+SELECT count(*), row_number() OVER () FROM (SELECT * FROM mid ORDER BY ts);
+-- same as SELECT g, max(id) FROM mid GROUP BY g
+SELECT DISTINCT ON (g) g, id FROM (SELECT * FROM mid ORDER BY id DESC);

@@ -71,6 +71,7 @@ final class ExprBinder {
   final Aggregation aggregation;
   final Windows windows;
   final WindowBinder windowBinder;
+  final List<Ordering> rowOrder;
 
   private final Context context;
   private final SqlText text;
@@ -85,6 +86,14 @@ final class ExprBinder {
   private int depth;
 
   ExprBinder(Context context, Scope scope) {
+    this(context, scope, List.of());
+  }
+
+  /**
+   * @param rowOrder for the aggregates and windows that need an order and give none
+   */
+  ExprBinder(Context context, Scope scope, List<Ordering> rowOrder) {
+    this.rowOrder = rowOrder;
     this.context = context;
     this.text = context.text;
     this.scope = scope;
@@ -316,7 +325,7 @@ final class ExprBinder {
     if (clock.isPresent()) {
       return clock.get();
     }
-    return Functions.call(
+    return Functions.callWritten(
         name,
         TAKE_MONTHS.contains(name) ? args.stream().map(this::bindOperand).toList() : bindAll(args));
   }
@@ -362,8 +371,13 @@ final class ExprBinder {
           ErrorCode.SYNTAX_ERROR,
           "With DISTINCT, an aggregate can be ordered by its arguments only.");
     }
+    boolean inherits = order.isEmpty() && !call.distinct() && Aggregates.seesOrder(call.name());
     return Aggregates.call(
-        call.name(), args, order, filter, aggregation.accumulator(Aggregates.isDistinct(call)));
+        call.name(),
+        args,
+        inherits ? rowOrder : order,
+        filter,
+        aggregation.accumulator(Aggregates.isDistinct(call)));
   }
 
   private Expr in(SqlNode left, SqlNode right) {

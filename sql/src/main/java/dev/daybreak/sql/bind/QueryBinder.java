@@ -56,9 +56,18 @@ public final class QueryBinder {
               WithQuery.inlineSingleUses(rows.node()),
               columns,
               Names.distinct(table.names()),
-              table.order(),
+              hasOrderBy(query) ? table.order() : List.of(),
               context.ids.next());
         });
+  }
+
+  /** Whether the order is the query's own, and not that of a subquery. */
+  private static boolean hasOrderBy(SqlNode query) {
+    return switch (query) {
+      case SqlOrderBy ordered -> !ordered.orderList.isEmpty();
+      case SqlWith with -> hasOrderBy(with.body);
+      default -> false;
+    };
   }
 
   Table bind(SqlNode query, Scope scope) {

@@ -15,8 +15,10 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.Dialect;
 import dev.daybreak.sql.syntax.Invocation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,13 @@ import org.jspecify.annotations.Nullable;
 final class SelectBinder {
   private final Context context;
   private final List<Column> from;
-  private final List<SortKey> fromOrder;
+
+  /**
+   * The order of an ordered subquery, which counts wherever this SELECT needs one and gives none.
+   * Its keys are copies, so that grouping can drop them.
+   */
+  private final List<Ordering> fromOrder;
+
   private final Relation rows;
   private final ExprBinder exprs;
   private final SelectList outputs;
@@ -45,9 +53,15 @@ final class SelectBinder {
   SelectBinder(Context context, Table source, Scope outer) {
     this.context = context;
     this.from = source.columns();
-    this.fromOrder = source.order();
-    this.rows = new Relation(context, source.node());
-    this.exprs = new ExprBinder(context, outer.nested(from));
+    Map<Symbol, Expr> copies = new LinkedHashMap<>();
+    this.fromOrder = new ArrayList<>();
+    for (SortKey key : source.order()) {
+      Symbol copy = context.symbolLike(key.symbol());
+      copies.put(copy, key.symbol());
+      fromOrder.add(new Ordering(copy, key.descending(), key.nullsFirst()));
+    }
+    this.rows = new Relation(context, Nodes.extend(source.node(), copies));
+    this.exprs = new ExprBinder(context, outer.nested(from), fromOrder);
     this.outputs = new SelectList(context.text, from, exprs);
   }
 
@@ -70,8 +84,13 @@ final class SelectBinder {
       rows.filter(exprs.requirePerRow(exprs.bindCondition(where), where, "WHERE"));
     }
     SqlNode having = select.getHaving();
-    if (select.getGroup() != null || having != null) {
-      exprs.aggregation.groupBy(groupingSets(Invocation.items(select.getGroup())));
+    List<SqlNode> groupBy = Invocation.items(select.getGroup());
+    List<Set<Expr>> sets = groupingSets(groupBy);
+    // An ALL that finds no key groups nothing, in DuckDB.
+    boolean groups =
+        select.getGroup() != null && !(isEveryColumn(groupBy) && sets.getFirst().isEmpty());
+    if (groups || having != null) {
+      exprs.aggregation.groupBy(sets);
     }
     exprs.endGrouping();
     Expr groupFilter =
@@ -98,7 +117,8 @@ final class SelectBinder {
       Expr number =
           first.add(
               Windows.Request.of(WindowFunction.ROW_NUMBER),
-              new Windows.Spec(distinctKeys, order, Windows.UP_TO_PEERS),
+              new Windows.Spec(
+                  distinctKeys, order.isEmpty() ? fromOrder : order, Windows.UP_TO_PEERS),
               Type.BIGINT);
       first.addTo(rows, List.of(), perGroup);
       rows.filter(Comparisons.equal(number, Build.bigint(1)));
@@ -106,8 +126,12 @@ final class SelectBinder {
     return finish(order, perGroup, select.isDistinct(), tail);
   }
 
+  private static boolean isEveryColumn(List<SqlNode> items) {
+    return items.size() == 1 && Dialect.isEveryColumn(items.getFirst());
+  }
+
   private List<Set<Expr>> groupingSets(List<SqlNode> items) {
-    if (items.size() == 1 && Dialect.isEveryColumn(items.getFirst())) {
+    if (isEveryColumn(items)) {
       return List.of(
           outputs.columns().stream()
               .map(Column::value)
@@ -126,6 +150,7 @@ final class SelectBinder {
   private UnaryOperator<Expr> group(SqlSelect select) {
     Set<Symbol> ungrouped = new HashSet<>(rows.node().outputs());
     Map<Expr, Expr> values = exprs.aggregation.addTo(rows);
+    fromOrder.forEach(key -> values.put(key.value(), new Literal.Null(key.value().type())));
     rows.node().outputs().forEach(ungrouped::remove);
     context.subqueries.settle(rows.node().outputs());
     return expr -> {
@@ -176,25 +201,19 @@ final class SelectBinder {
             "With SELECT DISTINCT, ORDER BY may use the output columns only.");
       }
     }
-    List<SortKey> sortKeys = rows.computeOrder(keys);
-
-    boolean limited = tail != null && (tail.offset != null || tail.fetch != null);
-    // A bare LIMIT takes the first rows of an ordered subquery, as it does in DuckDB.
-    List<SortKey> limitKeys =
-        limited && keys.isEmpty() && !distinct && !exprs.aggregation.isNeeded()
-            ? fromOrder
-            : sortKeys;
+    boolean inherits = keys.isEmpty() && !distinct && !exprs.aggregation.isNeeded();
+    List<SortKey> sortKeys = rows.computeOrder(inherits ? fromOrder : keys);
     // The output columns come first, so that a LIMIT breaks ties as the output is ordered.
     Node node =
         Nodes.select(
             rows.node(),
-            Stream.concat(visible.stream(), limitKeys.stream().map(SortKey::symbol))
+            Stream.concat(visible.stream(), sortKeys.stream().map(SortKey::symbol))
                 .distinct()
                 .toList());
-    if (tail != null && limited) {
+    if (tail != null && (tail.offset != null || tail.fetch != null)) {
       node =
           new Node.Sort(
-              node, limitKeys, rowCount(tail.offset, 0), rowCount(tail.fetch, Node.Sort.NO_LIMIT));
+              node, sortKeys, rowCount(tail.offset, 0), rowCount(tail.fetch, Node.Sort.NO_LIMIT));
     }
     List<Column> columns =
         IntStream.range(0, values.size())

@@ -115,7 +115,8 @@ final class SelectList {
   }
 
   private Expr byName(SqlNode node) {
-    for (Column column : columns) {
+    // Of two columns with one name, DuckDB takes the later.
+    for (Column column : columns.reversed()) {
       if (node instanceof SqlIdentifier name
           && name.isSimple()
           && column.name().equalsIgnoreCase(name.toString())) {

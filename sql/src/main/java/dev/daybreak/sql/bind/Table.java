@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Rows with named columns: the result of a query, or an item of FROM.
  *
- * @param order the query's ORDER BY, which matters for the statement's result and for a bare LIMIT
+ * @param order the query's ORDER BY, or else that of the subquery whose rows it passes on
  */
 record Table(Node node, List<Column> columns, List<SortKey> order) {
   Table(Node node, List<Column> columns) {

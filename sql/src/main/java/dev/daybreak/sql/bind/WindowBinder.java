@@ -48,6 +48,9 @@ final class WindowBinder {
           .map(function -> Names.fold(function.name()))
           .collect(Collectors.toUnmodifiableSet());
 
+  private static final Set<String> RANK_PEERS =
+      Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
+
   private final SqlText text;
   private final Windows windows;
   private final ExprBinder exprs;
@@ -68,7 +71,7 @@ final class WindowBinder {
 
   Expr bind(Invocation call, SqlNode window) {
 
-    Windows.Spec spec = spec(window);
+    Windows.Spec spec = inRowOrder(spec(window), call.name());
     List<Expr> args = call.args().stream().map(exprs::bindWindowInput).toList();
     if (Aggregates.names().contains(call.name())) {
       Expr filter =
@@ -85,6 +88,22 @@ final class WindowBinder {
     }
     WindowFunction function = WindowFunction.valueOf(call.name().toUpperCase(Locale.ROOT));
     return bind(function, new Arguments(call.name(), args), spec, call.ignoreNulls());
+  }
+
+  /** A window without an ORDER BY counts rows in the order that a subquery gave them. */
+  private Windows.Spec inRowOrder(Windows.Spec spec, String function) {
+    boolean seesOrder =
+        Aggregates.names().contains(function)
+            ? Aggregates.seesOrder(function)
+                || (spec.frame().rows() && !spec.frame().equals(Windows.WHOLE_PARTITION))
+            : !RANK_PEERS.contains(function);
+    if (!seesOrder || !spec.order().isEmpty() || exprs.rowOrder.isEmpty()) {
+      return spec;
+    }
+    return new Windows.Spec(
+        spec.partition(),
+        exprs.rowOrder,
+        spec.frame().rows() ? spec.frame() : Windows.WHOLE_PARTITION);
   }
 
   /** An aggregate that has no ORDER BY of its own meets its frame's rows in the window's order. */

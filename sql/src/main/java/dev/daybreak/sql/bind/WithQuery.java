@@ -8,6 +8,7 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Invocation;
 import java.util.List;
 import org.apache.calcite.sql.SqlWithItem;
@@ -49,7 +50,14 @@ final class WithQuery {
     List<Symbol> keys = rows.outputs().subList(table.columns().size(), rows.outputs().size());
     return new Table(
         rows,
-        Table.of(rows, table.names()).columns(),
+        Streams.zip(
+                table.columns().stream(),
+                rows.outputs().stream(),
+                (column, symbol) ->
+                    Column.of(
+                        column.name(),
+                        Literals.isUntypedNull(column.value()) ? Literals.NULL : symbol))
+            .toList(),
         Streams.zip(
                 keys.stream(),
                 table.order().stream(),

@@ -50,16 +50,19 @@ public final class Aggregates {
         1,
         1,
         (args, group) ->
-            args.get(0).type().equals(Type.INTERVAL)
-                ? interval(sum(micros(args), group))
+            args.get(0).type().interval()
+                ? fromMicros(
+                    IntervalTypes.sum(args.get(0).type(), args.get(0).type()),
+                    sum(micros(args), group))
                 : sum(summable(args), group));
     define(
         "avg,mean,favg",
         1,
         1,
         (args, group) ->
-            args.get(0).type().equals(Type.INTERVAL)
-                ? interval(
+            args.get(0).type().interval()
+                ? fromMicros(
+                    IntervalTypes.scaled(args.get(0).type()),
                     Functions.call("//", sum(micros(args), group), count(micros(args), group)))
                 : average(summable(args), group));
     define(
@@ -193,9 +196,17 @@ public final class Aggregates {
       List<Ordering> order,
       @Nullable Expr filter,
       Accumulator group) {
-    return order.isEmpty()
-        ? call(name, args, filter, group)
-        : inOrder(name, args, order, filter, group);
+    Expr result =
+        order.isEmpty()
+            ? call(name, args, filter, group)
+            : inOrder(name, args, order, filter, group);
+    // A function that picks one of its values does not give a NULL a type.
+    return !args.isEmpty()
+            && Literals.isUntypedNull(args.getFirst())
+            && result.type().equals(Literals.NULL.type())
+            && !name.startsWith("bit")
+        ? Literals.NULL
+        : result;
   }
 
   private static Expr call(String name, List<Expr> args, @Nullable Expr filter, Accumulator group) {
@@ -306,8 +317,8 @@ public final class Aggregates {
     return Intervals.reinterpret(Type.BIGINT, args.get(0));
   }
 
-  private static Expr interval(Expr micros) {
-    return Intervals.reinterpret(Type.INTERVAL, Coercion.to(Type.BIGINT, micros));
+  private static Expr fromMicros(Type type, Expr micros) {
+    return Intervals.reinterpret(type, Coercion.to(Type.BIGINT, micros));
   }
 
   private static Expr summable(Arguments args) {

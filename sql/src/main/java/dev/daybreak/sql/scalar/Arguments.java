@@ -59,6 +59,15 @@ public record Arguments(String function, List<Expr> all) {
     return as(index, Type.TIMESTAMP, Intervals::isInstant, "a date or a timestamp");
   }
 
+  Expr interval(int index) {
+    if (get(index) instanceof Literal.Text text) {
+      return Intervals.parse(text.value());
+    }
+    return get(index).type().interval()
+        ? get(index)
+        : as(index, Type.INTERVAL, _ -> false, "an interval");
+  }
+
   /** A DATE or a TIMESTAMP, whichever it is. */
   Expr instant(int index) {
     return get(index).type().equals(Type.DATE) ? get(index) : timestamp(index);
@@ -67,7 +76,7 @@ public record Arguments(String function, List<Expr> all) {
   /** A DATE, TIMESTAMP, TIME or INTERVAL, whichever it is. */
   Expr temporal(int index) {
     Type type = get(index).type();
-    return type.equals(Type.TIME) || type.equals(Type.INTERVAL) ? get(index) : instant(index);
+    return type.equals(Type.TIME) || type.interval() ? get(index) : instant(index);
   }
 
   String constantText(int index) {

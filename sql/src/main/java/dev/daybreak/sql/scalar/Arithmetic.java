@@ -33,8 +33,8 @@ public final class Arithmetic {
   }
 
   static Expr negate(Expr value) {
-    if (value.type().equals(Type.INTERVAL)) {
-      return multiply(value, Build.bigint(-1));
+    if (value.type().interval()) {
+      return Intervals.negate(value);
     }
     if (!Coercion.isNumber(value.type())) {
       throw new JobException(

@@ -110,6 +110,9 @@ public final class Coercion {
     if (from.equals(type)) {
       return value instanceof Literal ? Build.coalesce(value, value) : value;
     }
+    if (from.interval() && type.interval()) {
+      return Intervals.reinterpret(type, value);
+    }
     boolean possible =
         from.equals(Type.VARCHAR)
             || type.equals(Type.VARCHAR)
@@ -158,6 +161,10 @@ public final class Coercion {
     if (Literals.isUntypedNull(other)) {
       return value.type();
     }
+    if (other.type().interval() && (value instanceof Literal.Text || value.type().interval())) {
+      return IntervalTypes.adapted(
+          value instanceof Literal.Text text ? Intervals.parse(text.value()) : value, other.type());
+    }
     if (Literals.isUntypedNull(value) || value instanceof Literal.Text) {
       return other.type();
     }
@@ -175,6 +182,9 @@ public final class Coercion {
   static Optional<Type> meet(Type a, Type b) {
     if (a.equals(b)) {
       return Optional.of(a);
+    }
+    if (a.interval() && b.interval()) {
+      return Optional.of(IntervalTypes.either(a, b));
     }
     if (Set.of(a, b).equals(Set.of(Type.DATE, Type.TIMESTAMP))) {
       return Optional.of(Type.TIMESTAMP);

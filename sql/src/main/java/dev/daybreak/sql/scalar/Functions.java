@@ -1,5 +1,6 @@
 package dev.daybreak.sql.scalar;
 
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -20,6 +21,8 @@ import java.util.Set;
 public final class Functions {
   static final int MANY = Integer.MAX_VALUE;
 
+  private static final Set<String> CHOOSE_AN_ARGUMENT =
+      Set.of("if", "iff", "coalesce", "ifnull", "nvl", "nvl2", "nullif", "least", "greatest");
   private static final Functions ALL = new Functions();
 
   private final Map<String, Definition> definitions = new HashMap<>();
@@ -49,6 +52,25 @@ public final class Functions {
 
   public static Set<String> names() {
     return ALL.definitions.keySet();
+  }
+
+  /**
+   * A call that the query wrote. In DuckDB, decimal arithmetic on a constant null gives a null
+   * without a type, which then has no say in the digits of what it meets.
+   */
+  public static Expr callWritten(String name, List<Expr> args) {
+    Expr result = call(name, args);
+    boolean forgets =
+        CHOOSE_AN_ARGUMENT.contains(name)
+            ? args.stream().allMatch(Literals::isUntypedNull)
+            : result.type().kind() == Type.Kind.DECIMAL
+                && !result.type().equals(Coercion.HUGEINT)
+                && args.stream().anyMatch(Functions::isConstantNull);
+    return forgets ? Literals.NULL : result;
+  }
+
+  private static boolean isConstantNull(Expr value) {
+    return Exprs.symbols(value).isEmpty() && Constants.fold(value) instanceof Literal.Null;
   }
 
   /** Calls one of {@link #names}. */
@@ -91,6 +113,9 @@ public final class Functions {
 
   /** CASE, from pairs of condition and result, and then the last resort. */
   public static Expr choose(List<Expr> conditions, List<Expr> results) {
+    if (results.stream().allMatch(Literals::isUntypedNull)) {
+      return Literals.NULL;
+    }
     // The last resort comes first in DuckDB's choice of type, which matters among literals.
     List<Expr> lastFirst = new ArrayList<>(results);
     Collections.rotate(lastFirst, 1);

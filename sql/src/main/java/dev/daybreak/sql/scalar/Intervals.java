@@ -5,6 +5,7 @@ import static dev.daybreak.engine.text.Civil.MICROS_PER_HOUR;
 import static dev.daybreak.engine.text.Civil.MICROS_PER_MINUTE;
 import static dev.daybreak.engine.text.Civil.MICROS_PER_SECOND;
 
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
@@ -27,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * as {@code ADD_MONTHS(interval, months)}, which no kernel takes.
  */
 public final class Intervals {
-  private static final Literal ZERO = Literal.of(Type.INTERVAL, 0);
+  private static final Literal ZERO = Literal.of(Type.DAY_INTERVAL, 0);
+  private static final Pattern DAYS_TERM =
+      Pattern.compile("(?<![0-9.:])-?[0-9]{1,18} *(days?|d|weeks?|w)\\b", Pattern.CASE_INSENSITIVE);
   private static final Pattern MONTHS_TERM =
       Pattern.compile(
           "(?<![0-9.:])([-+]?[0-9]{1,9}) *(years?|yrs?|y|months?|mons?|quarters?|decades?|century|centuries)\\b",
@@ -39,25 +42,51 @@ public final class Intervals {
   public static boolean hasMonths(Expr value) {
     return value instanceof Call call
         && call.function() == Function.ADD_MONTHS
-        && call.type().equals(Type.INTERVAL);
+        && call.type().interval();
   }
 
   /** An interval written as text, such as '1 year 2 days'. */
   public static Expr parse(String text) {
     Matcher terms = MONTHS_TERM.matcher(text);
     String rest = terms.replaceAll("").strip();
-    if (Names.fold(rest).endsWith("ago") && !rest.equals(text.strip())) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED, "Subtract the interval, and leave out \"ago\".");
+    if (Names.fold(rest).endsWith(" ago") || rest.equalsIgnoreCase("ago")) {
+      String span = text.strip().substring(0, text.strip().length() - "ago".length());
+      if (!Names.fold(span).contains("ago")) {
+        return negate(parse(span));
+      }
     }
+    long length = rest.isEmpty() && !text.isBlank() ? 0 : lengthOf(rest);
+    String time = DAYS_TERM.matcher(rest).replaceAll("").strip();
     Expr interval =
-        rest.isEmpty() && !text.isBlank() ? ZERO : Coercion.to(Type.INTERVAL, Literal.of(rest));
+        Literal.of(IntervalTypes.of(length, time.isEmpty() ? 0 : lengthOf(time)), length);
     for (terms.reset(); terms.find(); ) {
       long amount = Long.parseLong(Objects.requireNonNull(terms.group(1)));
       DatePart unit = DatePart.named(Objects.requireNonNull(terms.group(2)));
       interval = Arithmetic.add(interval, of(Build.bigint(amount), unit));
     }
     return interval;
+  }
+
+  private static long lengthOf(String text) {
+    return Literals.whole(length(Coercion.to(Type.INTERVAL, Literal.of(text))), "An interval");
+  }
+
+  /** In microseconds. A month counts 30 days, as it does where DuckDB compares intervals. */
+  static Expr length(Expr interval) {
+    Expr rest = reinterpret(Type.BIGINT, withoutMonths(interval));
+    return hasMonths(interval)
+        ? Arithmetic.add(rest, scaled(monthsOf(interval), 30 * MICROS_PER_DAY))
+        : rest;
+  }
+
+  /** Only the length of an interval that has months. Any other value stays as it is. */
+  static Expr comparable(Expr value) {
+    return hasMonths(value) ? reinterpret(Type.INTERVAL, length(value)) : value;
+  }
+
+  static Expr negate(Expr interval) {
+    Expr rest = Call.of(Function.NEGATE, interval.type(), withoutMonths(interval));
+    return hasMonths(interval) ? withMonths(rest, Arithmetic.negate(monthsOf(interval))) : rest;
   }
 
   /** So many of a unit. Only seconds and milliseconds keep a fraction. */
@@ -69,8 +98,8 @@ public final class Intervals {
       case YEAR -> months(amount, 12);
       case QUARTER -> months(amount, 3);
       case MONTH -> months(amount, 1);
-      case WEEK -> micros(whole(amount), 7 * MICROS_PER_DAY);
-      case DAY -> micros(whole(amount), MICROS_PER_DAY);
+      case WEEK -> reinterpret(Type.DAY_INTERVAL, scaled(whole(amount), 7 * MICROS_PER_DAY));
+      case DAY -> reinterpret(Type.DAY_INTERVAL, scaled(whole(amount), MICROS_PER_DAY));
       case HOUR -> micros(whole(amount), MICROS_PER_HOUR);
       case MINUTE -> micros(whole(amount), MICROS_PER_MINUTE);
       case SECOND -> micros(amount, MICROS_PER_SECOND);
@@ -96,7 +125,7 @@ public final class Intervals {
   }
 
   private static Expr micros(Expr amount, long each) {
-    return reinterpret(Type.INTERVAL, scaled(amount, each));
+    return reinterpret(Type.TIME_INTERVAL, scaled(amount, each));
   }
 
   /** A number times a factor, rounded to a BIGINT. */
@@ -112,15 +141,15 @@ public final class Intervals {
     return Call.of(Function.REINTERPRET, type, value);
   }
 
-  private static Expr withMonths(Expr interval, Expr months) {
-    return Call.of(Function.ADD_MONTHS, Type.INTERVAL, interval, months);
+  static Expr withMonths(Expr interval, Expr months) {
+    return Call.of(Function.ADD_MONTHS, interval.type(), interval, months);
   }
 
-  private static Expr monthsOf(Expr interval) {
+  static Expr monthsOf(Expr interval) {
     return hasMonths(interval) ? ((Call) interval).args().get(1) : Build.bigint(0);
   }
 
-  private static Expr withoutMonths(Expr interval) {
+  static Expr withoutMonths(Expr interval) {
     return hasMonths(interval) ? ((Call) interval).args().getFirst() : interval;
   }
 
@@ -140,23 +169,44 @@ public final class Intervals {
               : Literals.isUntypedNull(right) && !dated ? new Literal.Null(Type.INTERVAL) : right;
       return Optional.ofNullable(shift(operator, left, amount));
     }
-    if (!left.type().equals(Type.INTERVAL) || !right.type().integral()) {
+    if (!left.type().interval() || !Coercion.isNumber(right.type())) {
       return Optional.empty();
     }
-    if (operator == Function.MULTIPLY) {
-      Expr product = Call.of(operator, Type.INTERVAL, withoutMonths(left), right);
+    if (operator == Function.MULTIPLY && right.type().integral()) {
+      Expr product =
+          Call.of(
+              operator, IntervalTypes.sum(left.type(), left.type()), withoutMonths(left), right);
       return Optional.of(
           hasMonths(left)
               ? withMonths(product, Arithmetic.multiply(monthsOf(left), right))
               : product);
     }
-    return operator == Function.DIVIDE && !hasMonths(left)
-        ? Optional.of(
-            reinterpret(
-                Type.INTERVAL,
-                Call.of(
-                    Function.INTEGER_DIVIDE, Type.BIGINT, reinterpret(Type.BIGINT, left), right)))
+    return (operator == Function.MULTIPLY || operator == Function.DIVIDE) && !hasMonths(left)
+        ? Optional.of(scale(operator, left, right))
         : Optional.empty();
+  }
+
+  /** Days and hours are scaled apart, and each is rounded to a microsecond, as in DuckDB. */
+  private static Expr scale(Function operator, Expr interval, Expr number) {
+    Type type = interval.type();
+    Expr factor = Coercion.to(Type.DOUBLE, number);
+    if (operator == Function.DIVIDE) {
+      factor = Functions.call("nullif", factor, Build.real(0));
+    }
+    Expr days =
+        type.equals(Type.TIME_INTERVAL)
+            ? Build.bigint(0)
+            : Functions.call("//", length(interval), Build.bigint(MICROS_PER_DAY));
+    Expr time = Arithmetic.subtract(length(interval), scaled(days, MICROS_PER_DAY));
+    boolean shrinks = operator == Function.DIVIDE && number.type().integral();
+    Expr scaledDays = Arithmetic.apply(operator, days, factor);
+    Expr rest =
+        Arithmetic.add(
+            scaled(Functions.call("%", scaledDays, Build.real(1)), MICROS_PER_DAY),
+            Arithmetic.apply(operator, time, factor));
+    return reinterpret(
+        shrinks && type.equals(Type.DAY_AND_TIME_INTERVAL) ? type : IntervalTypes.scaled(type),
+        Arithmetic.add(scaled(whole(scaledDays), MICROS_PER_DAY), Coercion.to(Type.BIGINT, rest)));
   }
 
   private static @Nullable Expr shift(Function operator, Expr left, Expr right) {
@@ -171,14 +221,14 @@ public final class Intervals {
           ? Call.of(operator, Type.BIGINT, left, right)
           : Call.of(
               operator,
-              Type.INTERVAL,
+              Type.DAY_AND_TIME_INTERVAL,
               Coercion.to(Type.TIMESTAMP, left),
               Coercion.to(Type.TIMESTAMP, right));
     }
     if (from.equals(Type.DATE) && by.equals(Type.TIME) && operator == Function.ADD) {
       return shift(operator, left, reinterpret(Type.INTERVAL, right));
     }
-    if (!by.equals(Type.INTERVAL)) {
+    if (!by.interval()) {
       return null;
     }
     if (isInstant(from)) {
@@ -190,13 +240,20 @@ public final class Intervals {
       }
       return Call.of(operator, Type.TIMESTAMP, start, withoutMonths(right));
     }
-    if (from.equals(Type.INTERVAL)) {
-      Expr sum = Call.of(operator, from, withoutMonths(left), withoutMonths(right));
+    if (from.interval()) {
+      Expr a = withoutMonths(left);
+      Expr b = withoutMonths(right);
+      Type type = isZero(a) ? by : isZero(b) ? from : IntervalTypes.sum(from, by);
+      Expr sum = Call.of(operator, type, a, b);
       return hasMonths(left) || hasMonths(right)
           ? withMonths(sum, Arithmetic.apply(operator, monthsOf(left), monthsOf(right)))
           : sum;
     }
     return from.equals(Type.TIME) ? Call.of(operator, from, left, withoutMonths(right)) : null;
+  }
+
+  static boolean isZero(Expr value) {
+    return Constants.fold(value) instanceof Literal.Exact exact && exact.value().signum() == 0;
   }
 
   static boolean isInstant(Type type) {

@@ -46,7 +46,7 @@ final class NumberFunctions {
         1,
         1,
         args -> {
-          Expr value = args.get(0).type().equals(Type.INTERVAL) ? args.get(0) : args.number(0);
+          Expr value = args.get(0).type().interval() ? args.get(0) : args.number(0);
           return Call.of(Function.ABS, value.type(), value);
         });
     functions.define("sign", 1, 1, args -> Call.of(Function.SIGN, Type.TINYINT, args.number(0)));

@@ -92,6 +92,11 @@ public final class TimeFunctions {
         args ->
             Intervals.of(
                 args.number(0), DatePart.named(args.function().substring("to_".length()))));
+    functions.define(
+        "justify_hours",
+        1,
+        1,
+        args -> Intervals.reinterpret(Type.DAY_AND_TIME_INTERVAL, args.interval(0)));
     functions.define("date_add", 2, 2, args -> Arithmetic.add(args.instant(0), args.get(1)));
     functions.define(
         "add_months",
@@ -222,9 +227,12 @@ public final class TimeFunctions {
   private static Expr part(DatePart part, Expr value) {
     boolean ofClock = CLOCK_PARTS.contains(part);
     if ((value.type().equals(Type.TIME) && !ofClock)
-        || (value.type().equals(Type.INTERVAL) && !ofClock && !CALENDAR_SPANS.contains(part))) {
+        || (value.type().interval() && !ofClock && !CALENDAR_SPANS.contains(part))) {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH, "%s has no %s.".formatted(value.type(), part));
+    }
+    if (part != DatePart.EPOCH) {
+      IntervalTypes.requireParts(value.type());
     }
     return Call.of(
         Function.DATE_PART, part == DatePart.EPOCH ? Type.DOUBLE : Type.BIGINT, name(part), value);

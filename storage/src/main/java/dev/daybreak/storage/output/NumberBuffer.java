@@ -14,10 +14,15 @@ final class NumberBuffer implements ValueBuffer {
   private static final long MILLIS_PER_DAY = 86_400_000;
 
   private final Type physical;
+  private final boolean hasDays;
   private long[] values = new long[0];
   private int count;
 
-  NumberBuffer(Type physical) {
+  /**
+   * @param hasDays whether an interval's whole days are written as days, even where hours would fit
+   */
+  NumberBuffer(Type physical, boolean hasDays) {
+    this.hasDays = hasDays;
     this.physical = physical;
   }
 
@@ -98,8 +103,10 @@ final class NumberBuffer implements ValueBuffer {
                 .formatted(micros));
       }
       page.writeFixed(0, Integer.BYTES);
-      page.writeFixed(micros / 1000 / MILLIS_PER_DAY, Integer.BYTES);
-      page.writeFixed(micros / 1000 % MILLIS_PER_DAY, Integer.BYTES);
+      long millis = micros / 1000;
+      long days = hasDays || millis >> Integer.SIZE != 0 ? millis / MILLIS_PER_DAY : 0;
+      page.writeFixed(days, Integer.BYTES);
+      page.writeFixed(millis - days * MILLIS_PER_DAY, Integer.BYTES);
     }
   }
 

@@ -103,7 +103,10 @@ final class ParquetEncoder implements OutputEncoder {
         ValueBuffer values =
             type.bytes()
                 ? new TextBuffer()
-                : type.wide() ? new WideBuffer() : new NumberBuffer(required(element.getType()));
+                : type.wide()
+                    ? new WideBuffer()
+                    : new NumberBuffer(
+                        required(element.getType()), !type.equals(Type.TIME_INTERVAL));
         builders.add(new ColumnChunkBuilder(element, values, codec));
       }
     }
