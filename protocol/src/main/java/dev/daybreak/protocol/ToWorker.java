@@ -58,7 +58,8 @@ public sealed interface ToWorker {
    *
    * @param task never used twice, even by another leader
    * @param splits those of the run's range, in order
-   * @param priority of the tasks that have their inputs, the lowest starts first, then the oldest
+   * @param priority of the tasks that have their inputs, the lowest starts first, then the oldest.
+   *     See also {@link Priorities}
    * @param alone once it has its inputs no other task starts, and it starts when none is running
    */
   record RunTask(long task, RunId run, List<Split> splits, int priority, boolean alone)

@@ -94,7 +94,10 @@ final class Jobs {
     touch(job);
   }
 
-  /** Brings the indexes up to date with the job's stages. Returns whether it has new work. */
+  /**
+   * Brings the indexes up to date with the job's stages. Returns whether it has work that may pass
+   * what workers have queued: new work, or any if its tier goes ahead.
+   */
   boolean index(Job job) {
     List<StageState> before = List.copyOf(job.runnable);
     job.runnable.clear();
@@ -115,6 +118,6 @@ final class Jobs {
     } else {
       runnable.add(job);
     }
-    return !before.containsAll(job.runnable);
+    return !before.containsAll(job.runnable) || (job.tier.goesAhead() && !job.runnable.isEmpty());
   }
 }

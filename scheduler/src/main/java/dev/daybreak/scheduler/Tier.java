@@ -14,10 +14,13 @@ enum Tier {
   PACING,
   ORDINARY;
 
-  /** Repairs go before every tier, since the rest of their job waits for them. */
-  static final int REPAIR_PRIORITY = 0;
-
   private static final int PRIORITIES = 64;
+
+  /**
+   * Repairs go before every tier, since the rest of their job waits for them. They and the two
+   * tiers that go ahead are below zero, so running tasks give way to them.
+   */
+  static final int REPAIR_PRIORITY = -2 * PRIORITIES - 1;
 
   /** Whether it passes even the teams that are owed time. */
   boolean goesAhead() {

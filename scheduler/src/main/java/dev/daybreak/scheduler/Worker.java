@@ -1,6 +1,7 @@
 package dev.daybreak.scheduler;
 
 import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.ToLeader;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -80,18 +81,20 @@ final class Worker {
             || (active < 4 * slots && activeMicros < slots * ROUND_TRIP_MICROS));
   }
 
-  /** Whether a task of this priority would overtake enough of the queue to be worth adding. */
+  /** Whether a task of this priority would overtake or displace enough to be worth adding. */
   boolean hasRoomAhead(int priority) {
-    if (!usable() || alone > 0 || active >= 2 * (slots + ahead())) {
+    if (!usable() || alone > 0 || active >= 3 * (slots + ahead())) {
       return false;
     }
     int before = 0;
     for (Attempt attempt : attempts) {
-      if (attempt.queued() && attempt.priority <= priority) {
+      if (attempt.started
+          ? !Priorities.displaces(priority, attempt.priority)
+          : attempt.queued() && attempt.priority <= priority) {
         before++;
       }
     }
-    return running + before < slots + ahead();
+    return before < slots + ahead();
   }
 
   /** The slots that are empty though every task that it has was sent long enough ago to start. */

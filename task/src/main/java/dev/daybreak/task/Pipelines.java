@@ -160,7 +160,7 @@ final class Pipelines {
   private <T> @Nullable T borrow(Node.Read copied, Class<T> type, Copies.Maker<T> maker) {
     Copies.Loan loan = loans.get(copied.id());
     if (loan == null) {
-      loan = copies.borrow(task.job(), copied.id(), maker);
+      loan = context.withoutPause(() -> copies.borrow(task.job(), copied.id(), maker));
       loans.put(copied.id(), loan);
     }
     return type.cast(loan.value());

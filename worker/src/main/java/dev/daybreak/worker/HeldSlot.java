@@ -1,9 +1,11 @@
 package dev.daybreak.worker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.daybreak.engine.memory.Slot;
 import dev.daybreak.worker.control.Event;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,24 +13,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * The slot of one running task.
  *
- * <p>Invariant: no more tasks compute at once than there are slots. A task that has lent its slot
- * goes on only when one is free again.
+ * <p>Invariant: no more tasks compute at once than there are slots. A task that has lent its slot,
+ * or given way, goes on only when it has one again.
  */
 final class HeldSlot implements Slot {
+  private static final long RECONSIDER_MILLIS = 50;
+
   private final long task;
-  private final Semaphore free;
+  private final int priority;
+  private final SlotGate gate;
   private final Consumer<Event> events;
   private @Nullable SlotClock clock;
+  private volatile @Nullable Thread holder;
 
-  HeldSlot(long task, Semaphore free, Consumer<Event> events) {
+  HeldSlot(long task, int priority, SlotGate gate, Consumer<Event> events) {
     this.task = task;
-    this.free = free;
+    this.priority = priority;
+    this.gate = gate;
     this.events = events;
   }
 
-  /** Waits for a free slot, on the task's own thread. */
+  /** Waits for a slot, on the task's own thread. */
   SlotClock take() {
-    free.acquireUninterruptibly();
+    awaitTurn();
     clock = new SlotClock();
     return clock;
   }
@@ -37,18 +44,46 @@ final class HeldSlot implements Slot {
   public <T> T lendDuring(Supplier<T> wait) {
     SlotClock held = Objects.requireNonNull(clock);
     held.pause();
-    free.release();
+    leave();
     events.accept(new Event.SlotLent(task, true));
     try {
       return wait.get();
     } finally {
       events.accept(new Event.SlotLent(task, false));
-      free.acquireUninterruptibly();
+      awaitTurn();
       held.resume();
     }
   }
 
+  @Override
+  public boolean isWanted() {
+    return gate.isWantedFrom(priority) && Thread.currentThread().equals(holder);
+  }
+
+  @Override
+  public void giveWay(BooleanSupplier mayWait) {
+    SlotClock held = Objects.requireNonNull(clock);
+    held.pause();
+    SlotGate.Turn turn = gate.giveWay(task, priority);
+    while (!beginsSoon(turn) && mayWait.getAsBoolean()) {
+      // Urgent tasks still want the slot.
+    }
+    gate.moveToFront(turn);
+    turn.begun.join();
+    held.resume();
+  }
+
   void leave() {
-    free.release();
+    holder = null;
+    gate.leave();
+  }
+
+  private void awaitTurn() {
+    gate.join(task, priority).begun.join();
+    holder = Thread.currentThread();
+  }
+
+  private static boolean beginsSoon(SlotGate.Turn turn) {
+    return turn.begun.copy().completeOnTimeout(false, RECONSIDER_MILLIS, MILLISECONDS).join();
   }
 }

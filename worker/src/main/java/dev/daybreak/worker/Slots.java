@@ -14,7 +14,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +29,7 @@ final class Slots implements AutoCloseable {
   private final FileStore store;
   private final Computation computation;
   private final Consumer<Event> events;
-  private final Semaphore free;
+  private final SlotGate gate;
   private final ExecutorService threads;
   private final Map<Long, TaskContext> running = new ConcurrentHashMap<>();
 
@@ -44,14 +43,14 @@ final class Slots implements AutoCloseable {
     this.store = store;
     this.computation = computation;
     this.events = events;
-    free = new Semaphore(count, true);
+    gate = new SlotGate(count);
     threads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("slot-", 0).stackSize(STACK_BYTES).daemon().factory());
   }
 
   void start(Command.Start start) {
-    HeldSlot slot = new HeldSlot(start.work().task(), free, events);
+    HeldSlot slot = new HeldSlot(start.work().task(), start.priority(), gate, events);
     TaskContext context = memory.openTask(store.spillFolder(), slot);
     running.put(start.work().task(), context);
     threads.execute(

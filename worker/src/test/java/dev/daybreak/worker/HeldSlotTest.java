@@ -3,29 +3,94 @@ package dev.daybreak.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.worker.control.Event;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** Scenes with one slot, which an ordinary task holds. */
 class HeldSlotTest {
+  private static final int ORDINARY = 5;
+  private static final int URGENT = -1;
+  private static final long POOL_BYTES = 64 << 20;
+
+  private final SlotGate gate = new SlotGate(1);
+  private final List<Event> events = new ArrayList<>();
+  private final HeldSlot slot = new HeldSlot(7, ORDINARY, gate, events::add);
+  private final MemoryPool pool = new MemoryPool(POOL_BYTES, 1);
+  private final TaskContext task = pool.openTask(Path.of("unused"), slot);
+
+  @BeforeEach
+  void takeSlot() {
+    slot.take();
+  }
+
   @Test
   void aLentSlotIsFreeOnlyDuringTheWaitEvenIfThatFails() {
-    Semaphore free = new Semaphore(1);
-    List<Event> events = new ArrayList<>();
-    HeldSlot slot = new HeldSlot(7, free, events::add);
-    slot.take();
     assertThatThrownBy(
             () ->
                 slot.lendDuring(
                     () -> {
-                      throw new IllegalStateException(free.availablePermits() + " free");
+                      assertThat(gate.join(8, ORDINARY).begun).isDone();
+                      gate.leave();
+                      throw new IllegalStateException("The store failed");
                     }))
-        .hasMessage("1 free");
-    assertThat(free.availablePermits()).isZero();
+        .hasMessage("The store failed");
+    SlotGate.Turn next = gate.join(9, ORDINARY);
+    assertThat(next.begun).isNotDone();
     assertThat(events).containsExactly(new Event.SlotLent(7, true), new Event.SlotLent(7, false));
     slot.leave();
-    assertThat(free.availablePermits()).isOne();
+    assertThat(next.begun).isDone();
+  }
+
+  @Test
+  void aTaskGivesWayOnlyToUrgentWorkAndThenGoesOn() {
+    SlotGate.Turn later = gate.join(8, ORDINARY + 1);
+    task.checkCancelled();
+    CompletableFuture<Void> urgent = gate.join(9, URGENT).begun.thenRunAsync(gate::leave);
+    task.withoutPause(
+        () -> {
+          task.checkCancelled();
+          return assertThat(urgent).isNotDone();
+        });
+    task.checkCancelled();
+    urgent.join();
+    assertThat(later.begun).isNotDone();
+  }
+
+  @Test
+  void aPausedTaskGoesOnToSpillWhenThePoolFills() {
+    task.newReservation().resize(POOL_BYTES / 3);
+    var _ = whenPaused(() -> pool.newReservation().resize(POOL_BYTES / 3));
+    task.checkCancelled();
+    SlotGate.Turn urgent = gate.join(10, URGENT);
+    task.checkCancelled();
+    assertThat(urgent.begun).isNotDone();
+  }
+
+  @Test
+  void aPausedTaskCanBeCancelled() {
+    var _ = whenPaused(task::cancel);
+    assertThatThrownBy(task::checkCancelled).isInstanceOf(CancellationException.class);
+  }
+
+  /** An urgent task takes the slot, and keeps it until the paused one has gone to the front. */
+  private CompletableFuture<Void> whenPaused(Runnable action) {
+    return gate.join(9, URGENT)
+        .begun
+        .thenRunAsync(
+            () -> {
+              action.run();
+              while (!gate.isWantedFrom(URGENT)) {
+                Thread.yield();
+              }
+              gate.leave();
+            });
   }
 }

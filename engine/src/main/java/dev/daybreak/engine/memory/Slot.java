@@ -1,5 +1,6 @@
 package dev.daybreak.engine.memory;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A task's right to compute, which it can lend while it waits. */
@@ -11,6 +12,14 @@ public interface Slot {
         public <T> T lendDuring(Supplier<T> wait) {
           return wait.get();
         }
+
+        @Override
+        public boolean isWanted() {
+          return false;
+        }
+
+        @Override
+        public void giveWay(BooleanSupplier mayWait) {}
       };
 
   /**
@@ -18,4 +27,15 @@ public interface Slot {
    * hold no lock that another task could want.
    */
   <T> T lendDuring(Supplier<T> wait);
+
+  /** Whether the calling thread holds the slot, and more urgent work waits for one. */
+  boolean isWanted();
+
+  /**
+   * Lets more urgent work have the slot, and returns when it is this task's again. The caller must
+   * hold no lock that another task could want.
+   *
+   * @param mayWait is asked now and then; once it says no, the task is next in line
+   */
+  void giveWay(BooleanSupplier mayWait);
 }

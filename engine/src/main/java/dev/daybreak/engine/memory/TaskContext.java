@@ -36,6 +36,7 @@ public final class TaskContext implements AutoCloseable {
   private final Map<Object, Object> prepared = Collections.synchronizedMap(new IdentityHashMap<>());
   private final Map<Object, Spare> spares = Collections.synchronizedMap(new IdentityHashMap<>());
   private volatile boolean cancelled;
+  private boolean awaited;
 
   private record Spare(AtomicReference<@Nullable Object> value, CacheEntry entry) {}
 
@@ -123,11 +124,38 @@ public final class TaskContext implements AutoCloseable {
     cancelled = true;
   }
 
-  /** Called by every loop that can run long without asking its input for a batch. */
+  /**
+   * Called by every loop that can run long without asking its input for a batch. It is also where
+   * the task gives way to more urgent work.
+   */
   public void checkCancelled() {
+    if (slot.isWanted() && !awaited && mayPause()) {
+      slot.giveWay(this::mayPause);
+    }
     if (cancelled) {
       throw new CancellationException("The task was cancelled");
     }
+  }
+
+  /** Does work that other tasks may wait for in their slots, and so must not be paused. */
+  public <T> T withoutPause(Supplier<T> work) {
+    boolean before = awaited;
+    awaited = true;
+    try {
+      return work.get();
+    } finally {
+      awaited = before;
+    }
+  }
+
+  /**
+   * Invariant: the memory of waiting work can be spilled. Only a task's own thread can spill, so
+   * one that has more than a slot's guarantee goes on when the pool fills.
+   */
+  private boolean mayPause() {
+    return !cancelled
+        && (reservedBytes.get() <= pool.slotGuaranteeBytes()
+            || pool.reservedBytes() <= pool.capacityBytes() / 2);
   }
 
   @Override

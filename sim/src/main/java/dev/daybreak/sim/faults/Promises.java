@@ -190,7 +190,10 @@ final class Promises {
 
   void started(SimWorker worker, Command.Start start) {
     require(
-        worker.computing() <= worker.slots, "%s runs more tasks than it has slots", worker.name);
+        worker.computingBeside(start.priority()) <= worker.slots,
+        "%s runs more tasks than it has slots",
+        worker.name);
+    require(worker.running.size() <= 3 * worker.slots, "%s has paused too many tasks", worker.name);
     boolean damage = world.faults.contains(Fault.RUN_DELETED);
     for (long file : filesOf(start)) {
       require(

@@ -8,6 +8,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -190,9 +191,12 @@ final class SimWorker {
     }
   }
 
-  /** The tasks that hold a slot and have not lent it. */
-  long computing() {
-    return running.keySet().stream().filter(task -> !lending.contains(task)).count();
+  /** The tasks that want a slot, and would not give way to one of this priority. */
+  long computingBeside(int priority) {
+    return running.values().stream()
+        .filter(other -> !lending.contains(other.work().task()))
+        .filter(other -> !Priorities.displaces(priority, other.priority()))
+        .count();
   }
 
   private void finish(Command.Start start, Computation computation, long micros) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
@@ -14,6 +15,8 @@ import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.sim.Timeline;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,8 +39,14 @@ final class ModelWorker {
     final ModelStage stage;
     boolean gathered;
     boolean lacking;
-    long startedAt = -1;
+    boolean started;
     long waitMicros;
+
+    /** The slot time that it needs in all, and what it had had when it last took a slot. */
+    long neededMicros;
+
+    long heldMicros;
+    long tookSlotAt;
 
     /** The part of its input that it has yet to fetch. */
     double unfetched = 1;
@@ -58,7 +67,7 @@ final class ModelWorker {
   private final Map<Long, Task> tasks = new LinkedHashMap<>();
   private final Map<StageId, Set<Range>> runs = new LinkedHashMap<>();
   private final Map<ModelStage, Pulled> pulled = new HashMap<>();
-  private int running;
+  private final Set<Task> inSlots = new LinkedHashSet<>();
   private int poolSize;
   private long receivingUntil;
   private long sendingUntil;
@@ -118,7 +127,7 @@ final class ModelWorker {
                         .toList())));
     List<ToLeader.HeldTask> underWay =
         tasks.values().stream()
-            .map(t -> new ToLeader.HeldTask(t.order.task(), t.order.run(), t.startedAt >= 0))
+            .map(t -> new ToLeader.HeldTask(t.order.task(), t.order.run(), t.started))
             .toList();
     List<String> jobs = runs.keySet().stream().map(StageId::job).distinct().toList();
     tell(
@@ -219,25 +228,59 @@ final class ModelWorker {
   }
 
   private void startWhatFits() {
-    while (running < scenario.slots()) {
+    while (true) {
       Task best = null;
       for (Task task : tasks.values()) {
-        if (task.gathered
-            && task.startedAt < 0
-            && (best == null || task.order.priority() < best.order.priority())) {
+        if (task.gathered && !inSlots.contains(task) && (best == null || precedes(task, best))) {
           best = task;
         }
       }
-      if (best == null) {
+      if (best == null || (inSlots.size() == scenario.slots() && !pauseOneFor(best))) {
         return;
       }
-      start(best);
+      takeSlot(best);
+    }
+  }
+
+  /** A paused task goes on before any but an urgent one starts. */
+  private static boolean precedes(Task task, Task other) {
+    if (task.started == other.started) {
+      return task.order.priority() < other.order.priority();
+    }
+    return task.started
+        ? !Priorities.displaces(other.order.priority(), task.order.priority())
+        : Priorities.displaces(task.order.priority(), other.order.priority());
+  }
+
+  private boolean pauseOneFor(Task urgent) {
+    if (!Priorities.isUrgent(urgent.order.priority())) {
+      return false;
+    }
+    Task last = Collections.max(inSlots, Comparator.comparingInt(task -> task.order.priority()));
+    boolean displaces = Priorities.displaces(urgent.order.priority(), last.order.priority());
+    if (displaces) {
+      leaveSlot(last);
+    }
+    return displaces;
+  }
+
+  private void takeSlot(Task task) {
+    if (!task.started) {
+      start(task);
+    }
+    inSlots.add(task);
+    task.tookSlotAt = time.now();
+    after(task.neededMicros - task.heldMicros, () -> finishIfDone(task));
+  }
+
+  private void leaveSlot(Task task) {
+    if (inSlots.remove(task)) {
+      task.heldMicros += time.now() - task.tookSlotAt;
     }
   }
 
   private void start(Task task) {
-    running++;
-    task.startedAt = time.now();
+    task.started = true;
     tell(new ToLeader.TaskStarted(task.order.task()));
     ModelStage stage = task.stage;
     task.waitMicros = scenario.fetchHoldsSlot() && stage.number > 0 ? fetchMicros(task) : 0;
@@ -246,31 +289,32 @@ final class ModelWorker {
     for (int split = range.start(); split < range.end(); split++) {
       micros += stage.spec.micros(split) * scenario.luck(stage.job.id(), stage.number, split);
     }
-    after((long) micros, () -> finish(task));
+    task.neededMicros = (long) micros;
   }
 
-  private void finish(Task task) {
-    if (tasks.remove(task.order.task()) == null) {
+  private void finishIfDone(Task task) {
+    if (!inSlots.contains(task)
+        || task.heldMicros + time.now() - task.tookSlotAt < task.neededMicros) {
       return;
     }
-    running--;
+    leaveSlot(task);
+    tasks.remove(task.order.task());
     RunId run = task.order.run();
     hold(run);
     pool.tally.tasks++;
     pool.tally.splits += run.range().size();
-    long micros = time.now() - task.startedAt;
     tell(
         new ToLeader.TaskFinished(
-            task.order.task(), micros, task.waitMicros, task.stage.bytes(run.range())));
+            task.order.task(), task.heldMicros, task.waitMicros, task.stage.bytes(run.range())));
     startWhatFits();
   }
 
   private void giveBack(long id, boolean evenIfStarted) {
     Task task = tasks.get(id);
-    if (task != null && (evenIfStarted || task.startedAt < 0)) {
+    if (task != null && (evenIfStarted || !task.started)) {
       tasks.remove(id);
-      running -= task.startedAt < 0 ? 0 : 1;
-      tell(new ToLeader.TaskReturned(id, task.startedAt < 0 ? 0 : time.now() - task.startedAt));
+      leaveSlot(task);
+      tell(new ToLeader.TaskReturned(id, task.heldMicros));
       startWhatFits();
     }
   }

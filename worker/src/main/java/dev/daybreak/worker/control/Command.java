@@ -58,12 +58,12 @@ public sealed interface Command {
   record Prefetch(Work work) implements Command {}
 
   /**
-   * Run a task in a free slot, and write its run to the file. Answered by {@link Event.TaskSealed}
-   * or {@link Event.TaskStopped}.
+   * Run a task in a free slot, or in that of a task which it displaces, and write its run to the
+   * file. Answered by {@link Event.TaskSealed} or {@link Event.TaskStopped}.
    *
    * @param inputs all of its slices. Those of one stage and range of splits share no bucket
    */
-  record Start(Work work, long file, List<Input> inputs) implements Command {}
+  record Start(Work work, int priority, long file, List<Input> inputs) implements Command {}
 
   /** Stop a running task soon. Its {@link Start} is still answered. */
   record Cancel(long task) implements Command {}

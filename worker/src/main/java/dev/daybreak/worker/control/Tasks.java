@@ -2,6 +2,7 @@ package dev.daybreak.worker.control;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.Split;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -17,13 +18,17 @@ import java.util.function.Predicate;
  * The tasks that the leader has handed over, from arrival to their last message.
  *
  * <p>Invariant: a task takes a slot only when every block that it reads is on this worker, so no
- * slot ever waits for a peer or a repair. A task that waits for the store lends its slot.
+ * slot ever waits for a peer or a repair. A task that waits for the store lends its slot, and any
+ * task gives way to an urgent one.
  */
 final class Tasks {
   /** Only a task this short borrows a slot, as the lender may have to wait until it ends. */
   private static final long BRIEF_MICROS = 1_000_000;
 
   private static final int MOST_STARTED_PER_SLOT = 2;
+
+  /** Urgent tasks may go beyond that. A paused task keeps its thread and its memory. */
+  private static final int MOST_WITH_URGENT_PER_SLOT = 3;
 
   private static final class Waiting {
     final ToWorker.RunTask order;
@@ -219,9 +224,8 @@ final class Tasks {
   }
 
   private boolean startNext() {
-    boolean borrows = running.size() >= slots;
-    if ((borrows && !hasLentSlot())
-        || running.values().stream().anyMatch(r -> r.task.order.alone())) {
+
+    if (running.values().stream().anyMatch(r -> r.task.order.alone())) {
       return false;
     }
     Waiting best = null;
@@ -231,8 +235,11 @@ final class Tasks {
         best = task;
       }
     }
+    if (best == null || (best.order.alone() && !running.isEmpty())) {
+      return false;
+    }
     // Nothing borrows past the first in line, or borrowers could keep it from a slot for ever.
-    if (best == null || (borrows && !isBrief(best)) || (best.order.alone() && !running.isEmpty())) {
+    if (running.size() >= slots && !(hasLentSlot() && isBrief(best)) && !displacesOne(best)) {
       return false;
     }
     start(best);
@@ -242,6 +249,17 @@ final class Tasks {
   private boolean hasLentSlot() {
     return running.size() < MOST_STARTED_PER_SLOT * slots
         && running.values().stream().filter(run -> !run.lent).count() < slots;
+  }
+
+  private boolean displacesOne(Waiting task) {
+    int priority = task.order.priority();
+    long inItsWay =
+        running.values().stream()
+            .filter(run -> !run.lent && !Priorities.displaces(priority, run.task.order.priority()))
+            .count();
+    return Priorities.isUrgent(priority)
+        && inItsWay < slots
+        && running.size() < MOST_WITH_URGENT_PER_SLOT * slots;
   }
 
   private static boolean isBrief(Waiting task) {
@@ -263,7 +281,11 @@ final class Tasks {
     running.put(id, new Running(task, output, inputs));
     out.tell(new ToLeader.TaskStarted(id));
     out.add(
-        new Command.Start(task.work, output.file, task.needs.stream().map(Need::toInput).toList()));
+        new Command.Start(
+            task.work,
+            task.order.priority(),
+            output.file,
+            task.needs.stream().map(Need::toInput).toList()));
   }
 
   private void tellWhatIsLacking(Waiting task, StageState input) {

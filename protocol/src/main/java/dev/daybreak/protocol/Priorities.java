@@ -1,0 +1,15 @@
+package dev.daybreak.protocol;
+
+/** What the priority of a {@link ToWorker.RunTask} means. Those below zero are urgent. */
+public final class Priorities {
+  private Priorities() {}
+
+  public static boolean isUrgent(int priority) {
+    return priority < 0;
+  }
+
+  /** Whether a running task is paused, between two batches, for one that waits for a slot. */
+  public static boolean displaces(int waiting, int running) {
+    return isUrgent(waiting) && waiting < running;
+  }
+}
