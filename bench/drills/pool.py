@@ -1,0 +1,34 @@
+"""The cluster and the store that the environment names."""
+
+import functools
+import json
+import os
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from daybreak.connection import LeaderConnection
+
+BUCKET = "night"
+DAYBREAK = os.environ.get("DAYBREAK", "daybreak")
+
+
+@functools.cache
+def leader() -> LeaderConnection:
+    file = Path(os.environ["DAYBREAK_CLUSTER"])
+    cluster = json.loads(file.read_text())
+    authority = file.parent / cluster["authority"] if cluster.get("authority") else None
+    return LeaderConnection(cluster["coordinators"], cluster["token"], authority, patience_s=60)
+
+
+def ask(path: str) -> Any:
+    return leader().send("GET", path)
+
+
+def call_store(method: str, key: str) -> bytes:
+    """The secret goes to curl on its standard input, so that it is in no command line."""
+    signing = ["--aws-sigv4", f"aws:amz:{os.environ['AWS_REGION']}:s3", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    url = f"{os.environ['AWS_ENDPOINT_URL']}/{BUCKET}/{key}"
+    user = f"user = {os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
+    command = ["curl", "-sSf", "--noproxy", "*", *signing, "-K", "-", "-X", method, url]
+    return subprocess.run(command, input=user.encode(), stdout=subprocess.PIPE, check=True).stdout
