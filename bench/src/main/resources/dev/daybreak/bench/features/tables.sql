@@ -18,3 +18,5 @@ CREATE VIEW made_t AS SELECT i AS id,
 FROM range({rows}) g(i);
 CREATE VIEW made_u AS SELECT i * 2 * 7919 AS k, r(i, 20, 1000000)::INTEGER AS a, 'name ' || i AS name
 FROM range({rows} // 10) g(i);
+-- The rows of each file format.
+CREATE VIEW made_f AS SELECT id, k, n, x, s, tag, dt FROM made_t;
