@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * order of its values, but what they add up to does not.
  */
 final class ExactSums {
+  static final int TERMS_OF_PRODUCTS = 3;
+
   private static final int HAS_REST = 4;
 
   private final int termsPerSum;
@@ -23,7 +25,7 @@ final class ExactSums {
 
   /** Products have twice the bits of their factors, so sums of them have a third term. */
   ExactSums(boolean ofProducts) {
-    termsPerSum = ofProducts ? 3 : 2;
+    termsPerSum = ofProducts ? TERMS_OF_PRODUCTS : 2;
   }
 
   void ensureCapacity(int sums) {
@@ -54,7 +56,8 @@ final class ExactSums {
     addPair(sum, product, Math.fma(x, y, -product));
   }
 
-  private void addPair(int sum, double large, double small) {
+  /** For sums of products only. */
+  void addPair(int sum, double large, double small) {
     int at = sum * termsPerSum;
     double first = terms[at] + large;
     double carried = error(terms[at], large, first);
@@ -137,6 +140,45 @@ final class ExactSums {
     return termsPerSum == 2 && restIfAny(sum) == null
         ? terms[2 * sum] + terms[2 * sum + 1]
         : get(sum).round();
+  }
+
+  /** Whether a sum is only its terms, and no product of two of them can overflow or underflow. */
+  boolean isModerate(int sum) {
+    boolean moderate = restIfAny(sum) == null;
+    for (int term = 0; term < termsPerSum; term++) {
+      double size = Math.abs(term(sum, term));
+      moderate &= size == 0 || (size > 0x1p-380 && size < 0x1p380);
+    }
+    return moderate;
+  }
+
+  double term(int sum, int term) {
+    return terms[sum * termsPerSum + term];
+  }
+
+  /**
+   * A {@linkplain #isModerate moderate} sum of products over a whole number, rounded once; or NaN
+   * if that lies too near the middle between two doubles to tell here.
+   */
+  double quotient(int sum, double divisor) {
+    double high = term(sum, 0);
+    double low = term(sum, 1);
+    double lowest = term(sum, 2);
+    // The terms may have cancelled each other. This keeps their sum, and moves its bits up.
+    for (int pass = 0; pass < 2; pass++) {
+      double lower = low + lowest;
+      lowest = error(low, lowest, lower);
+      double all = high + lower;
+      low = error(high, lower, all);
+      high = all;
+    }
+    double near = high / divisor;
+    double remainder = Math.fma(-near, divisor, high);
+    double correction = (remainder + low) / divisor;
+    double doubt =
+        2 * (Math.abs(lowest) + 0x1p-50 * (Math.abs(remainder) + Math.abs(low))) / divisor;
+    double least = near + (correction - doubt);
+    return least == near + (correction + doubt) ? least : Double.NaN;
   }
 
   /** A sum, in an object that the next call reuses. */

@@ -10,36 +10,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * MIN or MAX of fixed-width values. Each value is held as a rank, of which the greatest wins: a
  * double's bits are put in order, and for MIN all bits are flipped.
+ *
+ * <p>A rank above the least shows that its group has a value. So until a wide value comes, groups
+ * are marked as seen only when they are read, or when a value has the least rank.
  */
-final class ExtremeNumber implements Accumulator {
+final class ExtremeNumber extends WordAccumulator {
+  private static final long LEAST = Long.MIN_VALUE;
+
   private final long flip;
   private final long negativeFlip;
-  private final Scratch scratch = new Scratch();
-  private long[] ranks = {};
-  private boolean[] seen = {};
 
   // Set once a wide value has come. The ranks are then its unsigned low words.
   private long @Nullable [] highRanks;
 
   ExtremeNumber(boolean max, Type type) {
+    super(LEAST);
     flip = max ? 0 : -1;
     negativeFlip = type.floating() ? Long.MAX_VALUE : 0;
   }
 
   @Override
   public void ensureCapacity(int groups) {
-    int old = ranks.length;
-    if (old < groups) {
-      ranks = Arrays.copyOf(ranks, groups);
-      seen = Arrays.copyOf(seen, groups);
-      highRanks = highRanks == null ? null : Arrays.copyOf(highRanks, groups);
-      clear(old, groups);
+    super.ensureCapacity(groups);
+    if (highRanks != null && highRanks.length < groups) {
+      highRanks = Arrays.copyOf(highRanks, groups);
     }
-  }
-
-  @Override
-  public void addValues(int[] groups, Column[] args, int count) {
-    addStates(groups, args[0], count);
   }
 
   @Override
@@ -48,18 +43,31 @@ final class ExtremeNumber implements Accumulator {
       addWide(groups, states, count);
       return;
     }
-    long[] best = ranks;
+    long[] best = words;
+    boolean anyLeast = false;
     for (int row = 0; row < count; row++) {
-      long rank = nulls != null && nulls[row] ? Long.MIN_VALUE : ordered(values[row]) ^ flip;
-      best[groups[row]] = Math.max(best[groups[row]], rank);
+      if (nulls == null || !nulls[row]) {
+        long rank = ordered(values[row]) ^ flip;
+        best[groups[row]] = Math.max(best[groups[row]], rank);
+        anyLeast |= rank == LEAST;
+      }
     }
-    Scratch.markSeen(seen, groups, nulls, count);
+    if (anyLeast) {
+      Scratch.markSeen(seen, groups, nulls, count);
+    }
+  }
+
+  private void markRanked(int fromGroup, int toGroup) {
+    for (int group = fromGroup; highRanks == null && group < toGroup; group++) {
+      seen[group] |= words[group] != LEAST;
+    }
   }
 
   private void addWide(int[] groups, Column column, int count) {
     if (highRanks == null) {
-      highRanks = new long[ranks.length];
-      Arrays.setAll(highRanks, group -> ranks[group] >> 63);
+      markRanked(0, words.length);
+      highRanks = new long[words.length];
+      Arrays.setAll(highRanks, group -> words[group] >> 63);
     }
     long[] low = column instanceof WideColumn wide ? wide.low() : ((LongColumn) column).values();
     for (int row = 0; row < count; row++) {
@@ -73,9 +81,9 @@ final class ExtremeNumber implements Accumulator {
   private void offerWide(long[] highs, int group, long high, long low) {
     if (!seen[group]
         || high > highs[group]
-        || (high == highs[group] && Long.compareUnsigned(low, ranks[group]) > 0)) {
+        || (high == highs[group] && Long.compareUnsigned(low, words[group]) > 0)) {
       highs[group] = high;
-      ranks[group] = low;
+      words[group] = low;
       seen[group] = true;
     }
   }
@@ -90,30 +98,20 @@ final class ExtremeNumber implements Accumulator {
     for (int i = 0; i < count; i++) {
       int source = sources[i];
       if (highRanks == null) {
-        ranks[targets[i]] = Math.max(ranks[targets[i]], ranks[source]);
+        words[targets[i]] = Math.max(words[targets[i]], words[source]);
         seen[targets[i]] |= seen[source];
       } else if (seen[source]) {
-        offerWide(highRanks, targets[i], highRanks[source], ranks[source]);
+        offerWide(highRanks, targets[i], highRanks[source], words[source]);
       }
     }
   }
 
   @Override
-  public void clear(int fromGroup, int toGroup) {
-    Arrays.fill(ranks, fromGroup, toGroup, Long.MIN_VALUE);
-    Arrays.fill(seen, fromGroup, toGroup, false);
-  }
-
-  @Override
-  public Column states(int fromGroup, int count) {
-    return results(fromGroup, count);
-  }
-
-  @Override
   public Column results(int fromGroup, int count) {
+    markRanked(fromGroup, fromGroup + count);
     long[] values = scratch.values(count);
     for (int i = 0; i < count; i++) {
-      values[i] = seen[fromGroup + i] ? ordered(ranks[fromGroup + i] ^ flip) : 0;
+      values[i] = seen[fromGroup + i] ? ordered(words[fromGroup + i] ^ flip) : 0;
     }
     boolean[] nulls = scratch.unseen(seen, fromGroup, count);
     if (highRanks == null) {
@@ -129,12 +127,7 @@ final class ExtremeNumber implements Accumulator {
   }
 
   @Override
-  public Column statesOfRows(Column[] args, int count) {
-    return args[0];
-  }
-
-  @Override
   public long retainedBytes() {
-    return (highRanks == null ? 9L : 17L) * ranks.length;
+    return super.retainedBytes() + (highRanks == null ? 0 : 8L * highRanks.length);
   }
 }

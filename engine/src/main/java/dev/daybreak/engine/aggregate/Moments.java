@@ -10,6 +10,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.math.BigInteger;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Variance, covariance and correlation. Each comes from {@code n * sum(xy) - sum(x) * sum(y)},
@@ -24,22 +25,31 @@ final class Moments implements Accumulator {
   private static final int XX = 3;
   private static final int YY = 4;
 
+  private static final int TERMS = ExactSums.TERMS_OF_PRODUCTS;
+
+  /** The square of a count up to this is exactly a double. */
+  private static final long MAX_QUICK_ROWS = 1 << 26;
+
   private final int sumsPerGroup;
   private final boolean sample;
   private final ExactSums sums = new ExactSums(true);
   private final Scratch scratch = new Scratch();
   private final StateWriter writer = new StateWriter();
   private final Gatherer gatherer = new Gatherer();
+  private final ExactSums numerator = new ExactSums(true);
+  private @Nullable GridSums grid;
   private long[] counts = {};
 
   // The rows of a batch that have both arguments.
-  private int[] firstSums = {};
+  private int[] rowGroups = {};
   private double[] x = {};
   private double[] y = {};
+  private boolean onGrid;
 
   private Moments(int lastSum, boolean sample) {
     this.sumsPerGroup = lastSum + 1;
     this.sample = sample;
+    numerator.ensureCapacity(1);
   }
 
   static Moments variance(boolean sample) {
@@ -64,20 +74,30 @@ final class Moments implements Accumulator {
   public void addValues(int[] groups, Column[] args, int count) {
     LongColumn xs = (LongColumn) args[0];
     LongColumn ys = (LongColumn) args[args.length - 1];
-    if (firstSums.length < count) {
-      firstSums = new int[count];
-      x = new double[count];
-      y = new double[count];
+    makeRoom(count);
+    int kept = xs.nulls() == null && ys.nulls() == null ? keepAll(groups, xs, ys, count) : 0;
+    for (int row = kept; row < count; row++) {
+      rowGroups[kept] = groups[row];
+      x[kept] = Reals.value(xs.values()[row]);
+      y[kept] = Reals.value(ys.values()[row]);
+      kept += xs.isNull(row) || ys.isNull(row) ? 0 : 1;
     }
-    int kept = 0;
-    for (int row = 0; row < count; row++) {
-      if (!xs.isNull(row) && !ys.isNull(row)) {
-        counts[groups[row]]++;
-        firstSums[kept] = sumsPerGroup * groups[row];
-        x[kept] = Reals.value(xs.values()[row]);
-        y[kept++] = Reals.value(ys.values()[row]);
-      }
+    addRows(kept);
+  }
+
+  private void makeRoom(int rows) {
+    if (rowGroups.length < rows) {
+      rowGroups = new int[rows];
+      x = new double[rows];
+      y = new double[rows];
     }
+  }
+
+  private void addRows(int kept) {
+    for (int i = 0; i < kept; i++) {
+      counts[rowGroups[i]]++;
+    }
+    onGrid = GridSums.suits(rowGroups, kept);
     addAll(X, x, kept);
     addProducts(XY, x, y, kept);
     if (sumsPerGroup > Y) {
@@ -89,30 +109,82 @@ final class Moments implements Accumulator {
     }
   }
 
-  private void addAll(int sum, double[] values, int count) {
+  private int keepAll(int[] groups, LongColumn xs, LongColumn ys, int count) {
+    System.arraycopy(groups, 0, rowGroups, 0, count);
+    load(xs.values(), x, count);
+    load(ys.values(), y, count);
+    return count;
+  }
+
+  private static void load(long[] bits, double[] values, int count) {
     for (int i = 0; i < count; i++) {
-      sums.add(firstSums[i] + sum, values[i]);
+      values[i] = Reals.value(bits[i]);
+    }
+  }
+
+  private void addAll(int sum, double[] values, int count) {
+    if (!onGrid || !grid().add(sum, rowGroups, values, count)) {
+      for (int i = 0; i < count; i++) {
+        sums.add(sumsPerGroup * rowGroups[i] + sum, values[i]);
+      }
     }
   }
 
   private void addProducts(int sum, double[] left, double[] right, int count) {
-    for (int i = 0; i < count; i++) {
-      sums.addProduct(firstSums[i] + sum, left[i], right[i]);
+    if (!onGrid || !grid().addProducts(sum, rowGroups, left, right, count)) {
+      for (int i = 0; i < count; i++) {
+        sums.addProduct(sumsPerGroup * rowGroups[i] + sum, left[i], right[i]);
+      }
     }
+  }
+
+  private GridSums grid() {
+    grid = grid == null ? new GridSums(sums, sumsPerGroup) : grid;
+    return grid;
   }
 
   @Override
   public void addStates(int[] groups, Column states, int count) {
     StringColumn column = gatherer.flatten(states, count);
+    byte[] bytes = column.bytes();
+    makeRoom(count);
+    int kept = 0;
     for (int row = 0; row < count; row++) {
-      if (!column.isNull(row)) {
-        int at = column.starts()[row];
+      int at = column.starts()[row];
+      int length = column.isNull(row) ? 0 : column.lengths()[row];
+      if (length == rowBytes()) {
+        rowGroups[kept] = groups[row];
+        x[kept] = Reals.value(Bytes.getLong(bytes, at));
+        y[kept++] = Reals.value(Bytes.getLong(bytes, at + length - Long.BYTES));
+      } else if (length > 0) {
         for (int sum = 0; sum < sumsPerGroup; sum++) {
-          at = sums.addWritten(sumsPerGroup * groups[row] + sum, column.bytes(), at);
+          at = sums.addWritten(sumsPerGroup * groups[row] + sum, bytes, at);
         }
-        counts[groups[row]] += Bytes.getLong(column.bytes(), at);
+        counts[groups[row]] += Bytes.getLong(bytes, at);
       }
     }
+    addRows(kept);
+  }
+
+  /** One row's state is just its arguments. */
+  @Override
+  public Column statesOfRows(Column[] args, int count) {
+    LongColumn xs = (LongColumn) args[0];
+    LongColumn ys = (LongColumn) args[args.length - 1];
+    writer.begin(count);
+    for (int row = 0; row < count; row++) {
+      if (!xs.isNull(row) && !ys.isNull(row)) {
+        writer.put(xs.values()[row], Long.BYTES);
+        writer.put(ys.values()[row], rowBytes() - Long.BYTES);
+      }
+      writer.endRow();
+    }
+    return writer.column(null);
+  }
+
+  /** No other state has this length: {@link #states} pads one that would. */
+  private int rowBytes() {
+    return sumsPerGroup > Y ? 2 * Long.BYTES : Long.BYTES;
   }
 
   @Override
@@ -139,6 +211,7 @@ final class Moments implements Accumulator {
         sums.write(sumsPerGroup * group + sum, writer);
       }
       writer.put(counts[group], Long.BYTES);
+      writer.put(0, writer.rowBytes() == rowBytes() ? 1 : 0);
       writer.endRow();
     }
     return writer.column(null);
@@ -165,6 +238,38 @@ final class Moments implements Accumulator {
   }
 
   private double covariance(int group, int left, int right, int product) {
+    int first = sumsPerGroup * group;
+    double quick = inDoubles(counts[group], first + left, first + right, first + product);
+    return Double.isNaN(quick) ? inBigIntegers(group, left, right, product) : quick;
+  }
+
+  /** The same bits as {@link #inBigIntegers} gives, or NaN if doubles cannot be sure of them. */
+  private double inDoubles(long n, int left, int right, int product) {
+    if (n > MAX_QUICK_ROWS
+        || !sums.isModerate(left)
+        || !sums.isModerate(right)
+        || !sums.isModerate(product)) {
+      return Double.NaN;
+    }
+    numerator.clear(0, 1);
+    for (int i = 0; i < TERMS; i++) {
+      subtractProduct((double) -n, sums.term(product, i));
+      for (int j = 0; j < TERMS; j++) {
+        subtractProduct(sums.term(left, i), sums.term(right, j));
+      }
+    }
+    return numerator.isModerate(0)
+        ? numerator.quotient(0, (double) (n * (sample ? n - 1 : n)))
+        : Double.NaN;
+  }
+
+  private void subtractProduct(double a, double b) {
+    if (a != 0 && b != 0) {
+      numerator.addProduct(0, -a, b);
+    }
+  }
+
+  private double inBigIntegers(int group, int left, int right, int product) {
     BigInteger productOfSums = BigInteger.ONE;
     int productExponent = 0;
     for (int sum : new int[] {left, right}) {
@@ -183,15 +288,14 @@ final class Moments implements Accumulator {
     }
     BigInteger n = BigInteger.valueOf(counts[group]);
     int exponent = Math.min(productExponent, products.exponent());
-    BigInteger numerator =
+    BigInteger scaled =
         products
             .unscaled()
             .multiply(n)
             .shiftLeft(products.exponent() - exponent)
             .subtract(productOfSums.shiftLeft(productExponent - exponent));
     double covariance =
-        ExactValue.quotient(
-            numerator, n.multiply(sample ? n.subtract(BigInteger.ONE) : n), exponent);
+        ExactValue.quotient(scaled, n.multiply(sample ? n.subtract(BigInteger.ONE) : n), exponent);
     // Products that underflow are rounded, and must not make a variance negative.
     return Math.abs(covariance) <= 2 * Double.MIN_VALUE ? 0 : covariance;
   }

@@ -40,8 +40,13 @@ final class StateWriter {
     used += length;
   }
 
+  /** What has been written of the current row. */
+  int rowBytes() {
+    return used - starts[rows];
+  }
+
   void endRow() {
-    lengths[rows] = used - starts[rows];
+    lengths[rows] = rowBytes();
     starts[++rows] = used;
   }
 
