@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /** SUM of floating-point values: exact, and rounded once. */
 final class DoubleSum implements Accumulator {
-  private final ExactSums sums = new ExactSums(false);
+  private final ExactSums sums = new ExactSums();
   private final Scratch scratch = new Scratch();
   private final StateWriter writer = new StateWriter();
   private final Gatherer gatherer = new Gatherer();

@@ -10,7 +10,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.math.BigInteger;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Variance, covariance and correlation. Each comes from {@code n * sum(xy) - sum(x) * sum(y)},
@@ -18,50 +17,47 @@ import org.jspecify.annotations.Nullable;
  * NaN.
  */
 final class Moments implements Accumulator {
-  // A group's sums, in order. A variance needs the first two, a covariance the first three.
+  // A group's sums, in order. A variance needs those before Y, and a covariance those before XX.
+  // Products take two: one of their rounded values, and one of what rounding took off.
   private static final int X = 0;
   private static final int XY = 1;
-  private static final int Y = 2;
-  private static final int XX = 3;
-  private static final int YY = 4;
-
-  private static final int TERMS = ExactSums.TERMS_OF_PRODUCTS;
+  private static final int Y = 3;
+  private static final int XX = 4;
+  private static final int YY = 6;
+  private static final int ALL = 8;
 
   /** The square of a count up to this is exactly a double. */
   private static final long MAX_QUICK_ROWS = 1 << 26;
 
   private final int sumsPerGroup;
   private final boolean sample;
-  private final ExactSums sums = new ExactSums(true);
+  private final ExactSums sums = new ExactSums();
   private final Scratch scratch = new Scratch();
   private final StateWriter writer = new StateWriter();
   private final Gatherer gatherer = new Gatherer();
-  private final ExactSums numerator = new ExactSums(true);
-  private @Nullable GridSums grid;
+  private final NearSum numerator = new NearSum();
   private long[] counts = {};
 
   // The rows of a batch that have both arguments.
   private int[] rowGroups = {};
   private double[] x = {};
   private double[] y = {};
-  private boolean onGrid;
 
-  private Moments(int lastSum, boolean sample) {
-    this.sumsPerGroup = lastSum + 1;
+  private Moments(int sumsPerGroup, boolean sample) {
+    this.sumsPerGroup = sumsPerGroup;
     this.sample = sample;
-    numerator.ensureCapacity(1);
   }
 
   static Moments variance(boolean sample) {
-    return new Moments(XY, sample);
-  }
-
-  static Moments covariance(boolean sample) {
     return new Moments(Y, sample);
   }
 
+  static Moments covariance(boolean sample) {
+    return new Moments(XX, sample);
+  }
+
   static Moments correlation() {
-    return new Moments(YY, false);
+    return new Moments(ALL, false);
   }
 
   @Override
@@ -75,12 +71,13 @@ final class Moments implements Accumulator {
     LongColumn xs = (LongColumn) args[0];
     LongColumn ys = (LongColumn) args[args.length - 1];
     makeRoom(count);
-    int kept = xs.nulls() == null && ys.nulls() == null ? keepAll(groups, xs, ys, count) : 0;
-    for (int row = kept; row < count; row++) {
-      rowGroups[kept] = groups[row];
-      x[kept] = Reals.value(xs.values()[row]);
-      y[kept] = Reals.value(ys.values()[row]);
-      kept += xs.isNull(row) || ys.isNull(row) ? 0 : 1;
+    int kept = 0;
+    for (int row = 0; row < count; row++) {
+      if (!xs.isNull(row) && !ys.isNull(row)) {
+        rowGroups[kept] = groups[row];
+        x[kept] = Reals.value(xs.values()[row]);
+        y[kept++] = Reals.value(ys.values()[row]);
+      }
     }
     addRows(kept);
   }
@@ -97,7 +94,6 @@ final class Moments implements Accumulator {
     for (int i = 0; i < kept; i++) {
       counts[rowGroups[i]]++;
     }
-    onGrid = GridSums.suits(rowGroups, kept);
     addAll(X, x, kept);
     addProducts(XY, x, y, kept);
     if (sumsPerGroup > Y) {
@@ -109,38 +105,23 @@ final class Moments implements Accumulator {
     }
   }
 
-  private int keepAll(int[] groups, LongColumn xs, LongColumn ys, int count) {
-    System.arraycopy(groups, 0, rowGroups, 0, count);
-    load(xs.values(), x, count);
-    load(ys.values(), y, count);
-    return count;
-  }
-
-  private static void load(long[] bits, double[] values, int count) {
-    for (int i = 0; i < count; i++) {
-      values[i] = Reals.value(bits[i]);
-    }
-  }
-
   private void addAll(int sum, double[] values, int count) {
-    if (!onGrid || !grid().add(sum, rowGroups, values, count)) {
-      for (int i = 0; i < count; i++) {
-        sums.add(sumsPerGroup * rowGroups[i] + sum, values[i]);
-      }
+    for (int i = 0; i < count; i++) {
+      sums.add(sumsPerGroup * rowGroups[i] + sum, values[i]);
     }
   }
 
+  /** Exact unless a product is so small that its rounding error is not a double. */
   private void addProducts(int sum, double[] left, double[] right, int count) {
-    if (!onGrid || !grid().addProducts(sum, rowGroups, left, right, count)) {
-      for (int i = 0; i < count; i++) {
-        sums.addProduct(sumsPerGroup * rowGroups[i] + sum, left[i], right[i]);
+    for (int i = 0; i < count; i++) {
+      int at = sumsPerGroup * rowGroups[i] + sum;
+      double product = left[i] * right[i];
+      double error = Math.fma(left[i], right[i], -product);
+      sums.add(at, product);
+      if (error != 0) {
+        sums.add(at + 1, error);
       }
     }
-  }
-
-  private GridSums grid() {
-    grid = grid == null ? new GridSums(sums, sumsPerGroup) : grid;
-    return grid;
   }
 
   @Override
@@ -248,39 +229,33 @@ final class Moments implements Accumulator {
     if (n > MAX_QUICK_ROWS
         || !sums.isModerate(left)
         || !sums.isModerate(right)
-        || !sums.isModerate(product)) {
+        || !sums.isModerate(product)
+        || !sums.isModerate(product + 1)) {
       return Double.NaN;
     }
-    numerator.clear(0, 1);
-    for (int i = 0; i < TERMS; i++) {
-      subtractProduct((double) -n, sums.term(product, i));
-      for (int j = 0; j < TERMS; j++) {
-        subtractProduct(sums.term(left, i), sums.term(right, j));
+    numerator.clear();
+    for (int i = 0; i < ExactSums.TERMS; i++) {
+      numerator.addProduct((double) n, sums.term(product, i));
+      numerator.addProduct((double) n, sums.term(product + 1, i));
+      for (int j = 0; j < ExactSums.TERMS; j++) {
+        numerator.addProduct(-sums.term(left, i), sums.term(right, j));
       }
     }
-    return numerator.isModerate(0)
-        ? numerator.quotient(0, (double) (n * (sample ? n - 1 : n)))
-        : Double.NaN;
-  }
-
-  private void subtractProduct(double a, double b) {
-    if (a != 0 && b != 0) {
-      numerator.addProduct(0, -a, b);
-    }
+    return numerator.quotient((double) (n * (sample ? n - 1 : n)));
   }
 
   private double inBigIntegers(int group, int left, int right, int product) {
     BigInteger productOfSums = BigInteger.ONE;
     int productExponent = 0;
     for (int sum : new int[] {left, right}) {
-      ExactValue value = get(group, sum);
+      ExactValue value = sums.get(sumsPerGroup * group + sum, 1);
       if (!value.finite()) {
         return Double.NaN;
       }
       productOfSums = productOfSums.multiply(value.unscaled());
       productExponent += value.exponent();
     }
-    ExactValue products = get(group, product);
+    ExactValue products = sums.get(sumsPerGroup * group + product, 2);
     if (!products.finite()) {
       throw new JobException(
           ErrorCode.OVERFLOW,
@@ -298,10 +273,6 @@ final class Moments implements Accumulator {
         ExactValue.quotient(scaled, n.multiply(sample ? n.subtract(BigInteger.ONE) : n), exponent);
     // Products that underflow are rounded, and must not make a variance negative.
     return Math.abs(covariance) <= 2 * Double.MIN_VALUE ? 0 : covariance;
-  }
-
-  private ExactValue get(int group, int sum) {
-    return sums.get(sumsPerGroup * group + sum);
   }
 
   @Override

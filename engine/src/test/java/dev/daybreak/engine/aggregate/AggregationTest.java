@@ -292,7 +292,7 @@ class AggregationTest {
 
   @Test
   void aSumOfVeryUnequalValuesIsExactAtEveryStep() {
-    ExactSums sums = new ExactSums(false);
+    ExactSums sums = new ExactSums();
     sums.ensureCapacity(2);
     BigDecimal expected = BigDecimal.ZERO;
     Random random = new Random(3);

@@ -16,9 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MomentsTest {
   private static final int ROWS = Batch.MAX_ROWS;
 
-  /** Few groups are added on grids, and small ones often fall between two doubles. */
+  /** Large groups outgrow their terms, and small ones often fall between two doubles. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 5, 64, 1000})
+  @ValueSource(ints = {1, 64, 1000})
   void aCovarianceIsTheNearestDoubleToTheTrueOne(int groupCount) {
     SplittableRandom random = new SplittableRandom(groupCount);
     for (int kind = 0; kind < 21; kind++) {

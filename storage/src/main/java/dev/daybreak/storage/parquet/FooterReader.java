@@ -53,7 +53,9 @@ final class FooterReader {
 
   static Footer read(ObjectStore store, PinnedFile file) {
     try {
-      require(file.size() >= MAGIC_BYTES + TRAILER_BYTES, "it is too short to be a Parquet file");
+      require(
+          file.size() >= MAGIC_BYTES + TRAILER_BYTES,
+          "it is too short to be a Parquet file. If it is none, declare the format");
       Bytes tail = tail(store, file, (int) Math.min(file.size(), TAIL_BYTES));
       int length = footerLength(tail, file.size());
       if (length + TRAILER_BYTES > tail.length()) {
@@ -84,7 +86,7 @@ final class FooterReader {
     }
     require(
         magic.equals("PAR1"),
-        "it does not end as a Parquet file does. It is cut short, or has another format");
+        "it does not end as a Parquet file does. If it is not cut short, declare the format");
     int length = LittleEndian.getInt(tail.array(), tail.end() - TRAILER_BYTES);
     require(length > 0 && length <= fileSize - MAGIC_BYTES - TRAILER_BYTES, DAMAGED);
     if (length > MAX_FOOTER_BYTES) {

@@ -15,11 +15,14 @@ public record FileKind(TableFormat format, boolean gzipped) {
     String name = url.substring(url.lastIndexOf('/') + 1).toLowerCase(Locale.ROOT);
     boolean gzipped = name.endsWith(GZIP);
     name = gzipped ? name.substring(0, name.length() - GZIP.length()) : name;
+    int dot = name.lastIndexOf('.');
+    // Hive and Trino give their Parquet files no extension.
+    String extension = dot < 0 && !gzipped ? "parquet" : name.substring(dot + 1);
     TableFormat format =
         declared != null
             ? declared
-            : switch (name.substring(name.lastIndexOf('.') + 1)) {
-              case "parquet" -> TableFormat.PARQUET;
+            : switch (extension) {
+              case "parquet", "parq" -> TableFormat.PARQUET;
               case "csv", "tsv" -> TableFormat.CSV;
               case "jsonl", "ndjson", "json" -> TableFormat.JSONL;
               default ->

@@ -35,7 +35,9 @@ public final class Partitions {
     for (String folder : folders.split("/", -1)) {
       int equals = folder.indexOf('=');
       if (equals > 0) {
-        values.put(decode(folder.substring(0, equals)), decode(folder.substring(equals + 1)));
+        String value = decode(folder.substring(equals + 1));
+        // DuckDB reads a folder NAME=NULL as null too.
+        values.put(decode(folder.substring(0, equals)), value.equals("NULL") ? NULL : value);
       }
     }
     return values;

@@ -11,6 +11,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -26,6 +27,8 @@ record Listing(String root, List<PinnedFile> files) {
   static final int MAX_FILES = 1_000_000;
 
   private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+  private static final Map<String, String> TABLE_LOGS =
+      Map.of("/_delta_log/", "Delta Lake", "/.hoodie/", "Hudi");
 
   static Listing of(ObjectStore store, String given, Predicate<String> allowed) {
     String url = ObjectStores.isLocal(given) ? absolute(given) : given;
@@ -38,6 +41,7 @@ record Listing(String root, List<PinnedFile> files) {
     String root = url.endsWith("/") ? url : url + "/";
     List<ObjectInfo> found =
         glob == null || ObjectStores.isLocal(url) ? list(store, root) : List.of();
+    found.forEach(file -> refuseTableLog(file.url(), url.length()));
     Optional<ObjectInfo> single = found.isEmpty() ? store.head(url) : Optional.empty();
     if (single.isPresent()) {
       return of(url, List.of(single.get()), allowed);
@@ -53,6 +57,23 @@ record Listing(String root, List<PinnedFile> files) {
     }
     int from = root.length();
     return of(root, found.stream().filter(file -> !isHidden(file.url(), from)).toList(), allowed);
+  }
+
+  /** Such a table keeps the files of its old versions, and only its log tells them apart. */
+  private static void refuseTableLog(String url, int from) {
+    TABLE_LOGS.forEach(
+        (folder, kind) -> {
+          int at = url.indexOf(folder, from - 1);
+          if (at >= 0) {
+            throw new JobException(
+                ErrorCode.NOT_SUPPORTED,
+                """
+                %s is a table of %s, whose files may hold deleted and replaced rows. Export it as \
+                plain Parquet. Or, if it was only ever appended to, name its files with a glob \
+                such as **/*.parquet."""
+                    .formatted(url.substring(0, at), kind));
+          }
+        });
   }
 
   private static Listing of(String root, List<ObjectInfo> found, Predicate<String> allowed) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The first record of a CSV file that is not blank.
@@ -24,6 +25,8 @@ record CsvHeader(char delimiter, boolean padded, List<String> names, long end) {
   private static final int RECORDS_COMPARED = 8;
   private static final String TITLE =
       "it looks like a title, and the header must come first. Remove the lines above the header";
+  private static final String NO_HEADER =
+      "it begins with a number or a date, so it looks like data. Put a header of names above it";
 
   /** Reads from a window that stands at the start of the file, and leaves it after the header. */
   static CsvHeader read(TextWindow text) {
@@ -138,6 +141,18 @@ record CsvHeader(char delimiter, boolean padded, List<String> names, long end) {
       }
     }
     MalformedException.require(unnamed * 2 < names.size(), TITLE);
+    MalformedException.require(!looksLikeData(names), NO_HEADER);
     return names;
+  }
+
+  /**
+   * Years and dates do name columns, but not the first, which says what each row is. A data frame
+   * without names is saved with 0, 1, 2 and so on.
+   */
+  private static boolean looksLikeData(List<String> names) {
+    boolean numbered =
+        IntStream.range(0, names.size()).allMatch(i -> names.get(i).equals(Integer.toString(i)));
+    String first = names.getFirst();
+    return !numbered && Character.isDigit(first.charAt(0)) && !TypeGuess.of(first).settled();
   }
 }

@@ -23,6 +23,8 @@ final class JsonRecords implements Records {
   private static final int MAX_RECORD_BYTES = 16 << 20;
   private static final int MAX_REMEMBERED_NAMES = 20_000;
   private static final String ONE_A_LINE = "each line must hold one whole JSON object";
+  private static final String AN_ARRAY =
+      "it begins an array, but " + ONE_A_LINE + ". Convert the file with: jq -c '.[]'";
   private static final JsonFactory JSON =
       JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
 
@@ -105,7 +107,9 @@ final class JsonRecords implements Records {
         if (!isBlank(text.position(), after)) {
           TextWindow.requireWithin(after - text.position(), MAX_RECORD_BYTES);
           utf8.require(bytes, text.position(), after - text.position());
-          require(parser.nextToken() == JsonToken.START_OBJECT, ONE_A_LINE);
+          JsonToken first = parser.nextToken();
+          require(first != JsonToken.START_ARRAY, AN_ARRAY);
+          require(first == JsonToken.START_OBJECT, ONE_A_LINE);
           cells.offsets[rows] = text.offset();
           readObject(parser, base, cells, rows++);
           long objectEnd = base + parser.currentLocation().getByteOffset();

@@ -112,6 +112,16 @@ class TablesTest {
   }
 
   @Test
+  void aDeltaTableIsRefusedUnlessAGlobNamesItsFiles() throws IOException {
+    write("t/d=NULL/a.csv", "n\n1\n");
+    write("t/d=5/a.csv", "n\n2\n");
+    write("t/_delta_log/00000000000000000000.json", "{}");
+    assertThatThrownBy(() -> Reading.of(folder.resolve("t")))
+        .hasMessageContaining(folder.resolve("t") + " is a table of Delta Lake");
+    assertThat(Reading.of(folder + "/t/**/*.csv").csv()).isEqualTo("n,d\n2,5\n1,\n");
+  }
+
+  @Test
   void declarationsOverrideExtensionsAndInference() throws IOException {
     write("t/p=01/000000_0", "n\n1\n");
     assertThatThrownBy(() -> Reading.of(folder.resolve("t")))

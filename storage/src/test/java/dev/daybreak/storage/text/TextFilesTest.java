@@ -133,6 +133,8 @@ class TextFilesTest {
         bad("t.csv", "id,name\n1,\"a\nb\"\n2,b,c\n", "line 4", "3 fields, but the header has 2"),
         bad("t.csv", "id,name\n1,\"a\n2,b\n", "line 2", "never closed"),
         bad("t.csv", "id,name\n1,\"a \\\"b\\\" c\"\n", "line 2", "must be doubled"),
+        bad("t.csv", "17,a\n18,b\n", "line 1", "Put a header"),
+        bad("t.csv", "2026-01-31,a\n", "line 1", "Put a header"),
         bad("t.csv", "id,ID\n1,2\n", "line 1", "twice"),
         bad("t.csv", "id,name\n1," + "x".repeat(3 << 20) + "\n", "line 2", "limit of 2 MiB"),
         bad("t.csv.gz", "id\n1\n", "line 1", "gzip"),
@@ -140,7 +142,11 @@ class TextFilesTest {
         Arguments.of(
             "t.csv", "id,name\n1,é\n".getBytes(ISO_8859_1), "line 2, column \"name\"", "UTF-8"),
         bad("t.jsonl", "{\"a\": 1}\n\n{\"a\": }\n", "line 3", "not valid JSON"),
-        bad("t.jsonl", "[{\"a\": 1}]\n", "line 1", "one whole JSON object"),
+        bad(
+            "t.jsonl",
+            "[{\"a\": 1}]\n",
+            "line 1",
+            "an array, but each line must hold one whole JSON object"),
         bad("t.jsonl", "{\"a\": 1}\n{\n\"a\": 1}\n", "line 2", "one whole JSON object"),
         bad("t.jsonl", "{\"a\": 1} {\"a\": 2}\n", "line 1", "one whole JSON object"),
         bad("t.jsonl", "{\"a\": 1, \"A\": 2}\n", "line 1", "twice"));
