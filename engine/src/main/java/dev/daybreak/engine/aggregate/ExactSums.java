@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Many sums of doubles, each held exactly.
  *
  * <p>A sum is two doubles, its terms. The rounding error of adding to the first term is itself a
- * double, which is added to the second. What that term cannot hold, and whatever overflows, goes
- * to an {@link ExactValue}, which few sums ever need. How a sum is spread over these depends on the
+ * double, which is added to the second. What that term cannot hold, and whatever overflows, goes to
+ * an {@link ExactValue}, which few sums ever need. How a sum is spread over these depends on the
  * order of its values, but what they add up to does not.
  */
 final class ExactSums {
@@ -97,9 +97,7 @@ final class ExactSums {
 
   /** The nearest double. */
   double round(int sum) {
-    return restIfAny(sum) == null
-        ? terms[2 * sum] + terms[2 * sum + 1]
-        : get(sum, 1).round();
+    return restIfAny(sum) == null ? terms[2 * sum] + terms[2 * sum + 1] : get(sum, 1).round();
   }
 
   /** Whether a sum is only its terms, and no product of two of them can overflow or underflow. */

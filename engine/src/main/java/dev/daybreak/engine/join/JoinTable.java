@@ -31,6 +31,8 @@ public final class JoinTable {
   final int[] firstOfKey;
   final int[] rowsByKey;
 
+  final @Nullable RangeIndex ranges;
+
   private final long retainedBytes;
 
   private JoinTable(Node.Join join, RowBuffer rows) {
@@ -44,8 +46,12 @@ public final class JoinTable {
     if (!unique()) {
       groupRows(keyOfRow);
     }
+    ranges = unique() ? null : RangeIndex.tryBuild(join, this, keyOfRow);
     retainedBytes =
-        rows.retainedBytes() + keys.retainedBytes() + 4L * (firstOfKey.length + rowsByKey.length);
+        rows.retainedBytes()
+            + (ranges == null ? 0 : ranges.retainedBytes())
+            + keys.retainedBytes()
+            + 4L * (firstOfKey.length + rowsByKey.length);
   }
 
   /**

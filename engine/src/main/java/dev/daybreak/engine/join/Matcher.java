@@ -8,6 +8,7 @@ import dev.daybreak.engine.hash.KeyTable;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,17 @@ final class Matcher {
   private final int[] keyPositions;
   private final KeyTable.Finder finder;
   private final @Nullable Residual residual;
+  private final RangeIndex.@Nullable Search search;
+
+  // For each left row, the places in the table's rows by key that it has yet to try.
+  private final int[] starts;
+  private final int[] ends;
+
   private int rows;
   private int nextRow;
-  private int doneOfRow;
+
+  /** While the whole batch meets one right row at a time, the next of those. Otherwise -1. */
+  private int nextRightRow;
 
   /** The condition beyond the keys, with just the columns that it reads. */
   private static final class Residual {
@@ -47,13 +56,15 @@ final class Matcher {
     this.keyPositions = Columns.positions(join.leftKeys(), join.left().outputs());
     this.finder = table.keys.newFinder();
     this.residual = join.residual().isEmpty() ? null : new Residual(join);
+    this.search = table.ranges == null ? null : table.ranges.new Search(join);
+    this.starts = new int[table.unique() ? 0 : Batch.MAX_ROWS];
+    this.ends = new int[starts.length];
   }
 
   /** Looks up a batch's keys. */
   void start(Batch left) {
     rows = left.rows();
     nextRow = 0;
-    doneOfRow = 0;
     Column[] keyColumns = Columns.pick(left.columns(), keyPositions);
     finder.find(keyColumns, rows, keyIds);
     for (int key = 0; key < keyColumns.length; key++) {
@@ -62,6 +73,21 @@ final class Matcher {
         keyIds[row] = nulls[row] ? -1 : keyIds[row];
       }
     }
+    boolean everyPair = keys.isEmpty() && search == null && !table.unique();
+    nextRightRow = everyPair && rows > table.rowCount ? 0 : -1;
+    for (int row = 0; !table.unique() && row < rows; row++) {
+      int key = keyIds[row];
+      starts[row] = table.firstOfKey[Math.max(key, 0)];
+      ends[row] = table.firstOfKey[key + 1];
+    }
+    if (search != null) {
+      search.narrow(left, starts, ends);
+    }
+  }
+
+  /** Whether any call's pairs have each left row at most once, and in order. */
+  boolean pairsAscend() {
+    return table.unique() || nextRightRow >= 0;
   }
 
   boolean hasMore() {
@@ -75,11 +101,14 @@ final class Matcher {
    * @param settled left rows whose further pairs nobody needs
    */
   int nextPairs(Batch left, boolean @Nullable [] settled) {
-    int count = table.unique() ? uniquePairs() : manyPairs(settled);
+    int count =
+        table.unique() ? uniquePairs() : nextRightRow >= 0 ? pairsOfRightRow() : manyPairs(settled);
     if (residual == null || count == 0) {
       return count;
     }
-    Batch candidates = residual.columns.pairs(left, leftRows, table, rightRows, count);
+    boolean eachLeftRowOnce = pairsAscend() && count == rows;
+    Batch candidates =
+        residual.columns.pairs(left, eachLeftRowOnce ? null : leftRows, table, rightRows, count);
     int[] passed = residual.passed;
     int kept = residual.predicate.select(candidates, passed);
     for (int i = 0; i < kept; i++) {
@@ -100,17 +129,22 @@ final class Matcher {
     return count;
   }
 
+  private int pairsOfRightRow() {
+    System.arraycopy(Batch.ALL_ROWS, 0, leftRows, 0, rows);
+    Arrays.fill(rightRows, 0, rows, nextRightRow++);
+    nextRow = nextRightRow < table.rowCount ? 0 : rows;
+    return rows;
+  }
+
   private int manyPairs(boolean @Nullable [] settled) {
-    int[] firstOfKey = table.firstOfKey;
     int[] rowsByKey = table.rowsByKey;
     int count = 0;
-    for (int row = nextRow; row < rows; row++, doneOfRow = 0) {
-      int key = keyIds[row];
-      if (key < 0 || (settled != null && settled[row])) {
+    for (int row = nextRow; row < rows; row++) {
+      if (settled != null && settled[row]) {
         continue;
       }
-      int from = firstOfKey[key] + doneOfRow;
-      int wanted = firstOfKey[key + 1] - from;
+      int from = starts[row];
+      int wanted = ends[row] - from;
       int taken = Math.min(wanted, Batch.MAX_ROWS - count);
       for (int i = 0; i < taken; i++) {
         leftRows[count + i] = row;
@@ -119,7 +153,7 @@ final class Matcher {
       count += taken;
       if (taken < wanted) {
         nextRow = row;
-        doneOfRow += taken;
+        starts[row] += taken;
         return count;
       }
     }

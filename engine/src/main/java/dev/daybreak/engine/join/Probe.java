@@ -117,7 +117,7 @@ final class Probe implements BatchStream {
     if (!givesPairs || count == 0) {
       return null;
     }
-    boolean eachLeftRowOnce = table.unique() && count == batch.rows();
+    boolean eachLeftRowOnce = matcher.pairsAscend() && count == batch.rows();
     return output.pairs(
         batch, eachLeftRowOnce ? null : matcher.leftRows, table, matcher.rightRows, count);
   }

@@ -13,17 +13,17 @@ import org.jspecify.annotations.Nullable;
  * Shortens an order's first key to one long. A smaller long means an earlier row; equal longs say
  * nothing.
  */
-final class Abbreviator {
+public final class Abbreviator {
   private final RowOrder.@Nullable Key key;
   private final Gatherer flattener = new Gatherer();
   private long[] words = {};
 
-  Abbreviator(RowOrder order) {
+  public Abbreviator(RowOrder order) {
     key = order.size() == 0 ? null : order.key(0);
   }
 
   /** A long for each row, in an array that the next call reuses. */
-  long[] abbreviate(Column[] columns, int rows) {
+  public long[] abbreviate(Column[] columns, int rows) {
     long[] out = words.length < rows ? new long[Math.max(rows, Batch.MAX_ROWS)] : words;
     words = out;
     if (key == null) {

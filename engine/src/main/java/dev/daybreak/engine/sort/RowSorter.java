@@ -10,7 +10,7 @@ import java.util.Arrays;
  * row, and sorts those by radix. Where the keys had more bits than fitted, each stretch of ties is
  * sorted in the same way by what is left. So later keys are read only for rows that need them.
  */
-final class RowSorter {
+public final class RowSorter {
   /** For the row numbers, the packed keys and the space that sorting them takes. */
   static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
 
@@ -29,7 +29,7 @@ final class RowSorter {
   private int nextKey;
   private int nextWord;
 
-  RowSorter(RowOrder order, Column[] columns, int count) {
+  public RowSorter(RowOrder order, Column[] columns, int count) {
     this(order, columns, count, new long[count], new long[count]);
   }
 
@@ -46,7 +46,7 @@ final class RowSorter {
   }
 
   /** The rows' numbers, in order. */
-  int[] sort() {
+  public int[] sort() {
     for (int row = 0; row < rows.length; row++) {
       rows[row] = row;
     }

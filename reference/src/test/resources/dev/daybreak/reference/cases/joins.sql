@@ -18,3 +18,11 @@ SELECT a.id, b.id FROM few a JOIN mid b ON a.k = b.k AND b.i > (SELECT avg(i) FR
 SELECT a.id, b.id FROM few a LEFT JOIN mid b ON a.k = b.k AND b.g IN (SELECT g FROM few WHERE b);
 SELECT a.id, top.i FROM few a, LATERAL (SELECT i FROM mid b WHERE b.g = a.g ORDER BY i DESC LIMIT 2) top;
 SELECT a.id, n FROM few a LEFT JOIN LATERAL (SELECT count(*) + a.id AS n FROM mid b WHERE b.i > a.i) c ON true;
+SELECT a.id, b.id FROM big a JOIN mid b ON a.i BETWEEN b.i AND b.i + 9;
+SELECT a.id, b.id FROM big a FULL JOIN mid b ON b.x > a.x - 0.25 AND b.x < a.x + 0.25;
+SELECT a.id, b.id FROM mid a LEFT JOIN big b ON a.k = b.k AND b.ts >= a.ts AND b.ts < a.ts + INTERVAL 2 DAY;
+SELECT a.id, count(*) FROM big a JOIN mid b ON a.code < b.code AND a.s >= b.s GROUP BY a.id;
+SELECT a.id, count(*) FROM big a JOIN mid b ON a.wide <= b.wide AND b.odd <= a.odd GROUP BY a.id;
+SELECT id FROM big a WHERE NOT EXISTS (SELECT 1 FROM mid b WHERE b.huge > a.huge AND b.g = a.g);
+-- same as SELECT a.id, count(b.id) FROM big a LEFT JOIN mid b ON a.g >= b.huge AND a.g < b.huge::HUGEINT + 2 GROUP BY a.id
+SELECT a.id, count(b.id) FROM big a LEFT JOIN mid b ON a.g >= b.huge AND a.g < b.huge + 2 GROUP BY a.id;
