@@ -1,6 +1,7 @@
 package dev.daybreak.storage.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
@@ -13,6 +14,7 @@ import dev.daybreak.plan.Type;
 import java.net.URLDecoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The values that {@code NAME=VALUE} folders give to the files below them. */
@@ -41,6 +43,11 @@ public final class Partitions {
       }
     }
     return values;
+  }
+
+  /** The {@linkplain ScanRequest#keyOf keys} of the columns that a path of folders gives. */
+  public static Set<String> keysIn(String folders) {
+    return in(folders).keySet().stream().map(ScanRequest::keyOf).collect(toSet());
   }
 
   /** A partition column's value for the files of a folder; null if no folder names it. */

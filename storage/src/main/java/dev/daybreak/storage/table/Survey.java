@@ -1,7 +1,5 @@
 package dev.daybreak.storage.table;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -93,9 +91,7 @@ final class Survey {
   }
 
   private Set<String> folderColumns(int file) {
-    return Partitions.in(Partitions.folderOf(files.get(file).url())).keySet().stream()
-        .map(ScanRequest::keyOf)
-        .collect(toSet());
+    return Partitions.keysIn(Partitions.folderOf(files.get(file).url()));
   }
 
   private Seen seen(String name, int file, Set<String> folderColumns) {

@@ -21,6 +21,7 @@ import dev.daybreak.storage.text.TextSample;
 import dev.daybreak.storage.text.TypeGuess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -85,8 +86,8 @@ public final class Tables {
           declare its columns."""
               .formatted(spec.url()));
     }
-    Survey survey = examine(listing.files(), spec);
     List<Field> partitions = partitionColumns(listing, spec);
+    Survey survey = examine(listing.files(), partitions, spec);
     partitions.forEach(survey::requireOnlyInFolders);
     List<Field> columns =
         new ArrayList<>(spec.columns().isEmpty() ? survey.columns() : spec.columns());
@@ -107,15 +108,18 @@ public final class Tables {
             List.copyOf(columns), partitions.size(), spec.url(), spec.format(), origin));
   }
 
-  private Survey examine(List<PinnedFile> files, TableSpec spec) {
+  private Survey examine(List<PinnedFile> files, List<Field> partitions, TableSpec spec) {
     List<FileKind> kinds =
         files.stream().map(file -> FileKind.of(file.url(), spec.format())).toList();
     Survey survey = new Survey(files);
     ArrayDeque<CompletableFuture<Consumer<Survey>>> reading = new ArrayDeque<>();
     int count = Math.min(files.size(), MAX_EXAMINED);
     int sampleBytes = Math.min(MAX_SAMPLE_BYTES, SAMPLED_TEXT_BYTES / Math.max(1, count));
+    BitSet chosen = lackingAFolder(files, partitions);
     for (int i = 0; i < count; i++) {
-      int position = (int) ((long) i * (files.size() - 1) / Math.max(1, count - 1));
+      chosen.set((int) ((long) i * (files.size() - 1) / Math.max(1, count - 1)));
+    }
+    for (int position : chosen.stream().toArray()) {
       if (reading.size() == READS_IN_FLIGHT) {
         BackgroundReads.await(reading.removeFirst(), null).accept(survey);
       }
@@ -123,6 +127,20 @@ public final class Tables {
     }
     reading.forEach(read -> BackgroundReads.await(read, null).accept(survey));
     return survey;
+  }
+
+  /** Such a file may hold the partition column itself, which no scan would notice. */
+  private static BitSet lackingAFolder(List<PinnedFile> files, List<Field> partitions) {
+    List<String> keys =
+        partitions.stream().map(column -> ScanRequest.keyOf(column.name())).toList();
+    Map<String, Boolean> complete = new HashMap<>();
+    BitSet lacking = new BitSet();
+    for (int i = 0; i < files.size(); i++) {
+      String folder = Partitions.folderOf(files.get(i).url());
+      lacking.set(
+          i, !complete.computeIfAbsent(folder, _ -> Partitions.keysIn(folder).containsAll(keys)));
+    }
+    return lacking;
   }
 
   private CompletableFuture<Consumer<Survey>> examine(

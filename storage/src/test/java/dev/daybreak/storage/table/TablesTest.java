@@ -76,6 +76,23 @@ class TablesTest {
   }
 
   @Test
+  void aFileOutsideThePartitionFoldersIsExaminedHoweverLargeTheTable() throws IOException {
+    for (int i = 0; i < 2_100; i++) {
+      write("t/day=1/" + i + ".csv", "n\n1\n");
+      write("t/z/day=2/" + i + ".csv", "n\n2\n");
+    }
+    // An even sample takes at most one of these neighbours.
+    write("t/m1.csv", "n\n3\n");
+    write("t/m2.csv", "n\n3\n");
+    for (String name : List.of("m1.csv", "m2.csv")) {
+      write("t/" + name, "n,day\n3,3\n");
+      assertThatThrownBy(() -> Reading.of(folder.resolve("t")).table())
+          .hasMessageContainingAll("partition column", name);
+      write("t/" + name, "n\n3\n");
+    }
+  }
+
+  @Test
   void aLinkThatLeadsNowhereIsAnErrorUnlessItIsHidden() throws IOException {
     write("t/a.csv", "n\n1\n");
     Files.createSymbolicLink(folder.resolve("t/.lock"), folder.resolve("gone"));
