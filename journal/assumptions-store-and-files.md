@@ -9,6 +9,7 @@ against AWS itself. Each fix has a test that failed before it.
 - **S3Proxy:** `S3ProxyHandler.java` at f8859ad6, the nearest source to 4.1.0 that was at hand.
 - **Parquet:** `parquet.thrift` and `Compression.md` of apache/parquet-format at 24102ed.
 - **The JDK:** `GZIPInputStream.java` of Temurin 25.
+- **The AWS SDK for Java:** its guide's page on the default credentials chain, and its own error messages.
 
 ## Mismatches
 
@@ -19,6 +20,9 @@ against AWS itself. Each fix has a test that failed before it.
 | Every 5xx passes | S3Proxy answers 501 if its backend has no conditional writes | The write counted as doubtful, so it was tried for ever | Refused, with the cause |
 | A page of a listing with no token is the last | `IsTruncated` says whether it is | A store that gave no token would have lost files in silence | Refused |
 | Bounds are right if the footer gives their order | Arrow before 4.0 compared a decimal's bytes as signed: [apache/arrow#42906](https://github.com/apache/arrow/issues/42906), [apache/parquet-java#1615](https://github.com/apache/parquet-java/issues/1615) | A filter could skip row groups that matched | Such bounds are ignored |
+| `GZIPInputStream` fails on a damaged file | `readTrailer` takes a later member whose header is bad or cut for the end of the file | Five of a file's ten rows were read, and the job succeeded | `WholeGzip` demands a member wherever bytes remain |
+| The SDK's default chain has every source of credentials | Web identity and assumed roles need its `sts` module, and single sign-on `sso` and `ssooidc` | A node with a role found no credentials | The modules are shipped. Web identity was tried against a loopback stand-in for STS; single sign-on was not tried |
+| A key can have any length | 1,024 bytes of UTF-8 at most | The store's own error reached the user | Refused, with the limit |
 
 ## What held
 
@@ -35,7 +39,7 @@ against AWS itself. Each fix has a test that failed before it.
 | A NaN bound is ignored, and NaN may be present whatever the bounds say | `ColumnOrder` |
 | INT96 and intervals have no usable bounds | `ColumnOrder` |
 | We write a zero minimum as −0.0, and write `column_orders` | `ColumnOrder` |
-| A gzip page or file may have several members | `Compression.md`. The JDK reads on whatever `available()` says |
+| A gzip page may have several members | `Compression.md`. The JDK reads on whatever `available()` says, and the page's length is checked |
 
 ## Departures that stay
 
@@ -47,6 +51,7 @@ against AWS itself. Each fix has a test that failed before it.
 - A completion of 16 parts or fewer keeps the 5 s limit, so that a lost reply costs little. Those
   parts are usually under 100 MiB each, but can be larger.
 - An output is limited by the store's largest object. Nothing checks that before the upload.
+- Nothing was tried on a bucket with Object Lock.
 
 ## S3Proxy's `If-Match`
 

@@ -66,6 +66,7 @@ tried by query only.
 | Only standard clauses parse | Babel takes `SELECT … BY k`, which `SqlByRewriter` turns into a grouping | `BY` is a keyword only after `GROUP`, `ORDER` and `PARTITION` |
 | `IS DISTINCT FROM` binds as in DuckDB | By query: it binds as tightly as `>` | Wrong for `a IS DISTINCT FROM b > c`, which is now refused |
 | Quotes are doubled, and a backslash is plain | So in `parseString` and `stripQuotes`; `E'…'` has escapes | Holds |
+| A literal is valid Unicode | By query: an escape gives one UTF-16 unit, paired or not | Wrong: half a pair could not be encoded for the log. It is now refused |
 | Numbers are exact | A `BigDecimal` of any length. `5.` has scale 0 | Values hold. `5.`, `.5` and `00.1` get other types than in DuckDB |
 | `WHERE` can stand alone | It is read only after `FROM` | `Shorthands` adds a `FROM` of one row |
 

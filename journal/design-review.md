@@ -1,0 +1,83 @@
+# A review of the design
+
+A model that had written none of the code read it against the style guide, and for bugs. It then
+followed the manual as a new user, with right and wrong input, on loopback with MinIO.
+
+## What was read
+
+The main code of every module, the web UI, the Python client, the scripts and the benchmark's harness,
+as they were up to commit `5dcbf21`. Tests were read only where a mend touched them.
+
+## Wrong answers, lost data and outages
+
+No test caught these. Most lie where a library or the file system passes over something in silence.
+
+| Found | Now | Commit |
+|---|---|---|
+| Half of a surrogate pair, in any field of a request or in a message cut short, could not be encoded for the log. The leader took that for a failed log and resigned, so one request could depose it | The API and SQL refuse such text, and the codec no longer fails on it | `0ab6b33` |
+| A gzip file whose second member was damaged or cut gave its first member's rows, and the job succeeded | An error | `06138df` |
+| A symbolic link that led nowhere was left out of its table | An error | `b06ef42` |
+| A file outside the `NAME=VALUE` folders that held the partition column itself was read with nulls there | Every such file is examined, and the table is refused | `b06ef42` |
+| Roles and web identity gave no credentials, since the SDK's modules for them were not shipped | They are shipped | `b06ef42` |
+| A starting worker deleted every file that it did not know in `runs` and `spill` below its `--dir` | It deletes only names of its own | `6faed38` |
+| A worker kept runs from a version that may encode or route rows differently | A run's label is bound to the protocol's version | `6faed38` |
+| A relative path under `denied` closed nothing | Refused | `18014b1` |
+| Of a key that came twice in a request, a pool's file or a night's, the last won | Refused | `0ab6b33`, `18014b1` |
+| The Python client sent a parameter of `None` as the text `None` | A `TypeError` | `18014b1` |
+| The benchmark's checker took `""` in a CSV output for null, so it could not tell them apart | It can | `18014b1` |
+
+Refusing bytes after a gzip file's last member also refuses files padded with zeros, which `gzip`
+accepts. We chose the error, since zeros are also what a crash leaves in place of a member.
+
+## What a new user met
+
+- `night --report` found that it could not write only after the whole night. It now looks first.
+- Nodes' names were not checked, and nothing was logged when two workers had one name.
+- `up` in a folder that could not be made, `demo --scale 0` and a key over 1,024 bytes gave unclear errors.
+- The message for an unreachable pool did not say that the request may have taken effect.
+- A line end in a value broke the command line's tables.
+
+Three things surprised, and stay:
+
+- A job whose output is in a missing bucket is acknowledged, and then fails with the cause.
+- A first `up` that fails keeps its `--state`. Another state needs another folder.
+- `submit --wait --json` prints the status at submission, as the manual says.
+
+## Design
+
+- `bench/coordinators.py` had its own HTTP client, and its own random faults. It now uses the Python
+  client, and the fault check does the rest.
+- Of the 60 largest repeats that a clone detector found, most share only a shape, such as a switch
+  over a sealed type. The three stand-in planners of the tests and simulators share an interface's
+  boilerplate. They stay, because a common base would need a cycle of modules, or test code in the product.
+- `-Ddaybreak.separateScans`, and the scheduler's `Policy`, select designs that lost. They serve the
+  comparisons in the benchmarks and the simulator.
+
+## Caveats that stand in for a fix
+
+The product and the manual were searched for warnings, limits and options.
+
+| Caveat | Judgement |
+|---|---|
+| Only 2,048 files of a larger table are examined | A column or a finer type in the others fails the query that would lose it. The first mend of the partition column above relied on that sample, and so missed files of large tables. A check in the scan would not have done either, since a filter skips those files unread |
+| Open uploads can be left in the store, in the cases that [the promises](../docs/promises.md#known-limits) list | A leak that no reader sees. S3 cannot say whose an upload is, so the bucket's own rule is the remedy |
+| `--overwrite` on S3Proxy can replace a racing outside writer's object | The store's fault, which no client can mend |
+| A link can be swapped between a path's check and its write | Needs a hostile writer in an allowed folder |
+| Runs on disk, and loopback traffic without a certificate, are not encrypted | Stated in [security](../docs/security.md#what-is-not-protected) |
+| Last digits and free choices differ from DuckDB's | Each is a right answer, and the same on every run |
+
+No option turns off a check on answers or data.
+
+## Stored formats
+
+The night's report had no version. It, a job's profile, a table's layout, a run's label, the bytes of a
+Parquet output and the tokens derived from a pool's secret had no saved sample. All now do, and
+[CONTRIBUTING.md](../CONTRIBUTING.md#change-a-stored-format) lists them. The credentials have no version
+of their own: `pool.json`'s covers them.
+
+## Suspicions that were wrong
+
+Twenty-eight queries aimed at code that looked fragile: quantiles and `mode` under `FILTER` and grouping
+sets, negated `ANY` and `ALL`, `IGNORE NULLS` in frames, and the edges of string and date functions.
+One answer differed from DuckDB's where it had no choice: `'1-1-1'` is a date there, and not here.
+The UI sets users' text only as text or as attributes.
