@@ -31,13 +31,14 @@ public final class KeyTable {
   private final KeyFields incoming;
   private final Unpacker[] unpackers;
   private final Gatherer[] gatherers;
-  private final int[] scratch = new int[Batch.MAX_ROWS];
+  private final PackedKeyIndex.Scratch scratch = new PackedKeyIndex.Scratch();
 
   // While the key is one string, and none has been null, its id in this table is the key's id.
   private @Nullable StringTable soleStrings;
   private Packing packing;
   private PackedKeyIndex index;
   private long[][] words = {};
+  private int[] stringIds = {};
 
   public KeyTable(List<Type> types) {
     strings = new StringTable[types.size()];
@@ -148,7 +149,7 @@ public final class KeyTable {
   public final class Finder {
     private final KeyFields probe = new KeyFields(strings, false);
     private final long[][] probeWords = new long[packing.words()][Batch.MAX_ROWS];
-    private final int[] probeScratch = new int[Batch.MAX_ROWS];
+    private final PackedKeyIndex.Scratch probeScratch = new PackedKeyIndex.Scratch();
 
     private Finder() {}
 
@@ -180,10 +181,11 @@ public final class KeyTable {
   }
 
   private int[] consecutive(int from, int count) {
+    stringIds = stringIds.length < count ? new int[Batch.MAX_ROWS] : stringIds;
     for (int row = 0; row < count; row++) {
-      scratch[row] = from + row;
+      stringIds[row] = from + row;
     }
-    return scratch;
+    return stringIds;
   }
 
   /** Gives the strings so far their places in the index, to which a null is about to be added. */

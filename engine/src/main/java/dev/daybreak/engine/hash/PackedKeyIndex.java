@@ -9,7 +9,8 @@ import java.util.Arrays;
  *
  * <p>Keys with few bits index an array directly. Others go in a linear-probing table that is probed
  * in passes: first without branches, which settles most rows and overlaps their cache misses, and
- * then one by one for the rows that are left.
+ * then one by one for the rows that are left. A slot's spare bits hold more of its key's hash, so a
+ * probe loads no key but the one that it will find.
  */
 final class PackedKeyIndex {
   private static final long ODD = 0x9E3779B97F4A7C15L;
@@ -25,16 +26,26 @@ final class PackedKeyIndex {
   /** A table that fits a core's cache can afford to be emptier. */
   private static final int MAX_SPARSE_SLOTS = 1 << 16;
 
+  private static final int MAX_CACHED_SLOTS = 1 << 18;
+
   private final int words;
   private final long possibleKeys;
 
   // A slot holds a place, which is id + 1, or else zero. Place zero of the keys is never used.
+  // Unless keys index the slots, a hash's top bits choose one, and the rest lie above the place.
   private int[] slots = {};
   private long[] keys = {};
   private int size;
   private int capacity;
-  private int shift;
+  private int placeBits;
   private boolean direct;
+  private boolean skipsFirstProbe;
+
+  /** One thread's arrays for a batch. */
+  static final class Scratch {
+    private final int[] hashes = new int[Batch.MAX_ROWS];
+    private final int[] rows = new int[Batch.MAX_ROWS];
+  }
 
   PackedKeyIndex(Packing packing, int expectedKeys) {
     words = packing.words();
@@ -75,46 +86,33 @@ final class PackedKeyIndex {
     }
   }
 
-  /** Gives each row's id, adding the keys that are new. {@code left} is scratch. */
-  void insert(long[][] packed, int count, int[] ids, int[] left) {
+  /** Gives each row's id, adding the keys that are new. */
+  void insert(long[][] packed, int count, int[] ids, Scratch scratch) {
     reserve(size + count);
     if (direct) {
       insertDirect(packed[0], count, ids);
       return;
     }
-    int unsettled = firstProbe(packed, count, ids, left, 1);
+    int before = size;
+    hashAll(packed, count, scratch.hashes);
+    int left = skipsFirstProbe ? count : firstProbe(packed, count, ids, scratch, 1);
+    int[] rows = skipsFirstProbe ? Batch.ALL_ROWS : scratch.rows;
     if (words == 1) {
-      insertWords(packed[0], left, unsettled, ids);
-      return;
+      insertWords(packed[0], rows, left, ids, scratch.hashes);
+    } else {
+      insertKeys(packed, rows, left, ids, scratch.hashes);
     }
-    for (int i = 0; i < unsettled; i++) {
-      int row = left[i];
-      int slot = slotOf(packed, row);
-      if (slots[slot] == 0) {
-        slots[slot] = ++size;
-        for (int word = 0; word < words; word++) {
-          keys[size * words + word] = packed[word][row];
-        }
-      }
-      ids[row] = slots[slot] - 1;
-    }
+    // For new keys the first probe only fetches their slots, which a small table does not need.
+    skipsFirstProbe = 4 * (size - before) > 3 * count && slots.length <= MAX_CACHED_SLOTS;
   }
 
   /** Gives each row's id, or -1. It changes nothing, so many threads may call it. */
-  void find(long[][] packed, int count, int[] ids, int[] left) {
-    int[] table = slots;
-    long[] first = packed[0];
+  void find(long[][] packed, int count, int[] ids, Scratch scratch) {
     if (direct) {
-      int mask = table.length - 1;
-      for (int row = 0; row < count; row++) {
-        ids[row] = table[(int) first[row] & mask] - 1;
-      }
-      return;
-    }
-    int unsettled = firstProbe(packed, count, ids, left, 0);
-    for (int i = 0; i < unsettled; i++) {
-      int row = left[i];
-      ids[row] = table[words == 1 ? slotOf(first[row]) : slotOf(packed, row)] - 1;
+      findDirect(packed[0], count, ids);
+    } else {
+      hashAll(packed, count, scratch.hashes);
+      findLeft(packed, firstProbe(packed, count, ids, scratch, 0), ids, scratch);
     }
   }
 
@@ -136,9 +134,20 @@ final class PackedKeyIndex {
     int halfFull = Math.max(MIN_SLOTS, Integer.highestOneBit(2 * capacity - 1) * 2);
     int sparse = Math.clamp(MAX_SPARSE_SLOTS, halfFull, (int) Math.min(1 << 30, 4L * halfFull));
     slots = new int[direct ? (int) possibleKeys : sparse];
-    shift = Long.numberOfLeadingZeros(slots.length - 1L);
-    for (int place = 1; place <= size; place++) {
-      slots[direct ? (int) keys[place] : emptySlotFor(place)] = place;
+    placeBits = Integer.numberOfTrailingZeros(slots.length);
+    for (int place = 1; direct && place <= size; place++) {
+      slots[(int) keys[place]] = place;
+    }
+    for (int from = 1; !direct && from <= size; from += Batch.MAX_ROWS) {
+      placeAgain(from, Math.min(Batch.MAX_ROWS, size + 1 - from));
+    }
+  }
+
+  private void findDirect(long[] packed, int count, int[] ids) {
+    int[] table = slots;
+    int mask = table.length - 1;
+    for (int row = 0; row < count; row++) {
+      ids[row] = table[(int) packed[row] & mask] - 1;
     }
   }
 
@@ -160,112 +169,159 @@ final class PackedKeyIndex {
    *
    * @param whenEmpty 1 if an empty slot leaves a row unsettled, or else 0
    */
-  private int firstProbe(long[][] packed, int count, int[] ids, int[] left, int whenEmpty) {
-    if (words == 1) {
-      homesOf(packed[0], count, shift, left);
-    } else {
-      for (int row = 0; row < count; row++) {
-        left[row] = homeOf(packed, row);
-      }
-    }
-    int[] table = slots;
-    for (int row = 0; row < count; row++) {
-      ids[row] = table[left[row]] - 1;
-    }
-    Arrays.fill(left, 0, count, 0);
+  private int firstProbe(long[][] packed, int count, int[] ids, Scratch scratch, int whenEmpty) {
+    loadSlots(scratch.hashes, count, scratch.rows);
+    idsOfSlots(scratch.rows, scratch.hashes, count, placeBits, ids);
     for (int word = 0; word < words; word++) {
-      markDifferent(packed[word], word, count, ids, left);
+      dropDifferent(packed[word], word, count, ids);
     }
-    int unsettled = 0;
-    for (int row = 0; row < count; row++) {
-      int empty = ids[row] >>> 31;
-      int differs = left[row];
-      left[unsettled] = row;
-      unsettled += (empty & whenEmpty) | (differs & ~empty);
-    }
-    return unsettled;
+    return listUnsettled(ids, count, whenEmpty, scratch.rows);
   }
 
-  private static void homesOf(long[] packed, int count, int shift, int[] homes) {
+  private void hashAll(long[][] packed, int count, int[] hashes) {
+    startHashes(packed[0], count, hashes);
+    for (int word = 1; word < words; word++) {
+      addToHashes(packed[word], count, hashes);
+    }
+  }
+
+  private static void startHashes(long[] packed, int count, int[] hashes) {
     for (int row = 0; row < count; row++) {
-      homes[row] = (int) (hash(packed[row]) >>> shift);
+      hashes[row] = hash(0, packed[row]);
+    }
+  }
+
+  private static void addToHashes(long[] packed, int count, int[] hashes) {
+    for (int row = 0; row < count; row++) {
+      hashes[row] = hash(hashes[row], packed[row]);
+    }
+  }
+
+  private void loadSlots(int[] hashes, int count, int[] loaded) {
+    int[] table = slots;
+    int shift = Integer.SIZE - placeBits;
+    for (int row = 0; row < count; row++) {
+      loaded[row] = table[hashes[row] >>> shift];
+    }
+  }
+
+  /** Gives -1 for a slot that is empty, or has another hash. */
+  private static void idsOfSlots(int[] loaded, int[] hashes, int count, int bits, int[] ids) {
+    for (int row = 0; row < count; row++) {
+      int place = loaded[row] ^ (hashes[row] << bits);
+      ids[row] = (place & (((place >>> bits) - 1) >> 31)) - 1;
     }
   }
 
   /** Kept apart from the listing of rows, whose stores would each wait for one of these loads. */
-  private void markDifferent(long[] packed, int word, int count, int[] ids, int[] marks) {
+  private void dropDifferent(long[] packed, int word, int count, int[] ids) {
     long[] stored = keys;
     int stride = words;
     for (int row = 0; row < count; row++) {
       long difference = stored[(ids[row] + 1) * stride + word] ^ packed[row];
-      marks[row] |= (int) ((difference | -difference) >>> 63);
+      ids[row] |= (int) ((difference | -difference) >> 63);
     }
   }
 
-  private void insertWords(long[] packed, int[] rows, int count, int[] ids) {
+  /** Replaces the loaded slots with the list. */
+  private static int listUnsettled(int[] ids, int count, int whenEmpty, int[] rows) {
+    int unsettled = 0;
+    for (int row = 0; row < count; row++) {
+      int held = rows[row] | whenEmpty;
+      rows[unsettled] = row;
+      unsettled += (ids[row] & (held | -held)) >>> 31;
+    }
+    return unsettled;
+  }
+
+  /** The usual case of {@link #insertKeys}, in a loop that calls nothing. */
+  private void insertWords(long[] packed, int[] rows, int count, int[] ids, int[] hashes) {
+    int[] table = slots;
+    long[] stored = keys;
+    int mask = table.length - 1;
+    int bits = placeBits;
+    int last = size;
     for (int i = 0; i < count; i++) {
-      long key = packed[rows[i]];
-      int slot = slotOf(key);
-      int place = slots[slot];
-      if (place == 0) {
-        place = ++size;
-        slots[slot] = place;
-        keys[place] = key;
+      int row = rows[i];
+      long key = packed[row];
+      int slot = hashes[row] >>> (Integer.SIZE - bits);
+      int tag = hashes[row] << bits;
+      int held = table[slot];
+      while (held != 0 && ((held & ~mask) != tag || stored[held & mask] != key)) {
+        slot = (slot + 1) & mask;
+        held = table[slot];
       }
-      ids[rows[i]] = place - 1;
+      if (held == 0) {
+        held = tag | ++last;
+        table[slot] = held;
+        stored[last] = key;
+      }
+      ids[row] = (held & mask) - 1;
+    }
+    size = last;
+  }
+
+  private void insertKeys(long[][] packed, int[] rows, int count, int[] ids, int[] hashes) {
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      int slot = slotOf(hashes[row], packed, row);
+      if (slots[slot] == 0) {
+        slots[slot] = hashes[row] << placeBits | ++size;
+        for (int word = 0; word < words; word++) {
+          keys[size * words + word] = packed[word][row];
+        }
+      }
+      ids[row] = (slots[slot] & (slots.length - 1)) - 1;
+    }
+  }
+
+  private void findLeft(long[][] packed, int count, int[] ids, Scratch scratch) {
+    for (int i = 0; i < count; i++) {
+      int row = scratch.rows[i];
+      ids[row] = (slots[slotOf(scratch.hashes[row], packed, row)] & (slots.length - 1)) - 1;
     }
   }
 
   /** The slot that holds the key, or else the empty one where it belongs. */
-  private int slotOf(long key) {
-    int[] table = slots;
-    int slot = (int) (hash(key) >>> shift);
-    while (table[slot] != 0 && keys[table[slot]] != key) {
-      slot = (slot + 1) & (table.length - 1);
+  private int slotOf(int hash, long[][] packed, int row) {
+    int mask = slots.length - 1;
+    int tag = hash << placeBits;
+    for (int slot = hash >>> (Integer.SIZE - placeBits); ; slot = (slot + 1) & mask) {
+      int held = slots[slot];
+      if (held == 0 || ((held & ~mask) == tag && holds(held & mask, packed, row))) {
+        return slot;
+      }
     }
-    return slot;
-  }
-
-  private int slotOf(long[][] packed, int row) {
-    int slot = homeOf(packed, row);
-    while (slots[slot] != 0 && !holds(slots[slot], packed, row)) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    return slot;
   }
 
   private boolean holds(int place, long[][] packed, int row) {
     long difference = keys[place * words] ^ packed[0][row];
-    difference |= keys[place * words + 1] ^ packed[1][row];
-    for (int word = 2; word < words; word++) {
+    for (int word = 1; word < words; word++) {
       difference |= keys[place * words + word] ^ packed[word][row];
     }
     return difference == 0;
   }
 
-  private int homeOf(long[][] packed, int row) {
-    long hash = hash(hash(packed[0][row]) ^ packed[1][row]);
-    for (int word = 2; word < words; word++) {
-      hash = hash(hash ^ packed[word][row]);
+  private void placeAgain(int from, int count) {
+    int[] hashes = new int[count];
+    for (int word = 0; word < words; word++) {
+      for (int i = 0; i < count; i++) {
+        hashes[i] = hash(hashes[i], keys[(from + i) * words + word]);
+      }
     }
-    return (int) (hash >>> shift);
-  }
-
-  private int emptySlotFor(int place) {
-    long hash = hash(keys[place * words]);
-    for (int word = 1; word < words; word++) {
-      hash = hash(hash ^ keys[place * words + word]);
+    int[] table = slots;
+    for (int i = 0; i < count; i++) {
+      int slot = hashes[i] >>> (Integer.SIZE - placeBits);
+      while (table[slot] != 0) {
+        slot = (slot + 1) & (table.length - 1);
+      }
+      table[slot] = hashes[i] << placeBits | (from + i);
     }
-    int slot = (int) (hash >>> shift);
-    while (slots[slot] != 0) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    return slot;
   }
 
   /** Unrelated to {@link KeyHash}, whose top bits are the same for all keys of a bucket. */
-  private static long hash(long key) {
-    long product = key * ODD;
-    return (product ^ (product >>> 32)) * ODD;
+  private static int hash(int earlierWords, long word) {
+    long product = (word + ((long) earlierWords << 20)) * ODD;
+    return (int) (((product ^ (product >>> 32)) * ODD) >>> 32);
   }
 }

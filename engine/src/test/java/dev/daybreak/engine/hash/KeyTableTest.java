@@ -1,19 +1,24 @@
 package dev.daybreak.engine.hash;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.RandomRows;
 import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.plan.Type;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KeyTableTest {
@@ -42,6 +47,24 @@ class KeyTableTest {
         keys.append(new Batch(count, table.keys(from, count)));
       }
       assertEquals(List.copyOf(expected.keySet()), RandomRows.collect(types, keys.stream()));
+    }
+  }
+
+  /** Among a million keys, about a hundred pairs have the same 32-bit hash. */
+  @Test
+  void tellsApartKeysWhoseHashesAreEqual() {
+    for (int columns = 1; columns <= 2; columns++) {
+      KeyTable table = new KeyTable(Collections.nCopies(columns, Type.BIGINT));
+      int[] ids = new int[Batch.MAX_ROWS];
+      Random random = new Random(columns);
+      for (int before = 0; before < 1 << 20; before += Batch.MAX_ROWS) {
+        Column[] keys = new Column[columns];
+        Arrays.setAll(keys, _ -> new LongColumn(random.longs(Batch.MAX_ROWS).toArray(), null));
+        table.newFinder().find(keys, Batch.MAX_ROWS, ids);
+        assertEquals(-1, Arrays.stream(ids).max().orElseThrow());
+        table.insert(keys, Batch.MAX_ROWS, ids);
+        assertArrayEquals(IntStream.range(before, before + Batch.MAX_ROWS).toArray(), ids);
+      }
     }
   }
 
