@@ -175,12 +175,15 @@ public sealed interface Node {
   record Use(int id, List<Symbol> outputs) implements Node {}
 
   /**
-   * A Bloom filter of the input's keys, as rows of one BINARY column. Those of several parts of an
-   * input together make the filter of the whole.
+   * A filter of the input's keys, as rows of one BINARY column. Those of several parts of an input
+   * together make the filter of the whole.
    *
    * @param bits the filter's size, a power of two
+   * @param least null for a Bloom filter; else there is one key, and a bit for each value from this
    */
-  record BuildKeyFilter(Node input, List<Symbol> keys, int bits, Symbol output) implements Unary {
+  record BuildKeyFilter(
+      Node input, List<Symbol> keys, int bits, @Nullable Long least, Symbol output)
+      implements Unary {
     @Override
     public List<Symbol> outputs() {
       return List.of(output);

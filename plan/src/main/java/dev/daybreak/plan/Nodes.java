@@ -37,7 +37,7 @@ public final class Nodes {
       case Node.Sort n -> new Node.Sort(in.getFirst(), n.order(), n.offset(), n.limit());
       case Node.Shared n -> new Node.Shared(n.id(), in.getFirst(), n.outputs());
       case Node.BuildKeyFilter n ->
-          new Node.BuildKeyFilter(in.getFirst(), n.keys(), n.bits(), n.output());
+          new Node.BuildKeyFilter(in.getFirst(), n.keys(), n.bits(), n.least(), n.output());
       case Node.Join n ->
           new Node.Join(n.kind(), in.getFirst(), in.getLast(), n.keys(), n.residual(), n.outputs());
       case Node.KeyFilter n -> new Node.KeyFilter(in.getFirst(), n.keys(), in.getLast());

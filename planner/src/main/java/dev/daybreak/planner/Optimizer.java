@@ -10,9 +10,11 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.planner.cost.Estimator;
 import dev.daybreak.planner.rewrite.ColumnPruning;
 import dev.daybreak.planner.rewrite.DistinctAggregates;
+import dev.daybreak.planner.rewrite.EarlyAggregates;
 import dev.daybreak.planner.rewrite.JoinOrder;
 import dev.daybreak.planner.rewrite.Pushdown;
 import dev.daybreak.planner.rewrite.RankFilters;
+import dev.daybreak.planner.rewrite.RollUps;
 import dev.daybreak.planner.rewrite.SharedQueries;
 import dev.daybreak.planner.rewrite.WindowMerging;
 import java.util.List;
@@ -35,12 +37,16 @@ public final class Optimizer {
             .distinct()
             .toList();
     Node node = SharedQueries.hoist(select.root());
+    node = Nodes.rewrite(node, each -> RollUps.rewrite(each, ids));
     node = Pushdown.apply(node);
     node = Nodes.rewrite(node, RankFilters::rewrite);
     node = Nodes.rewrite(node, WindowMerging::rewrite);
     node = ColumnPruning.apply(node, needed);
     node = Nodes.rewrite(node, each -> DistinctAggregates.rewrite(each, ids));
     node = new JoinOrder(new Estimator(tables, node), ids).apply(node);
+    node = ColumnPruning.apply(node, needed);
+    Estimator estimator = new Estimator(tables, node);
+    node = Nodes.rewrite(node, each -> EarlyAggregates.rewrite(each, estimator, ids));
     node = ColumnPruning.apply(node, needed);
     return new Select(node, select.columns(), select.names(), select.order(), ids.next());
   }

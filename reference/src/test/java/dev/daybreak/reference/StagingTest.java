@@ -83,7 +83,8 @@ class StagingTest {
   @Test
   void aSmallSideIsCopiedAndTheLargeOneStaysWhereItIs() {
     List<Stage> stages =
-        run("SELECT label, max(v) AS v FROM tags JOIN facts USING (tag) GROUP BY label");
+        run(
+            "SELECT label, max(v + length(label)) AS v FROM tags JOIN facts USING (tag) GROUP BY label");
     Node root = scanning(stages, "facts").program().root();
     assertThat(Nodes.find(root, Node.Join.class)).hasSize(1);
     assertThat(Nodes.find(root, Node.Read.class)).singleElement().matches(Node.Read::whole);
@@ -104,6 +105,50 @@ class StagingTest {
             "SELECT name, n FROM (SELECT k, count(*) AS n FROM facts GROUP BY k) JOIN owners USING (k) WHERE region = 7");
     assertThat(Nodes.find(scanning(stages, "facts").program().root(), Node.KeyFilter.class))
         .hasSize(1);
+  }
+
+  @Test
+  void aLargerSideFiltersTheScanUnderASmallerOne() {
+    List<Stage> stages =
+        run(
+            "SELECT name, n FROM owners JOIN (SELECT k, count(*) AS n FROM facts GROUP BY k HAVING min(v) = 5) USING (k) WHERE region < 30");
+    assertThat(Nodes.find(scanning(stages, "facts").program().root(), Node.KeyFilter.class))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+  void rowsAreAggregatedBeforeAJoinThatOnlyDescribesThem(String join) {
+    List<Stage> stages =
+        run(
+            "SELECT name, count(*) AS n, sum(v * 2 + 1) AS v, avg(id) AS id FROM facts %s owners ON tag = region AND owners.k < 300 GROUP BY name"
+                .formatted(join));
+    assertThat(Nodes.find(scanning(stages, "facts").program().root(), Node.Join.class)).isEmpty();
+  }
+
+  @Test
+  void anArgumentThatCouldFailSeesOnlyTheRowsThatJoin() {
+    run(
+        "SELECT name, max((tag * 200)::TINYINT) AS a FROM facts JOIN owners ON tag = region WHERE name LIKE '%00' GROUP BY name");
+    run(
+        "SELECT name, max(tag * 2000000000) AS a FROM facts JOIN owners ON tag = region WHERE name LIKE '%01' GROUP BY name");
+  }
+
+  @Test
+  void groupingSetsRepeatGroupsAndNotRows() {
+    List<Stage> stages =
+        run("SELECT tag, k, count(*) AS n, sum(v + 1) AS v FROM facts GROUP BY CUBE (tag, k)");
+    assertThat(Nodes.find(scanning(stages, "facts").program().root(), Node.Expand.class)).isEmpty();
+  }
+
+  @Test
+  void aSharedSubqueryReadsOnlyWhatSomeUseKeeps() {
+    List<Stage> stages =
+        run(
+            "WITH t AS (SELECT tag, k, count(*) AS n FROM facts GROUP BY ALL) SELECT k, a.n - b.n AS n FROM t a JOIN t b USING (k) WHERE a.tag = 1 AND b.tag = 2");
+    assertThat(Nodes.find(scanning(stages, "facts").program().root(), Node.Scan.class))
+        .singleElement()
+        .matches(scan -> !scan.filters().isEmpty());
   }
 
   @Test

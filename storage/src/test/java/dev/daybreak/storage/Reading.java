@@ -104,7 +104,8 @@ public final class Reading {
     MemoryPool pool = new MemoryPool(memoryBytes, 1);
     try (TaskContext task = pool.openTask(Path.of("unused"));
         BatchStream rows =
-            new Scanner(store, pool, true).open("job", scan(), table.schema(), pieces, task)) {
+            new Scanner(store, pool, true)
+                .open("job", scan(), List.of(), table.schema(), pieces, task)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         action.accept(batch);
       }

@@ -5,6 +5,7 @@ import dev.daybreak.engine.block.BlockReader;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.LongTextSplitter;
+import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.engine.column.StreamSequence;
 import dev.daybreak.engine.expr.ExpandOperator;
 import dev.daybreak.engine.expr.FilterOperator;
@@ -23,6 +24,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.scan.Scanner;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,8 +83,7 @@ final class Pipelines {
 
   private BatchStream operator(Node node, Lane lane) {
     return switch (node) {
-      case Node.Scan scan ->
-          scanner.open(task.job(), scan, schema(task, scan), lane.pieces(scan), context);
+      case Node.Scan scan -> scan(scan, List.of(), lane);
       case Node.Read read ->
           new BlockReader(
               Columns.types(read.outputs()),
@@ -139,19 +140,42 @@ final class Pipelines {
     return Joins.open(join, open(join.left(), lane), open(join.right(), lane), context);
   }
 
-  private BatchStream keyFilter(Node.KeyFilter node, Lane lane) {
-    KeyFilter filter =
-        borrow(
-            Nodes.find(node.filter(), Node.Read.class).getFirst(),
-            KeyFilter.class,
-            memory -> {
-              try (BatchStream rows = open(node.filter(), lane)) {
-                KeyFilter built = KeyFilter.read(rows);
-                return memory.tryResize(built.retainedBytes()) ? built : null;
-              }
-            });
-    BatchStream input = open(node.input(), lane);
-    return filter == null ? input : filter.apply(node, input);
+  private BatchStream scan(Node.Scan scan, List<Sieve> keyFilters, Lane lane) {
+    return scanner.open(
+        task.job(), scan, keyFilters, schema(task, scan), lane.pieces(scan), context);
+  }
+
+  /** Filters that stand right above a scan run inside it, before it decodes the other columns. */
+  private BatchStream keyFilter(Node.KeyFilter top, Lane lane) {
+    List<Sieve> sieves = new ArrayList<>();
+    Node input = top;
+    while (input instanceof Node.KeyFilter node) {
+      KeyFilter filter = filterOf(node, lane);
+      if (filter != null) {
+        sieves.addFirst(filter.sieve(node.keys()));
+      }
+      input = node.input();
+    }
+    if (input instanceof Node.Scan scan) {
+      return scan(scan, sieves, lane);
+    }
+    BatchStream rows = open(input, lane);
+    for (Sieve sieve : sieves) {
+      rows = new FilterOperator(sieve, top.outputs(), top.outputs(), rows);
+    }
+    return rows;
+  }
+
+  private @Nullable KeyFilter filterOf(Node.KeyFilter node, Lane lane) {
+    return borrow(
+        Nodes.find(node.filter(), Node.Read.class).getFirst(),
+        KeyFilter.class,
+        memory -> {
+          try (BatchStream rows = open(node.filter(), lane)) {
+            KeyFilter built = KeyFilter.read(rows);
+            return memory.tryResize(built.retainedBytes()) ? built : null;
+          }
+        });
   }
 
   /**

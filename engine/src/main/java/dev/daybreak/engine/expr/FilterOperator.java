@@ -3,23 +3,37 @@ package dev.daybreak.engine.expr;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Symbol;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows that pass, and copies only the columns that are wanted after it. */
 public final class FilterOperator implements BatchStream {
   private final BatchStream input;
-  private final Predicate predicate;
+  private final Sieve sieve;
+  private final int[] tested;
   private final int[] positions;
   private final Gatherer[] gatherers;
   private final int[] rows = new int[Batch.MAX_ROWS];
 
   public FilterOperator(Node.Filter node, BatchStream input) {
+    this(
+        Predicate.of(node.conjuncts(), node.input().outputs()),
+        node.input().outputs(),
+        node.outputs(),
+        input);
+  }
+
+  public FilterOperator(Sieve sieve, List<Symbol> layout, List<Symbol> outputs, BatchStream input) {
     this.input = input;
-    predicate = Predicate.of(node.conjuncts(), node.input().outputs());
-    positions = node.outputs().stream().mapToInt(node.input().outputs()::indexOf).toArray();
+    this.sieve = sieve;
+    tested = Columns.positions(sieve.columns(), layout);
+    positions = Columns.positions(outputs, layout);
     gatherers = new Gatherer[positions.length];
     Arrays.setAll(gatherers, _ -> new Gatherer());
   }
@@ -27,7 +41,8 @@ public final class FilterOperator implements BatchStream {
   @Override
   public @Nullable Batch next() {
     for (Batch batch; (batch = input.next()) != null; ) {
-      int count = predicate.select(batch, rows);
+      int count =
+          sieve.select(new Batch(batch.rows(), Columns.pick(batch.columns(), tested)), rows);
       if (count > 0) {
         Column[] columns = new Column[positions.length];
         for (int i = 0; i < columns.length; i++) {

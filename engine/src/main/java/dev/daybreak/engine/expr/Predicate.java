@@ -1,6 +1,7 @@
 package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -15,7 +16,7 @@ import java.util.List;
  * Finds the rows for which all conjuncts are true, on one thread. Each conjunct sees only the rows
  * that passed those before it.
  */
-public final class Predicate {
+public final class Predicate implements Sieve {
   /** Narrows a list of ascending rows in place, and returns its new length. */
   @FunctionalInterface
   interface Test {
@@ -24,13 +25,22 @@ public final class Predicate {
 
   private final List<Test> tests = new ArrayList<>();
 
-  private Predicate() {}
+  private final List<Symbol> layout;
+
+  private Predicate(List<Symbol> layout) {
+    this.layout = layout;
+  }
 
   public static Predicate of(List<? extends Expr> conjuncts, List<Symbol> layout) {
-    Predicate predicate = new Predicate();
+    Predicate predicate = new Predicate(layout);
     Compiler compiler = new Compiler(layout, true);
     conjuncts.forEach(conjunct -> predicate.add(Constants.fold(conjunct), compiler));
     return predicate;
+  }
+
+  @Override
+  public List<Symbol> columns() {
+    return layout;
   }
 
   /**
@@ -39,6 +49,7 @@ public final class Predicate {
    * @param rows at least as long as the batch
    * @return how many rows pass
    */
+  @Override
   public int select(Batch batch, int[] rows) {
     int count = batch.rows();
     Branch.selectAll(rows, count);

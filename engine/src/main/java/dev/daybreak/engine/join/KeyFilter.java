@@ -1,26 +1,33 @@
 package dev.daybreak.engine.join;
 
 import dev.daybreak.engine.column.Batch;
-import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.hash.KeyHash;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Symbol;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Bloom filter of join keys, which drops rows before they are sent anywhere. Immutable.
+ * A filter of join keys, which drops rows before the rest of them is decoded or sent. Immutable.
  *
- * <p>A key sets four bits of one word, so a test costs one load. The word is chosen by the top bits
- * of the routing hash, so the keys of one bucket lie together. A filter travels as pages, each a
- * BINARY value of {@code pageIndex:i32 totalWords:i32 word*}; pages that are all zeros are left
- * out.
+ * <p>Numbers in a narrow range have a bit each. Other keys are in a Bloom filter: a key sets four
+ * bits of one word, so a test costs one load. The word is chosen by the top bits of the routing
+ * hash, so the keys of one bucket lie together.
+ *
+ * <p>A filter travels as pages, each a BINARY value of {@code pageIndex:i32 totalWords:i32 word*}.
+ * If it has a bit for each number, {@code totalWords} is negated, and the least number follows the
+ * words. Pages that are all zeros are left out.
  */
 public final class KeyFilter {
   private static final int PAGE_WORDS = 1 << 11;
@@ -33,8 +40,11 @@ public final class KeyFilter {
 
   private final long[] words;
 
-  private KeyFilter(long[] words) {
+  private final @Nullable Long least;
+
+  private KeyFilter(long[] words, @Nullable Long least) {
     this.words = words;
+    this.least = least;
   }
 
   /** The pages of the filter of an input's keys. */
@@ -45,6 +55,7 @@ public final class KeyFilter {
   /** The union of the filters whose pages a stream has. The caller closes it. */
   public static KeyFilter read(BatchStream pages) {
     long[] words = {0};
+    Long least = null;
     Gatherer gatherer = new Gatherer();
     for (Batch batch = pages.next(); batch != null; batch = pages.next()) {
       StringColumn column = gatherer.flatten(batch.column(0), batch.rows());
@@ -52,64 +63,82 @@ public final class KeyFilter {
         int start = column.starts()[row];
         long header = Bytes.getLong(column.bytes(), start);
         int totalWords = (int) (header >>> 32);
+        int length = column.lengths()[row];
+        if (totalWords < 0) {
+          totalWords = -totalWords;
+          length -= Long.BYTES;
+          least = Bytes.getLong(column.bytes(), start + length);
+        }
         words = words.length == totalWords ? words : new long[totalWords];
-        for (int i = 1; i < column.lengths()[row] / Long.BYTES; i++) {
+        for (int i = 1; i < length / Long.BYTES; i++) {
           words[(int) header * PAGE_WORDS + i - 1] |=
               Bytes.getLong(column.bytes(), start + i * Long.BYTES);
         }
       }
     }
-    return new KeyFilter(words);
+    return new KeyFilter(words, least);
   }
 
   public long retainedBytes() {
     return 8L * words.length;
   }
 
-  /**
-   * The input without most rows whose keys are not in the filter. It rests while few are dropped.
-   */
-  public BatchStream apply(Node.KeyFilter node, BatchStream input) {
-    return new Filtered(node, input);
+  /** A test, for one thread, that fails most rows with other keys. It rests while few fail. */
+  public Sieve sieve(List<Symbol> keys) {
+    return new Test(keys);
   }
 
   private static long bitsOf(long hash) {
     return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
   }
 
-  private final class Filtered implements BatchStream {
-    private final BatchStream input;
+  private final class Test implements Sieve {
+    private final List<Symbol> keys;
     private final KeyHash hash;
-    private final BatchGatherer gatherer;
     private final int[] wordOfRow = new int[Batch.MAX_ROWS];
-    private final int[] passed = new int[Batch.MAX_ROWS];
     private int rowsToRest;
     private int trialRows;
     private int trialPassed;
 
-    Filtered(Node.KeyFilter node, BatchStream input) {
-      this.input = input;
-      this.hash = KeyHash.routing(Columns.positions(node.keys(), node.outputs()));
-      this.gatherer = new BatchGatherer(node.outputs().size());
+    Test(List<Symbol> keys) {
+      this.keys = keys;
+      this.hash = KeyHash.routing(IntStream.range(0, keys.size()).toArray());
     }
 
     @Override
-    public @Nullable Batch next() {
-      for (Batch batch = input.next(); batch != null; batch = input.next()) {
-        if (rowsToRest > 0) {
-          rowsToRest -= batch.rows();
-          return batch;
-        }
-        int count = test(batch);
-        judge(batch.rows(), count);
-        if (count > 0) {
-          return count == batch.rows() ? batch : gatherer.gather(batch.columns(), passed, count);
-        }
-      }
-      return null;
+    public List<Symbol> columns() {
+      return keys;
     }
 
-    private int test(Batch batch) {
+    @Override
+    public int select(Batch batch, int[] passed) {
+      if (rowsToRest > 0) {
+        rowsToRest -= batch.rows();
+        return batch.rows();
+      }
+      int count =
+          least == null
+              ? testHashes(batch, passed)
+              : testNumbers(((LongColumn) batch.column(0)).values(), batch.rows(), least, passed);
+      judge(batch.rows(), count);
+      return count;
+    }
+
+    /** The last bit is never set, and stands for all numbers outside the range. */
+    private int testNumbers(long[] values, int rows, long first, int[] passed) {
+      long[] bitmap = words;
+      long last = (long) bitmap.length * Long.SIZE - 1;
+      int count = 0;
+      for (int row = 0; row < rows; row++) {
+        long offset = values[row] - first;
+        long bit = (offset | ((offset | (last - offset)) >> 63)) & last;
+        passed[count] = row;
+        count += (int) (bitmap[(int) (bit >>> 6)] >>> bit) & 1;
+      }
+      return count;
+    }
+
+    private int testHashes(Batch batch, int[] passed) {
       int rows = batch.rows();
       long[] hashes = hash.hash(batch);
       KeyHash.toBuckets(hashes, rows, words.length, wordOfRow);
@@ -133,16 +162,12 @@ public final class KeyFilter {
         trialPassed = 0;
       }
     }
-
-    @Override
-    public void close() {
-      input.close();
-    }
   }
 
   private static final class Pages implements BatchStream {
     private final BatchStream input;
-    private final KeyHash hash;
+    private final int[] keyPositions;
+    private final @Nullable Long least;
     private final Reservation memory;
     private final int totalWords;
     private final int pageBytes;
@@ -152,17 +177,22 @@ public final class KeyFilter {
 
     Pages(Node.BuildKeyFilter node, BatchStream input, TaskContext task) {
       this.input = input;
-      this.hash = KeyHash.routing(Columns.positions(node.keys(), node.input().outputs()));
+      this.keyPositions = Columns.positions(node.keys(), node.input().outputs());
+      this.least = node.least();
       this.memory = task.newReservation();
       this.totalWords = Math.max(1, node.bits() / Long.SIZE);
-      this.pageBytes = (1 + Math.min(totalWords, PAGE_WORDS)) * Long.BYTES;
+      this.pageBytes = ((least == null ? 1 : 2) + Math.min(totalWords, PAGE_WORDS)) * Long.BYTES;
       this.pages = new byte[Math.ceilDiv(totalWords, PAGE_WORDS)][];
     }
 
     @Override
     public @Nullable Batch next() {
       if (!filled) {
-        fill();
+        if (least == null) {
+          addHashes();
+        } else {
+          addNumbers(least);
+        }
         filled = true;
       }
       while (nextPage < pages.length) {
@@ -175,17 +205,36 @@ public final class KeyFilter {
       return null;
     }
 
-    private void fill() {
+    /** A row outside the range has a null key, and matches nothing. */
+    private void addNumbers(long first) {
+      long last = (long) totalWords * Long.SIZE - 1;
+      for (Batch batch = input.next(); batch != null; batch = input.next()) {
+        long[] values = ((LongColumn) batch.column(keyPositions[0])).values();
+        for (int row = 0; row < batch.rows(); row++) {
+          long offset = values[row] - first;
+          if (offset >= 0 && offset < last) {
+            set((int) (offset >>> 6), 1L << offset);
+          }
+        }
+      }
+    }
+
+    private void addHashes() {
+      KeyHash hash = KeyHash.routing(keyPositions);
       int[] wordOfRow = new int[Batch.MAX_ROWS];
       for (Batch batch = input.next(); batch != null; batch = input.next()) {
         long[] hashes = hash.hash(batch);
         KeyHash.toBuckets(hashes, batch.rows(), totalWords, wordOfRow);
         for (int row = 0; row < batch.rows(); row++) {
-          byte[] page = page(wordOfRow[row] / PAGE_WORDS);
-          int at = (1 + (wordOfRow[row] & (PAGE_WORDS - 1))) * Long.BYTES;
-          Bytes.putLong(page, at, Bytes.getLong(page, at) | bitsOf(hashes[row]));
+          set(wordOfRow[row], bitsOf(hashes[row]));
         }
       }
+    }
+
+    private void set(int word, long bits) {
+      byte[] page = page(word / PAGE_WORDS);
+      int at = (1 + (word & (PAGE_WORDS - 1))) * Long.BYTES;
+      Bytes.putLong(page, at, Bytes.getLong(page, at) | bits);
     }
 
     private byte[] page(int index) {
@@ -193,7 +242,10 @@ public final class KeyFilter {
       if (page == null) {
         memory.resize(memory.bytes() + pageBytes);
         page = new byte[pageBytes];
-        Bytes.putLong(page, 0, (long) totalWords << 32 | index);
+        Bytes.putLong(page, 0, (long) (least == null ? totalWords : -totalWords) << 32 | index);
+        if (least != null) {
+          Bytes.putLong(page, pageBytes - Long.BYTES, least);
+        }
         pages[index] = page;
       }
       return page;

@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.RandomRows;
+import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.engine.column.StreamSequence;
+import dev.daybreak.engine.expr.FilterOperator;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Call;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -210,7 +213,7 @@ class JoinTest {
         IntStream.range(0, 50_000).mapToObj(i -> List.<Object>of("k" + i)).toList();
     List<List<Object>> wanted = IntStream.range(0, 5000).mapToObj(i -> all.get(10 * i)).toList();
     var build =
-        new Node.BuildKeyFilter(RandomRows.leaf(keys), keys, bits, data.symbol(Type.BINARY));
+        new Node.BuildKeyFilter(RandomRows.leaf(keys), keys, bits, null, data.symbol(Type.BINARY));
     TaskContext task = new MemoryPool(1 << 26, 1).openTask(folder);
     KeyFilter filter =
         KeyFilter.read(
@@ -222,13 +225,42 @@ class JoinTest {
                         data.stream(types, wanted.subList(1000 * part, 1000 * part + 1000)),
                         task),
                 () -> {}));
-    var apply = new Node.KeyFilter(RandomRows.leaf(keys), keys, build);
 
-    List<List<Object>> passed =
-        RandomRows.collect(types, filter.apply(apply, data.stream(types, all)));
+    List<List<Object>> passed = sifted(filter.sieve(keys), data.stream(types, all));
     assertTrue(new HashSet<>(passed).containsAll(wanted));
     assertTrue(passed.size() < 5000 + 45_000 / 50);
     KeyFilter empty = KeyFilter.read(KeyFilter.build(build, data.stream(types, List.of()), task));
-    assertEquals(List.of(), RandomRows.collect(types, empty.apply(apply, data.stream(types, all))));
+    assertEquals(List.of(), sifted(empty.sieve(keys), data.stream(types, all)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-70_000, 0, 1L << 40})
+  void aFilterOfNumbersKeepsExactlyItsKeys(long least) {
+    RandomRows data = new RandomRows(least);
+    List<Symbol> keys = data.symbols(List.of(Type.BIGINT));
+    List<Type> types = Columns.types(keys);
+    int bits = 1 << 18;
+    List<List<Object>> wanted =
+        numbers(LongStream.of(0, 63, 64, 200_000, bits - 2).map(i -> least + i));
+    var build =
+        new Node.BuildKeyFilter(RandomRows.leaf(keys), keys, bits, least, data.symbol(Type.BINARY));
+    TaskContext task = new MemoryPool(1 << 26, 1).openTask(folder);
+    KeyFilter filter = KeyFilter.read(KeyFilter.build(build, data.stream(types, wanted), task));
+    List<List<Object>> all =
+        numbers(
+            LongStream.concat(
+                LongStream.range(least - 100, least + bits + 100),
+                LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE, least - bits)));
+    assertEquals(wanted, sifted(filter.sieve(keys), data.stream(types, all)));
+  }
+
+  private static List<List<Object>> numbers(LongStream values) {
+    return values.mapToObj(value -> List.<Object>of(BigInteger.valueOf(value))).toList();
+  }
+
+  private static List<List<Object>> sifted(Sieve sieve, BatchStream input) {
+    return RandomRows.collect(
+        Columns.types(sieve.columns()),
+        new FilterOperator(sieve, sieve.columns(), sieve.columns(), input));
   }
 }

@@ -3,6 +3,7 @@ package dev.daybreak.plan.stage;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a query that is not yet in stages.
@@ -33,6 +34,15 @@ public record Remainder(Node node, List<Input> inputs, long costMicros, int next
     }
   }
 
-  /** What the stager believed of one of a stage's columns when it cut it. */
-  public record Belief(double domain, boolean counted, double tableRows, double bytes) {}
+  /**
+   * What the stager believed of one of a stage's columns when it cut it.
+   *
+   * @param sourceRows null in steps that an earlier version logged
+   */
+  public record Belief(
+      double domain,
+      boolean counted,
+      double tableRows,
+      @Nullable Double sourceRows,
+      double bytes) {}
 }

@@ -4,6 +4,8 @@ import dev.daybreak.plan.Symbol;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** What is believed of an operator's output. */
 public record Estimate(double rows, Map<Symbol, Spread> columns) {
@@ -12,13 +14,23 @@ public record Estimate(double rows, Map<Symbol, Spread> columns) {
     return known == null ? Spread.unknown(symbol.type(), rows) : known;
   }
 
-  /** The number of distinct combinations of these columns. */
+  /**
+   * The number of distinct combinations of these columns. Those of one table, which are known by
+   * its size, have no more than it has rows.
+   */
   public double groups(List<Symbol> keys) {
+    Map<Double, List<Spread>> byTable =
+        keys.stream()
+            .map(this::column)
+            .collect(Collectors.groupingBy(Spread::tableRows, TreeMap::new, Collectors.toList()));
     double product = 1;
-    for (Symbol key : keys) {
-      product *= column(key).domain();
+    for (List<Spread> table : byTable.values()) {
+      product *=
+          Math.min(
+              table.stream().mapToDouble(Spread::values).reduce(1, (a, b) -> a * b),
+              table.stream().mapToDouble(Spread::sourceRows).max().orElseThrow());
     }
-    return Math.min(rows, product);
+    return Math.clamp(product, 1, rows);
   }
 
   /** As {@link #groups}, in the tables that the columns came from. */
@@ -37,6 +49,13 @@ public record Estimate(double rows, Map<Symbol, Spread> columns) {
 
   Estimate withRows(double count) {
     return new Estimate(Math.max(1, count), columns);
+  }
+
+  /** With no column drawn from more rows than there are. */
+  Estimate settled() {
+    Map<Symbol, Spread> all = new HashMap<>(columns);
+    all.replaceAll((_, spread) -> spread.within(rows));
+    return new Estimate(rows, all);
   }
 
   Estimate with(Map<Symbol, Spread> more) {

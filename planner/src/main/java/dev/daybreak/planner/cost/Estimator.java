@@ -54,6 +54,7 @@ public final class Estimator {
               belief.domain(),
               belief.counted(),
               belief.tableRows(),
+              Objects.requireNonNullElse(belief.sourceRows(), belief.tableRows()),
               Double.NaN,
               Double.NaN,
               belief.bytes()));
@@ -73,7 +74,11 @@ public final class Estimator {
         .map(
             spread ->
                 new Remainder.Belief(
-                    spread.domain(), spread.counted(), spread.tableRows(), spread.bytes()))
+                    spread.domain(),
+                    spread.counted(),
+                    spread.tableRows(),
+                    spread.sourceRows(),
+                    spread.bytes()))
         .toList();
   }
 
@@ -106,7 +111,7 @@ public final class Estimator {
   public Estimate of(Node node) {
     Estimate estimate = known.get(node);
     if (estimate == null) {
-      estimate = compute(node);
+      estimate = compute(node).settled();
       known.put(node, estimate);
     }
     return estimate;
@@ -196,6 +201,7 @@ public final class Estimator {
                 || call.function() == Function.DATE_TRUNC
                 || call.function() == Function.CASE;
         yield Spread.unknown(expr.type(), tableRows)
+            .within(args.stream().mapToDouble(Spread::sourceRows).max().orElse(1))
             .withDomain(
                 expr.type().equals(Type.BOOLEAN) ? 2 : domain * (coarser ? CALL_DOMAIN_SHARE : 1));
       }
@@ -224,18 +230,42 @@ public final class Estimator {
         : left.rows() * Math.max(1, right.rows() / right.domain(join.rightKeys()));
   }
 
-  /** Takes the side with the smaller domain to hold the key that the other side refers to. */
+  /**
+   * How many keys a join's rows are drawn from. The smaller table is taken to hold the key that the
+   * other refers to, unless the other's values are fewer and lie in a narrower range.
+   */
+  public double keyDomain(Node.Join join) {
+    Estimate left = of(join.left());
+    Estimate right = of(join.right());
+    if (left.tableRows(join.leftKeys()) < right.tableRows(join.rightKeys())) {
+      return keyDomain(right, join.rightKeys(), left.domain(join.leftKeys()));
+    }
+    return keyDomain(left, join.leftKeys(), right.domain(join.rightKeys()));
+  }
+
+  private static double keyDomain(Estimate referring, List<Symbol> keys, double referred) {
+    double domain = referring.domain(keys);
+    if (keys.size() == 1 && keys.getFirst().type().integral()) {
+      Spread key = referring.column(keys.getFirst());
+      double range = key.max() - key.min() + 1;
+      domain = range > domain ? range : domain;
+    }
+    return Math.min(domain, referred);
+  }
+
   private Estimate join(Node.Join join) {
     Estimate left = of(join.left());
     Estimate right = of(join.right());
-    double domain = Math.min(left.domain(join.leftKeys()), right.domain(join.rightKeys()));
+    double domain = keyDomain(join);
     Estimate both = left.with(right.columns());
     Map<Symbol, Spread> keys = new HashMap<>();
     for (Node.Join.Key key : join.keys()) {
-      double shared =
-          Math.min(left.column(key.left()).domain(), right.column(key.right()).domain());
-      keys.put(key.left(), left.column(key.left()).withDomain(shared));
-      keys.put(key.right(), right.column(key.right()).withDomain(shared));
+      Spread one = left.column(key.left());
+      Spread other = right.column(key.right());
+      double shared = Math.min(one.domain(), other.domain());
+      double sources = Math.min(one.sourceRows(), other.sourceRows());
+      keys.put(key.left(), one.withDomain(shared).within(sources));
+      keys.put(key.right(), other.withDomain(shared).within(sources));
     }
     Estimate inner =
         Selectivity.filter(
@@ -248,8 +278,8 @@ public final class Estimator {
       case LEFT -> both.withRows(Math.max(matches, left.rows()));
       case RIGHT -> both.withRows(Math.max(matches, right.rows()));
       case FULL -> both.withRows(Math.max(matches, left.rows() + right.rows()));
-      case SEMI -> left.withRows(Math.min(left.rows(), matches));
-      case RIGHT_SEMI -> right.withRows(Math.min(right.rows(), matches));
+      case SEMI -> left.with(keys).withRows(Math.min(left.rows(), matches));
+      case RIGHT_SEMI -> right.with(keys).withRows(Math.min(right.rows(), matches));
       case ANTI -> left.withRows(Math.max(left.rows() * MIN_ANTI_SHARE, left.rows() - matches));
       case RIGHT_ANTI ->
           right.withRows(Math.max(right.rows() * MIN_ANTI_SHARE, right.rows() - matches));

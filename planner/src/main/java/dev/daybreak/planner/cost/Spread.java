@@ -13,17 +13,25 @@ import org.jspecify.annotations.Nullable;
  *     have removed; a filter on other columns leaves this, so that a join sees its effect
  * @param counted whether the domain is known, or is only an upper bound
  * @param tableRows the rows of the table that it came from
+ * @param sourceRows how many rows of that table may still be the source of its values
  * @param min NaN if unknown, and likewise the maximum
  * @param bytes a value's size in memory
  */
 public record Spread(
-    double domain, boolean counted, double tableRows, double min, double max, double bytes) {
+    double domain,
+    boolean counted,
+    double tableRows,
+    double sourceRows,
+    double min,
+    double max,
+    double bytes) {
   private static final double STRING_BYTES = 24;
 
   static Spread unknown(Type type, double rows) {
     return new Spread(
         Math.max(1, rows),
         false,
+        rows,
         rows,
         Double.NaN,
         Double.NaN,
@@ -40,6 +48,7 @@ public record Spread(
         Math.max(1, dense ? max - min + 1 : domain),
         dense || stats.distinct() > 0,
         rows,
+        rows,
         min,
         max,
         bytes);
@@ -55,10 +64,21 @@ public record Spread(
   }
 
   Spread withDomain(double values) {
-    return new Spread(Math.max(1, values), counted, tableRows, min, max, bytes);
+    return new Spread(Math.max(1, values), counted, tableRows, sourceRows, min, max, bytes);
+  }
+
+  /** After it has passed through an operator that gives only so many rows. */
+  Spread within(double rows) {
+    return rows < sourceRows ? new Spread(domain, counted, tableRows, rows, min, max, bytes) : this;
+  }
+
+  /** How many values it may still have. */
+  double values() {
+    return Math.min(domain, sourceRows);
   }
 
   Spread withRange(double low, double high, double share) {
-    return new Spread(Math.max(1, domain * share), counted, tableRows, low, high, bytes);
+    return new Spread(
+        Math.max(1, domain * share), counted, tableRows, sourceRows, low, high, bytes);
   }
 }

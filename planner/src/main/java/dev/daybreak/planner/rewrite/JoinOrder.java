@@ -101,7 +101,7 @@ public final class JoinOrder {
             Collections.min(
                 moves(equalities),
                 Comparator.comparing(Move::cross)
-                    .thenComparingDouble(move -> estimator.rows(move.join())));
+                    .thenComparingDouble(move -> estimator.bytes(move.join())));
         trees.removeIf(tree -> best.trees().stream().anyMatch(used -> isSame(used, tree)));
         attachments.removeIf(attachment -> isSame(attachment, best.attachment()));
         conditions.removeAll(best.conditions());

@@ -88,7 +88,8 @@ public final class Joins {
     return List.of();
   }
 
-  private static Symbol column(Expr expr, Map<Symbol, Expr> added, Ids ids) {
+  /** The expression if it is a column, or else a new one, which is added to those to compute. */
+  static Symbol column(Expr expr, Map<Symbol, Expr> added, Ids ids) {
     if (expr instanceof Symbol symbol) {
       return symbol;
     }

@@ -46,6 +46,11 @@ public final class Pushdown {
       case Node.Sort n when n.offset() == 0 && n.limit() == Node.Sort.NO_LIMIT ->
           push(n.input(), above);
       case Node.Join n -> join(n, above);
+      case Node.Let n -> {
+        Node body = push(n.body(), above);
+        yield new Node.Let(
+            n.id(), push(n.definition(), SharedQueries.wantedByAnyUse(n, body)), body);
+      }
       default -> Nodes.filter(Nodes.mapInputs(node, Pushdown::apply), above);
     };
   }

@@ -1,8 +1,12 @@
 package dev.daybreak.planner.rewrite;
 
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,34 @@ public final class SharedQueries {
       node = new Node.Let(definition.getKey(), definition.getValue(), node);
     }
     return node;
+  }
+
+  /** Conditions that hold for each row of a definition that some use in the body keeps. */
+  static List<Expr> wantedByAnyUse(Node.Let let, Node body) {
+    List<List<Expr>> ofEachUse =
+        Nodes.find(body, Node.Filter.class).stream()
+            .filter(filter -> filter.input() instanceof Node.Use use && use.id() == let.id())
+            .map(Node.Filter::conjuncts)
+            .toList();
+    long uses =
+        Nodes.find(body, Node.Use.class).stream().filter(use -> use.id() == let.id()).count();
+    if (uses == 0 || ofEachUse.size() < uses) {
+      return List.of();
+    }
+    List<Expr> found = new ArrayList<>();
+    for (Symbol column : let.definition().outputs()) {
+      List<Expr> branches =
+          ofEachUse.stream()
+              .map(
+                  conjuncts ->
+                      conjuncts.stream()
+                          .filter(each -> column.equals(Implications.testedColumn(each)))
+                          .toList())
+              .map(tests -> Exprs.connect(Function.AND, tests))
+              .toList();
+      found.add(Exprs.connect(Function.OR, branches));
+    }
+    return found;
   }
 
   private Node replace(Node node) {

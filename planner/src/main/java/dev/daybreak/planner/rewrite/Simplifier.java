@@ -40,6 +40,7 @@ final class Simplifier {
     return switch (call.function()) {
       case AND -> connective(call, Exprs.FALSE);
       case OR -> factor(connective(call, Exprs.TRUE));
+      case CASE -> call.args().getFirst().equals(Exprs.TRUE) ? call.args().get(1) : call;
       case CAST ->
           call.args().getFirst().type().equals(call.type()) ? call.args().getFirst() : call;
       default -> comparison(call);

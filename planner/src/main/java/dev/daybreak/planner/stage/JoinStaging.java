@@ -11,6 +11,7 @@ import dev.daybreak.planner.rewrite.Joins;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how a join's sides meet. The smaller side is stored first, so that its real size decides
@@ -41,21 +42,40 @@ final class JoinStaging {
 
   Flow visit(Node.Join written) {
     Node.Join join = oriented(written);
-    Flow small = distributor.visit(join.right());
-    Node largeNode = join.left();
-    KeyFilters filters = new KeyFilters(cutter, join);
-    if (!cutter.isSmall(join) && filters.promising()) {
-      // The larger side waits, so that its scans can skip what the smaller one lacks.
-      Node.Read stored = small.stored();
-      if (small.isWaiting() || stored == null) {
+    Node.Join filtering = filteringWay(join);
+    Node.Join ordered = filtering == null ? join : filtering;
+    Flow first = distributor.visit(ordered.right());
+    Node other = ordered.left();
+    if (filtering != null) {
+      // The other side waits, so that its scans can skip what this one lacks.
+      Node.Read stored = first.stored();
+      if (first.isWaiting() || stored == null) {
         return waiting(
-            join,
-            largeNode,
-            small.isWaiting() ? small.node() : storeRight(join, small, everyKey(join)));
+            ordered,
+            other,
+            first.isWaiting() ? first.node() : storeRight(ordered, first, everyKey(join)));
       }
-      largeNode = filters.place(small, stored, copies(join, small));
+      other = new KeyFilters(cutter, ordered).place(first, stored);
     }
-    Flow large = distributor.visit(largeNode);
+    Flow second = distributor.visit(other);
+    return ordered.right().equals(join.right())
+        ? proceed(join, second, first)
+        : proceed(join, first, second);
+  }
+
+  /**
+   * The join with the side on the right whose keys should filter the other's scans, if one's do.
+   */
+  private Node.@Nullable Join filteringWay(Node.Join join) {
+    double straight = new KeyFilters(cutter, join).rowsDropped();
+    double flipped = new KeyFilters(cutter, Joins.flipped(join)).rowsDropped();
+    if (cutter.isSmall(join) || straight + flipped == 0) {
+      return null;
+    }
+    return flipped > straight ? Joins.flipped(join) : join;
+  }
+
+  private Flow proceed(Node.Join join, Flow large, Flow small) {
     if (small.isWaiting()) {
       return waiting(join, large.node(), small.node());
     }

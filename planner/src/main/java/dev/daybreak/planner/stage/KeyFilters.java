@@ -9,13 +9,11 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.StageSummary;
-import dev.daybreak.planner.cost.Estimate;
 import dev.daybreak.planner.rewrite.Joins;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** Lets the scans under a join's left side skip rows whose keys its stored right side lacks. */
 final class KeyFilters {
@@ -23,11 +21,19 @@ final class KeyFilters {
   private static final double MAX_SHARE = 0.5;
 
   private static final double MIN_SCANNED_PER_KEY = 4;
+  private static final double MIN_SCANNED_PER_ROW = 2;
   private static final int BITS_PER_KEY = 12;
+
+  /** A bit for each number of a range is quicker to test, so it may take this many times more. */
+  private static final int RANGE_BITS_PER_BLOOM_BIT = 8;
+
+  private static final double MAX_EXACT_DOUBLE = 0x1p52;
+  private static final int MIN_BITS = 1 << 10;
+  private static final int CACHED_BITS = 1 << 20;
   private static final int MAX_BITS = 1 << 28;
 
   /** A scan, and its columns that become the join's left keys. */
-  private record Target(Node.Scan scan, List<Symbol> keys, boolean adjacent) {}
+  private record Target(Node.Scan scan, List<Symbol> keys) {}
 
   private final Cutter cutter;
   private final Node.Join join;
@@ -39,39 +45,33 @@ final class KeyFilters {
     if (!join.keys().isEmpty()
         && !join.kind().keepsUnmatchedLeft()
         && join.keys().stream().noneMatch(Node.Join.Key::nullsMatch)) {
-      find(join.left(), join.leftKeys(), true);
+      find(join.left(), join.leftKeys());
     }
   }
 
-  boolean promising() {
-    Estimate right = cutter.estimator().of(join.right());
-    double domain =
-        Math.min(
-            right.domain(join.rightKeys()),
-            cutter.estimator().of(join.left()).domain(join.leftKeys()));
-    return !targets.isEmpty()
-        && right.rows() <= MAX_SHARE * domain
-        && right.rows() * BITS_PER_KEY <= MAX_BITS;
+  /** How many scanned rows the filters would drop, or zero if they are not worth making. */
+  double rowsDropped() {
+    double share = keyCount() / cutter.estimator().keyDomain(join);
+    return share > MAX_SHARE || keyCount() * BITS_PER_KEY > MAX_BITS
+        ? 0
+        : (1 - share)
+            * targets.stream().map(Target::scan).mapToDouble(cutter.estimator()::rows).sum();
   }
 
-  /**
-   * The left side with the filters in it.
-   *
-   * @param copied whether the right side will be copied to the left, when a scan just below the
-   *     join gains nothing from a Bloom filter
-   */
-  Node place(Flow right, Node.Read stored, boolean copied) {
-    Predicate<Target> wantsBloom = target -> !(copied && target.adjacent());
-    Node bloom = targets.stream().anyMatch(wantsBloom) ? build(right) : null;
+  private double keyCount() {
+    return cutter.estimator().of(join.right()).groups(join.rightKeys());
+  }
+
+  /** The left side with the filters in it. */
+  Node place(Flow right, Node.Read stored) {
+    Node filter = build(right, stored);
     return Nodes.rewrite(
         join.left(),
         node -> {
           for (Target target : targets) {
             if (node instanceof Node.Scan scan && scan.id() == target.scan().id()) {
-              Node bounded = bounded(scan, target.keys(), stored);
-              return bloom != null && wantsBloom.test(target)
-                  ? new Node.KeyFilter(bounded, target.keys(), bloom)
-                  : bounded;
+              return new Node.KeyFilter(
+                  bounded(scan, target.keys(), stored), target.keys(), filter);
             }
           }
           return node;
@@ -79,9 +79,18 @@ final class KeyFilters {
   }
 
   /** A small filter is made by each worker that uses it, and a large one by a stage of its own. */
-  private Node build(Flow right) {
+  private Node build(Flow right, Node.Read stored) {
     double rows = cutter.estimator().rows(right.node());
-    int bits = Integer.highestOneBit((int) Math.clamp(2 * rows * BITS_PER_KEY, 1024, MAX_BITS));
+    int bits = Integer.highestOneBit((int) Math.clamp(2 * rows * BITS_PER_KEY, MIN_BITS, MAX_BITS));
+    StageSummary.Bounds range = rangeOfOnlyKey(stored);
+    // Two more: the range includes both ends, and the last bit stays clear.
+    double span = (double) range.max() - (double) range.min() + 2;
+    boolean narrow =
+        Math.abs((double) range.min()) < MAX_EXACT_DOUBLE
+            && span <= Math.clamp((double) bits * RANGE_BITS_PER_BLOOM_BIT, CACHED_BITS, MAX_BITS);
+    if (narrow) {
+      bits = Integer.highestOneBit(2 * Math.max(MIN_BITS, (int) span) - 1);
+    }
     boolean inline = rows <= 2.0 * (double) cutter.sizing().laneRows();
     Node keys =
         Nodes.rewrite(
@@ -89,31 +98,45 @@ final class KeyFilters {
             each -> each instanceof Node.Read read ? cutter.again(read).withWhole(inline) : each);
     Node filter =
         new Node.BuildKeyFilter(
-            keys, join.rightKeys(), bits, cutter.ids().symbol("filter", Type.BINARY));
+            keys,
+            join.rightKeys(),
+            bits,
+            narrow ? range.min() : null,
+            cutter.ids().symbol("filter", Type.BINARY));
     return inline
         ? filter
         : cutter.cut(Flow.single(filter), cutter.sinkBy(List.of(), 0)).withWhole(true);
+  }
+
+  private StageSummary.Bounds rangeOfOnlyKey(Node.Read stored) {
+    Node.Join.Key key = join.keys().getFirst();
+    return join.keys().size() > 1 || key.left().type().wide() || key.right().type().wide()
+        ? StageSummary.Bounds.UNKNOWN
+        : range(stored, key.right());
+  }
+
+  private StageSummary.Bounds range(Node.Read stored, Symbol key) {
+    List<StageSummary.Bounds> bounds = cutter.summary(stored).bounds();
+    int column = stored.outputs().indexOf(key);
+    return column >= 0
+            && column < bounds.size()
+            && bounds.get(column).min() <= bounds.get(column).max()
+        ? bounds.get(column)
+        : StageSummary.Bounds.UNKNOWN;
   }
 
   /**
    * The scan, told the range of the right side's keys where that lets it skip parts of the table.
    */
   private Node.Scan bounded(Node.Scan scan, List<Symbol> keys, Node.Read stored) {
-    List<StageSummary.Bounds> bounds = cutter.summary(stored).bounds();
     Set<Expr> filters = new LinkedHashSet<>(scan.filters());
     for (int i = 0; i < keys.size(); i++) {
       Symbol key = keys.get(i);
-      int column = stored.outputs().indexOf(join.rightKeys().get(i));
-      if (column >= 0
-          && column < bounds.size()
-          && !bounds.get(column).equals(StageSummary.Bounds.UNKNOWN)
-          && bounds.get(column).min() <= bounds.get(column).max()
+      StageSummary.Bounds range = range(stored, join.rightKeys().get(i));
+      if (!range.equals(StageSummary.Bounds.UNKNOWN)
           && key.type().equals(join.rightKeys().get(i).type())) {
-        filters.add(
-            Exprs.test(
-                Function.GREATER_EQUAL, key, Literal.of(key.type(), bounds.get(column).min())));
-        filters.add(
-            Exprs.test(Function.LESS_EQUAL, key, Literal.of(key.type(), bounds.get(column).max())));
+        filters.add(Exprs.test(Function.GREATER_EQUAL, key, Literal.of(key.type(), range.min())));
+        filters.add(Exprs.test(Function.LESS_EQUAL, key, Literal.of(key.type(), range.max())));
       }
     }
     Node.Scan narrowed =
@@ -125,30 +148,29 @@ final class KeyFilters {
   }
 
   /** Follows the keys down through operators where dropping a row drops only rows with its key. */
-  private void find(Node node, List<Symbol> keys, boolean adjacent) {
+  private void find(Node node, List<Symbol> keys) {
     switch (node) {
       case Node.Scan scan -> {
         double scanned = cutter.estimator().rows(scan);
         if (scanned > (double) cutter.sizing().laneRows()
-            && scanned > MIN_SCANNED_PER_KEY * cutter.estimator().rows(join.right())) {
-          targets.add(new Target(scan, keys, adjacent));
+            && scanned > MIN_SCANNED_PER_KEY * keyCount()
+            && scanned > MIN_SCANNED_PER_ROW * cutter.estimator().rows(join.right())) {
+          targets.add(new Target(scan, keys));
         }
       }
-      case Node.Filter n -> find(n.input(), keys, adjacent);
-      case Node.KeyFilter n when !n.keys().equals(keys) -> find(n.input(), keys, adjacent);
+      case Node.Filter n -> find(n.input(), keys);
+      case Node.KeyFilter n when !n.keys().equals(keys) -> find(n.input(), keys);
       case Node.Project n -> {
         List<Expr> sources = Nodes.pick(n.exprs(), n.outputs(), keys);
         if (sources.stream().allMatch(Symbol.class::isInstance)) {
-          find(n.input(), sources.stream().map(Symbol.class::cast).toList(), adjacent);
+          find(n.input(), sources.stream().map(Symbol.class::cast).toList());
         }
       }
       case Node.Union n ->
-          n.inputs()
-              .forEach(
-                  input -> find(input, Nodes.pick(input.outputs(), n.outputs(), keys), adjacent));
-      case Node.Aggregate n when n.keys().containsAll(keys) -> find(n.input(), keys, false);
-      case Node.Window n when n.partition().containsAll(keys) -> find(n.input(), keys, false);
-      case Node.TopPerGroup n when n.partition().containsAll(keys) -> find(n.input(), keys, false);
+          n.inputs().forEach(input -> find(input, Nodes.pick(input.outputs(), n.outputs(), keys)));
+      case Node.Aggregate n when n.keys().containsAll(keys) -> find(n.input(), keys);
+      case Node.Window n when n.partition().containsAll(keys) -> find(n.input(), keys);
+      case Node.TopPerGroup n when n.partition().containsAll(keys) -> find(n.input(), keys);
       case Node.Join n -> {
         findInLeft(n, keys);
         findInLeft(Joins.flipped(n), keys);
@@ -172,7 +194,7 @@ final class KeyFilters {
       }
     }
     if (onLeft.size() == keys.size()) {
-      find(below.left(), onLeft, false);
+      find(below.left(), onLeft);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.daybreak.storage.scan;
 
 import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Node;
@@ -41,13 +42,22 @@ public final class Scanner {
     this.footers = new Footers(store, pool.capacityBytes() / POOL_BYTES_PER_FOOTER_BYTE);
   }
 
-  /** The scan's outputs, for the rows of these pieces that pass its filters, in file order. */
+  /**
+   * The scan's outputs, in file order, for the rows of these pieces that pass its filters.
+   *
+   * @param keyFilters further tests, of its outputs
+   */
   public BatchStream open(
-      String job, Node.Scan scan, TableSchema schema, List<FilePiece> pieces, TaskContext task) {
+      String job,
+      Node.Scan scan,
+      List<Sieve> keyFilters,
+      TableSchema schema,
+      List<FilePiece> pieces,
+      TaskContext task) {
     ScanRequest request = requestOf(scan, schema);
     ReadAhead readAhead = readAhead(job, request, pieces);
     return new ScanStream(
-        scan,
+        new LateDecoding(scan, request, keyFilters),
         request,
         pieces,
         store,

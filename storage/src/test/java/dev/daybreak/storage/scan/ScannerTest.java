@@ -72,7 +72,8 @@ class ScannerTest {
     long sum = 0;
     try (TaskContext task = pool.openTask(folder);
         BatchStream rows =
-            scanner.open(job, reading.scan(), reading.table().schema(), reading.pieces(), task)) {
+            scanner.open(
+                job, reading.scan(), List.of(), reading.table().schema(), reading.pieces(), task)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         for (int row = 0; row < batch.rows(); row++) {
           sum += ((LongColumn) batch.column(0)).values()[row];

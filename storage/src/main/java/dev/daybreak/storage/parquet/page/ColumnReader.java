@@ -20,14 +20,16 @@ import org.jspecify.annotations.Nullable;
  * when one of its rows is wanted.
  */
 public final class ColumnReader {
+  /** Unpacking a code by itself costs as much as unpacking this many in a row. */
+  private static final int CODES_PER_PICK = 3;
+
   private final FileColumn column;
   private final PlainDecoder plain;
   private final Gatherer lookup = new Gatherer();
   private final LongColumn numbers = new LongColumn(new long[MAX_ROWS], null);
   private final int[] scratch = new int[MAX_ROWS];
-  private final int[] positions = new int[MAX_ROWS];
+  private final Presence presence = new Presence();
   private final int[] pickedCodes = new int[MAX_ROWS];
-  private final boolean[] nulls = new boolean[MAX_ROWS];
   private @Nullable Column allNull;
 
   private @Nullable Pages pages;
@@ -91,8 +93,8 @@ public final class ColumnReader {
       }
       return allNull;
     }
-    locateValues(rows, wanted, count, present);
-    return withNulls(readValues(present, positions, count), count);
+    presence.locate(wanted, count);
+    return withNulls(readValues(present, presence.positions, count), count);
   }
 
   private void loadPage() {
@@ -108,32 +110,9 @@ public final class ColumnReader {
     loaded = true;
   }
 
-  /** Returns how many rows are not null. Unless all are, {@code scratch} then says which. */
+  /** Returns how many rows are not null. Unless all are, {@code presence} then says which. */
   private int readLevels(int rows) {
-    if (levels == null || levels.skipIfAll(1, rows)) {
-      return rows;
-    }
-    levels.read(scratch, rows);
-    int present = 0;
-    for (int row = 0; row < rows; row++) {
-      present += scratch[row] & 1;
-    }
-    return present;
-  }
-
-  /** Finds each wanted row among the values. A null row borrows a neighbour's position. */
-  private void locateValues(int rows, int @Nullable [] wanted, int count, int present) {
-    int last = present - 1;
-    for (int row = 0, seen = 0; row < rows; row++) {
-      int level = scratch[row] & 1;
-      positions[row] = Math.min(seen, last);
-      nulls[row] = level == 0;
-      seen += level;
-    }
-    for (int i = 0; wanted != null && i < count; i++) {
-      positions[i] = positions[wanted[i]];
-      nulls[i] = nulls[wanted[i]];
-    }
+    return levels == null || levels.skipIfAll(1, rows) ? rows : presence.read(levels, rows);
   }
 
   private void skipValues(int count) {
@@ -148,10 +127,19 @@ public final class ColumnReader {
     if (codes == null) {
       return plain.read(consumed, at, count);
     }
+    if (at != null && count * CODES_PER_PICK < consumed) {
+      codes.readAt(consumed, at, count, scratch);
+      return entries(count, null, count);
+    }
     codes.read(scratch, consumed);
+    return entries(consumed, at, count);
+  }
+
+  /** The dictionary's entries for some of the codes in {@code scratch}. */
+  private Column entries(int unpacked, int @Nullable [] at, int count) {
     PageDictionary dictionary = Objects.requireNonNull(pages).dictionary();
     MalformedException.require(
-        allBelow(scratch, consumed, dictionary.size()), "a value is not in its dictionary");
+        allBelow(scratch, unpacked, dictionary.size()), "a value is not in its dictionary");
     if (dictionary.values() instanceof LongColumn(var entries, var _)) {
       if (at == null) {
         lookUp(entries, scratch, count, numbers.values());
@@ -195,24 +183,23 @@ public final class ColumnReader {
   }
 
   private Column withNulls(Column values, int count) {
+    boolean[] nulls = presence.nulls(count);
     return switch (values) {
-      case LongColumn longs -> new LongColumn(zeroNulls(longs.values(), count), nulls);
-      case WideColumn wide ->
-          new WideColumn(zeroNulls(wide.high(), count), zeroNulls(wide.low(), count), nulls);
+      case LongColumn longs -> new LongColumn(zeroNulls(longs.values()), nulls);
+      case WideColumn wide -> new WideColumn(zeroNulls(wide.high()), zeroNulls(wide.low()), nulls);
       case DictionaryColumn coded -> new DictionaryColumn(coded.dictionary(), coded.codes(), nulls);
       case StringColumn strings -> {
-        int[] lengths = strings.lengths();
-        for (int i = 0; i < count; i++) {
-          lengths[i] = nulls[i] ? 0 : lengths[i];
+        for (int i = 0; i < presence.nullCount; i++) {
+          strings.lengths()[presence.nullRows[i]] = 0;
         }
-        yield new StringColumn(strings.bytes(), strings.starts(), lengths, nulls);
+        yield new StringColumn(strings.bytes(), strings.starts(), strings.lengths(), nulls);
       }
     };
   }
 
-  private long[] zeroNulls(long[] values, int count) {
-    for (int i = 0; i < count; i++) {
-      values[i] &= nulls[i] ? 0 : -1;
+  private long[] zeroNulls(long[] values) {
+    for (int i = 0; i < presence.nullCount; i++) {
+      values[presence.nullRows[i]] = 0;
     }
     return values;
   }

@@ -9,6 +9,9 @@ import java.util.Arrays;
 final class HybridDecoder {
   private static final int GROUP = 8;
 
+  /** What a word that is loaded from any byte surely holds, from any of its first bits. */
+  private static final int BITS_PER_LOAD = 56;
+
   private final ByteCursor input;
   private final int width;
   private long leftInRun;
@@ -62,6 +65,37 @@ final class HybridDecoder {
         Arrays.fill(out, done, done + step, repeated);
       }
       done += step;
+    }
+  }
+
+  /** Reads values of one bit into a bitmap, which needs a word to spare. */
+  void readBits(long[] words, int count) {
+    Arrays.fill(words, 0, count / Long.SIZE + 2, 0);
+    for (int done = 0; done < count; ) {
+      int step = stepOf(Math.min(count - done, BITS_PER_LOAD));
+      long bits =
+          packed ? getLong(input.array(), (int) (bit >>> 3)) >>> (bit & 7) : -(repeated & 1);
+      bits &= (1L << step) - 1;
+      bit += step;
+      words[done >>> 6] |= bits << done;
+      words[(done >>> 6) + 1] |= bits >>> 1 >>> ~done;
+      done += step;
+    }
+  }
+
+  /** Consumes some values, and unpacks only those at the positions, which never descend. */
+  void readAt(int consumed, int[] positions, int count, int[] out) {
+    byte[] bytes = input.array();
+    long mask = (1L << width) - 1;
+    for (int done = 0, i = 0; done < consumed; ) {
+      int step = stepOf(consumed - done);
+      long origin = bit - (long) done * width;
+      done += step;
+      for (; i < count && positions[i] < done; i++) {
+        long at = origin + (long) positions[i] * width;
+        out[i] = packed ? (int) (getLong(bytes, (int) (at >>> 3)) >>> (at & 7) & mask) : repeated;
+      }
+      bit += (long) step * width;
     }
   }
 

@@ -9,7 +9,8 @@ import static dev.daybreak.storage.source.MalformedException.require;
  * Decompresses snappy, about twice as fast as the libraries do on columns.
  *
  * <p>A compressed column is a long series of a literal of a few bytes and then a copy of a few
- * bytes. The fast loop takes such a pair at each turn, with no branch that depends on the data.
+ * bytes. The fast loops take such a pair at each turn. What limits them is that each tag says where
+ * the next one is, so the one for numbers finds both tags of a pair in one load.
  */
 final class SnappyDecoder {
   private static final int LITERAL = 0;
@@ -21,6 +22,9 @@ final class SnappyDecoder {
 
   /** The fast loop returns this often, so that it is compiled as a whole method. */
   private static final int BURST_BYTES = 8 << 10;
+
+  /** The loop for tiny elements rests for a burst if it stops after fewer bytes than this. */
+  private static final int MIN_TINY_BYTES = 128;
 
   private static final int LONGEST_INLINE_LITERAL = 60;
 
@@ -66,11 +70,51 @@ final class SnappyDecoder {
     ByteCursor header = new ByteCursor(input);
     require(header.varint() == size, Decompressor.DAMAGED);
     SnappyDecoder decoder = new SnappyDecoder(header.rest(), out, size);
-    while (decoder.read < decoder.inEnd) {
-      decoder.takeShortElements();
-      decoder.takeAnyElement();
+    for (int restUntil = 0; decoder.read < decoder.inEnd; decoder.takeAnyElement()) {
+      int start = decoder.read;
+      if (start < restUntil) {
+        decoder.takeShortElements();
+      } else {
+        decoder.takeTinyElements();
+        restUntil = decoder.read - start < MIN_TINY_BYTES ? start + BURST_BYTES : 0;
+      }
     }
     return decoder.written;
+  }
+
+  /** As {@link #takeShortElements}, for literals of up to 4 bytes and copies of up to 8. */
+  private void takeTinyElements() {
+    byte[] source = in;
+    byte[] target = out;
+    int from = read;
+    int to = written;
+    int fromLimit = Math.min(inEnd - 2 * STRIDE, from + BURST_BYTES);
+    int toLimit = outEnd - 2 * STRIDE;
+    while (from < fromLimit && to < toLimit) {
+      long pair = getLong(source, from);
+      int word = (int) pair;
+      if ((word & 3) == LITERAL) {
+        if ((word & 0xF0) != 0) {
+          break;
+        }
+        putLong(target, to, pair >>> Byte.SIZE);
+        to += (word >>> 2 & 3) + 1;
+        from += (word >>> 2 & 3) + 2;
+        // The low six bits of this count are the bits that the tag and the literal take.
+        word = (int) (pair >>> (2 * word + 16));
+      }
+      int length = SHORT_LENGTHS[word & 0xFF];
+      int offset = HIGH_OFFSETS[word & 0xFF] | (word >>> 8 & OFFSET_MASKS[word & 0xFF]);
+      int start = to - offset;
+      if (length > Long.BYTES || length > offset || start < 0) {
+        break;
+      }
+      from += 1 + (word & 3);
+      putLong(target, to, getLong(target, start));
+      to += length;
+    }
+    read = from;
+    written = to;
   }
 
   /** Stops before an element that is long, overlaps its own output, or is near either end. */

@@ -1,0 +1,74 @@
+package dev.daybreak.planner.cost;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.util.stream.DoubleStream;
+
+/**
+ * Tells the expressions that may be computed for rows which the query would not have given them.
+ */
+public final class Safety {
+  /** Footers may have been read for only some files, so the others' values get this much room. */
+  private static final double HEADROOM = 100;
+
+  private Safety() {}
+
+  /**
+   * Whether the expression raises no error, as far as its functions and its columns' ranges show.
+   */
+  public static boolean cannotFail(Expr expr, Estimate rows) {
+    if (!(expr instanceof Call call)) {
+      return true;
+    }
+    return call.args().stream().allMatch(arg -> cannotFail(arg, rows))
+        && switch (call.function()) {
+          case AND, OR, NOT, IS_NULL, IS_NOT_NULL, CASE, COALESCE, IN, NOT_DISTINCT, DIVIDE -> true;
+          case EQUAL, NOT_EQUAL, LESS, LESS_EQUAL, GREATER, GREATER_EQUAL -> true;
+          case ADD, SUBTRACT, MULTIPLY -> call.type().floating() || fits(call, rows);
+          case CAST -> isWidening(call.args().getFirst().type(), call.type()) || fits(call, rows);
+          default -> false;
+        };
+  }
+
+  private static boolean isWidening(Type from, Type to) {
+    return from.exact()
+        && (to.floating()
+            || (to.exact()
+                && from.wholeDigits() <= to.wholeDigits()
+                && from.scale() <= to.scale()));
+  }
+
+  private static boolean fits(Call call, Estimate rows) {
+    return call.type().exact()
+        && magnitude(call, rows) * HEADROOM < Math.pow(10, call.type().wholeDigits() - 1);
+  }
+
+  /** No value is further than this from zero. NaN if it is not an exact number. */
+  private static double magnitude(Expr expr, Estimate rows) {
+    Type type = expr.type();
+    if (!type.exact()) {
+      return Double.NaN;
+    }
+    double unit = Math.pow(10, -type.scale());
+    double known =
+        switch (expr) {
+          case Literal literal -> Math.abs(Spread.number(literal)) * unit;
+          case Symbol symbol -> {
+            Spread spread = rows.column(symbol);
+            yield Math.max(Math.abs(spread.min()), Math.abs(spread.max())) * unit;
+          }
+          case Call call -> {
+            DoubleStream args = call.args().stream().mapToDouble(arg -> magnitude(arg, rows));
+            yield switch (call.function()) {
+              case ADD, SUBTRACT, CAST, COALESCE -> args.sum();
+              case MULTIPLY -> args.reduce(1, (a, b) -> a * b);
+              default -> Double.NaN;
+            };
+          }
+        };
+    return Double.isNaN(known) ? Math.pow(10, type.wholeDigits()) : known;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.daybreak.storage.scan;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.Sieve;
+import dev.daybreak.engine.expr.Predicate;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.storage.source.ConstantColumns;
+import dev.daybreak.storage.source.Partitions;
+import dev.daybreak.storage.source.RowSource;
+import dev.daybreak.storage.source.ScanRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a scan's tests in turn, and decodes each column only at the rows that are left by then. */
+final class LateDecoding {
+  private final List<Sieve> steps;
+  private final int firstKeyFilter;
+
+  /** For each step, and then for the outputs, the positions of its columns among the scan's. */
+  private final int[][] needs;
+
+  // These are by position in the scan's columns.
+  /** The position among the source's columns, or -1 for a partition column. */
+  private final int[] inSource;
+
+  private final int[] lastNeededBy;
+  private final Gatherer[] gatherers;
+  private final Column[] partitionValues;
+
+  /** The columns that have been decoded for the current batch, at the rows that are left. */
+  private final @Nullable Column[] decoded;
+
+  private final List<Symbol> symbols;
+  private final int[] left = new int[Batch.MAX_ROWS];
+  private final int[] passed = new int[Batch.MAX_ROWS];
+
+  /** The key filters come after the scan's own. */
+  LateDecoding(Node.Scan scan, ScanRequest request, List<Sieve> keyFilters) {
+    symbols = scan.columns();
+    steps = Nodes.concat(inSteps(scan.filters()), keyFilters);
+    firstKeyFilter = steps.size() - keyFilters.size();
+    needs =
+        Stream.concat(steps.stream().map(Sieve::columns), Stream.of(scan.outputs()))
+            .map(columns -> Columns.positions(columns, symbols))
+            .toArray(int[][]::new);
+    lastNeededBy = new int[symbols.size()];
+    for (int step = 0; step < needs.length; step++) {
+      for (int column : needs[step]) {
+        lastNeededBy[column] = step;
+      }
+    }
+    inSource = symbols.stream().mapToInt(request.columns()::indexOf).toArray();
+    gatherers = symbols.stream().map(_ -> new Gatherer()).toArray(Gatherer[]::new);
+    partitionValues = new Column[symbols.size()];
+    decoded = new Column[symbols.size()];
+  }
+
+  /** The filters in order, cut before each that needs a column that those before it did not. */
+  private static List<Sieve> inSteps(List<Expr> filters) {
+    List<Sieve> steps = new ArrayList<>();
+    Set<Symbol> read = new HashSet<>();
+    for (int from = 0, to; from < filters.size(); from = to) {
+      read.addAll(Exprs.symbols(filters.get(from)));
+      to = from + 1;
+      while (to < filters.size() && read.containsAll(Exprs.symbols(filters.get(to)))) {
+        to++;
+      }
+      List<Expr> step = filters.subList(from, to);
+      steps.add(Predicate.of(step, List.copyOf(Exprs.symbols(step))));
+    }
+    return steps;
+  }
+
+  /** The rows to come are from files in this folder. */
+  void enter(String folder) {
+    for (int i = 0; i < inSource.length; i++) {
+      if (inSource[i] < 0) {
+        partitionValues[i] = ConstantColumns.of(Partitions.valueOf(symbols.get(i), folder));
+      }
+    }
+  }
+
+  /** The outputs for those of the source's current rows that pass, or null if none does. */
+  @Nullable Batch read(RowSource source, int rows) {
+    Arrays.fill(decoded, null);
+    int count = rows;
+    for (int step = source.allPass() ? firstKeyFilter : 0; step < steps.size(); step++) {
+      int kept = steps.get(step).select(batch(step, source, count < rows, count), passed);
+      if (kept == 0) {
+        return null;
+      }
+      if (kept < count) {
+        narrow(step, count < rows, kept);
+        count = kept;
+      }
+    }
+    return batch(steps.size(), source, count < rows, count);
+  }
+
+  private Batch batch(int step, RowSource source, boolean narrowed, int count) {
+    Column[] columns = new Column[needs[step].length];
+    for (int i = 0; i < columns.length; i++) {
+      int column = needs[step][i];
+      Column values = inSource[column] < 0 ? partitionValues[column] : decoded[column];
+      if (values == null) {
+        values = source.read(inSource[column], narrowed ? left : null, count);
+        decoded[column] = values;
+      }
+      columns[i] = values;
+    }
+    return new Batch(count, columns);
+  }
+
+  /** Rows ascend, so a gatherer can pick from its own last result. */
+  private void narrow(int step, boolean narrowed, int kept) {
+    for (int column = 0; column < decoded.length; column++) {
+      Column values = decoded[column];
+      if (values != null && lastNeededBy[column] > step) {
+        decoded[column] = gatherers[column].gather(values, passed, kept);
+      }
+    }
+    if (!narrowed) {
+      System.arraycopy(passed, 0, left, 0, kept);
+      return;
+    }
+    for (int i = 0; i < kept; i++) {
+      left[i] = left[passed[i]];
+    }
+  }
+}
