@@ -15,7 +15,7 @@ abstract sealed class ColumnBuffer {
   /** Copies the source's first rows after the {@code size} that are held. */
   final void append(Column source, int count, int size, int capacity) {
     boolean[] sourceNulls = source.nulls();
-    if (nulls == null && sourceNulls != null) {
+    if (nulls == null && sourceNulls != null && anyTrue(sourceNulls, count)) {
       nulls = new boolean[capacity];
     }
     if (nulls != null) {
@@ -27,6 +27,10 @@ abstract sealed class ColumnBuffer {
       }
     }
     appendValues(source, count, size, capacity);
+  }
+
+  private static boolean anyTrue(boolean[] flags, int count) {
+    return count > 0 && (flags[0] || !Arrays.equals(flags, 0, count - 1, flags, 1, count));
   }
 
   final Column column() {

@@ -3,6 +3,7 @@ package dev.daybreak.engine.sort;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.ValueOrder;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Literal;
@@ -14,11 +15,22 @@ import java.util.List;
 
 /** Finds each row's range among ascending bounds: the number of bounds that are not after it. */
 public final class RangeFinder {
+  private static final int CELL_BITS = 11;
+
   private final int[] positions;
   private final RowOrder order;
   private final Abbreviator abbreviator;
   private final Column[] bounds;
   private final long[] boundWords;
+
+  // The words from the first bound to the last are cut into equal cells. A row's search starts at
+  // the first bound of its cell, and looks at as many as the fullest cell has.
+  private final int cellShift;
+  private final int[] firstOfCell = new int[1 << CELL_BITS];
+  private final int mostInCell;
+
+  /** Whether the key is one long, so that equal words mean equal keys unless one is null. */
+  private final boolean wordIsKey;
 
   public RangeFinder(List<SortKey> keys, List<Symbol> layout, List<List<Literal>> values) {
     List<Symbol> symbols = keys.stream().map(SortKey::symbol).toList();
@@ -30,6 +42,22 @@ public final class RangeFinder {
         bounds,
         i -> Constants.column(symbols.get(i).type(), values.stream().map(v -> v.get(i)).toList()));
     boundWords = Arrays.copyOf(abbreviator.abbreviate(bounds, values.size()), values.size());
+    wordIsKey = keys.size() == 1 && bounds[0] instanceof LongColumn && bounds[0].nulls() == null;
+    long width = values.isEmpty() ? 0 : boundWords[boundWords.length - 1] - boundWords[0];
+    cellShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(width) - CELL_BITS);
+    int[] inCell = new int[firstOfCell.length];
+    for (long word : boundWords) {
+      inCell[cellOf(word)]++;
+    }
+    mostInCell = Arrays.stream(inCell).max().orElseThrow();
+    for (int cell = 0, before = 0; cell < inCell.length; before += inCell[cell++]) {
+      firstOfCell[cell] = Math.min(before, boundWords.length - mostInCell);
+    }
+  }
+
+  private int cellOf(long word) {
+    long within = Math.min(Math.max(word, boundWords[0]), boundWords[boundWords.length - 1]);
+    return (int) ((within - boundWords[0]) >>> cellShift);
   }
 
   /** The order of lists that have a value for each key. */
@@ -50,14 +78,17 @@ public final class RangeFinder {
 
   public void find(Batch batch, int[] ranges) {
     int rows = batch.rows();
-    Arrays.fill(ranges, 0, rows, 0);
     if (boundWords.length == 0) {
+      Arrays.fill(ranges, 0, rows, 0);
       return;
     }
     Column[] keys = Columns.pick(batch.columns(), positions);
     long[] words = abbreviator.abbreviate(keys, rows);
+    for (int row = 0; row < rows; row++) {
+      ranges[row] = firstOfCell[cellOf(words[row])];
+    }
     // All rows take each step of the search together, so that none waits for a load or a branch.
-    for (int span = boundWords.length + 1; span > 1; span -= span / 2) {
+    for (int span = mostInCell + 1; span > 1; span -= span / 2) {
       int half = span / 2;
       for (int row = 0; row < rows; row++) {
         int range = ranges[row];
@@ -65,7 +96,8 @@ public final class RangeFinder {
             range + (half & ((int) ValueOrder.less(words[row], boundWords[range + half - 1]) - 1));
       }
     }
-    for (int row = 0; row < rows; row++) {
+    boolean exact = wordIsKey && keys[0] instanceof LongColumn && keys[0].nulls() == null;
+    for (int row = 0; !exact && row < rows; row++) {
       if (ranges[row] > 0 && boundWords[ranges[row] - 1] == words[row]) {
         ranges[row] = settleTie(keys, row, words[row], ranges[row]);
       }

@@ -38,17 +38,24 @@ final class HotWindows {
   /** A piece has at least this many rows of its own for each neighbour. */
   private static final int ROWS_PER_NEIGHBOUR = 4;
 
+  /** Two passes, with their moves, take about this many times the work of one in place. */
+  private static final double COST_OF_TWO_PASSES = 3;
+
   private final Cutter cutter;
   private final Node.Window window;
+  private final WindowPasses passes;
+  private final boolean canShare;
   private final List<SortKey> cutKeys;
   private final List<Symbol> sampled;
 
   HotWindows(Cutter cutter, Node.Window window) {
     this.cutter = cutter;
     this.window = window;
+    passes = WindowPasses.of(window, cutter.ids());
+    canShare = passes.canShare(cutter.ids());
     cutKeys =
         WindowPieces.cutKeys(
-            window.order(), window.calls(), window.input().outputs(), window.partition());
+            window.order(), passes.first().calls(), window.input().outputs(), window.partition());
     sampled = Nodes.concat(window.partition(), cutKeys.stream().map(SortKey::symbol).toList());
   }
 
@@ -56,8 +63,13 @@ final class HotWindows {
   Node exchange(Flow input) {
     double rows = cutter.estimator().rows(input.node());
     Sink sink = cutter.sinkBy(window.partition(), input.node());
-    if (rows >= minHotRows() && WindowPieces.canCut(window)) {
-      int wanted = Math.min(SAMPLES_PER_SLOT * cutter.pool().slots(), MAX_SAMPLES);
+    if (rows >= minHotRows() && canShare) {
+      double lanes = rows / (double) cutter.sizing().laneRows();
+      int wanted =
+          (int)
+              Math.min(
+                  Math.max(SAMPLES_PER_SLOT * cutter.pool().slots(), SAMPLES_PER_PIECE * lanes),
+                  MAX_SAMPLES);
       int perTask = Math.clamp(wanted / cutter.tasks(input, sink), 8, 1024);
       sink =
           sink instanceof Sink.Hash hash
@@ -67,23 +79,41 @@ final class HotWindows {
     return Nodes.withInput(window, cutter.cut(input, sink));
   }
 
-  /** The window as a union over cold buckets and pieces, or null if no partition is hot. */
+  /**
+   * The window over an input that is moved once more, or null if no partition is hot. Of rows that
+   * were sampled, only the hot buckets move.
+   */
   @Nullable Node apart(Flow input) {
-    if (input.isWaiting() || !(input.node() instanceof Node.Read read) || input.isPart()) {
+    if (!canShare || input.isWaiting() || input.isPart()) {
       return null;
     }
-    Sink sink = cutter.input(read).sink();
-    boolean ours =
-        switch (sink) {
-          case Sink.Hash hash ->
-              hash.keys().equals(window.partition()) && hash.sampled().equals(sampled);
-          case Sink.Single single ->
-              window.partition().isEmpty() && single.sampled().equals(sampled);
-          default -> false;
-        };
-    if (!ours || !WindowPieces.canCut(window)) {
-      return null;
+    if (input.node() instanceof Node.Read read && isSampled(cutter.input(read).sink())) {
+      return hotApart(read, cutter.input(read).sink());
     }
+    return isPinned(input) ? exchange(input) : null;
+  }
+
+  private boolean isSampled(Sink sink) {
+    return switch (sink) {
+      case Sink.Hash hash ->
+          hash.keys().equals(window.partition()) && hash.sampled().equals(sampled);
+      case Sink.Single single -> window.partition().isEmpty() && single.sampled().equals(sampled);
+      default -> false;
+    };
+  }
+
+  /** Whether an earlier step has spread the rows by partition, and left one bucket far too full. */
+  private boolean isPinned(Flow input) {
+    if (input.isSingle()
+        || !input.groups(window.partition())
+        || cutter.estimator().rows(input.node()) < minHotRows()) {
+      return false;
+    }
+    double leastRows = leastHotRows(SplitLayout.inputRows(cutter, input.node()));
+    return !new Lanes(cutter, input.node(), false, leastRows).hotBuckets().isEmpty();
+  }
+
+  private @Nullable Node hotApart(Node.Read read, Sink sink) {
     SortedMap<Integer, List<WindowPieces.Hot>> hot = hotByBucket(read, sink.buckets());
     if (hot.isEmpty()) {
       return null;
@@ -93,7 +123,12 @@ final class HotWindows {
     for (var entry : hot.entrySet()) {
       addCold(branches, read, next, entry.getKey());
       next = entry.getKey() + 1;
-      branches.add(inPieces(cutter.only(read, entry.getKey(), next), entry.getValue()));
+      Node.Read bucket = cutter.only(read, entry.getKey(), next);
+      Node first =
+          passes.byCells()
+              ? new RangeCells(passes.first()).over(bucket, entry.getValue(), cutter)
+              : inPieces(bucket, entry.getValue());
+      branches.add(Nodes.select(passes.finish(first), window.outputs()));
     }
     addCold(branches, read, next, sink.buckets());
     return new Node.Union(branches, window.outputs());
@@ -101,6 +136,12 @@ final class HotWindows {
 
   private double minHotRows() {
     return (double) MIN_HOT_LANES * (double) cutter.sizing().laneRows();
+  }
+
+  /** A partition within one slot's share of the rows does not hold up its stage. */
+  private double leastHotRows(double allRows) {
+    double share = allRows / Math.max(2, cutter.pool().slots());
+    return Math.max(minHotRows(), share) * (passes.second().isEmpty() ? 1 : COST_OF_TWO_PASSES);
   }
 
   private SortedMap<Integer, List<WindowPieces.Hot>> hotByBucket(Node.Read read, int buckets) {
@@ -112,25 +153,25 @@ final class HotWindows {
           .computeIfAbsent(values.subList(0, width), _ -> new ArrayList<>())
           .add(new Sample(values.subList(width, values.size()), sample.weight()));
     }
-    // A partition within one slot's share of the rows does not hold up its stage.
-    double share = (double) cutter.summary(read).rows() / Math.max(2, cutter.pool().slots());
+    double leastRows = leastHotRows((double) cutter.summary(read).rows());
     int senders = Math.ceilDiv(cutter.input(read).splits(), cutter.input(read).maxRange());
     // Each sender gives a piece up to four times the reach in neighbours.
-    long neighbours = 4L * WindowPieces.reach(window.calls()) * senders;
+    long neighbours =
+        passes.byCells() ? 0 : 4L * WindowPieces.reach(passes.first().calls()) * senders;
     long pieceRows = Math.max(cutter.sizing().laneRows(), ROWS_PER_NEIGHBOUR * neighbours);
     SortedMap<Integer, List<WindowPieces.Hot>> hot = new TreeMap<>();
     byKey.forEach(
         (key, samples) -> {
           double rows = samples.stream().mapToDouble(Sample::weight).sum();
-          if (rows < Math.max(minHotRows(), share)) {
+          if (rows < leastRows) {
             return;
           }
           int most = Math.clamp(samples.size() / SAMPLES_PER_PIECE, 1, MAX_PIECES);
           int pieces = Math.clamp((long) rows / pieceRows, 1, most);
           List<List<Literal>> bounds = RangeBounds.choose(samples, cutKeys, pieces);
-          if (!bounds.isEmpty()) {
-            hot.computeIfAbsent(bucket(key, buckets), _ -> new ArrayList<>())
-                .add(new WindowPieces.Hot(List.copyOf(key), bounds));
+          WindowPieces.Hot cut = new WindowPieces.Hot(List.copyOf(key), bounds);
+          if (passes.byCells() ? new RangeCells(passes.first()).helps(cut) : !bounds.isEmpty()) {
+            hot.computeIfAbsent(bucket(key, buckets), _ -> new ArrayList<>()).add(cut);
           }
         });
     return hot;
@@ -148,7 +189,7 @@ final class HotWindows {
   }
 
   private Node inPieces(Node.Read bucket, List<WindowPieces.Hot> hot) {
-    WindowPieces pieces = WindowPieces.of(window, cutter.ids());
+    WindowPieces pieces = WindowPieces.of(passes.first(), cutter.ids());
     int hotPieces = hot.stream().mapToInt(WindowPieces.Hot::pieces).sum();
     List<List<Literal>> numbers =
         IntStream.rangeClosed(1, hotPieces)

@@ -70,6 +70,34 @@ class HotWindowsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dense_rank() OVER w, rank() OVER w FROM t WINDOW w AS (PARTITION BY hot ORDER BY k DESC)",
+        "last_value(s IGNORE NULLS) OVER w, lag(k) OVER w FROM t WINDOW w AS (PARTITION BY hot ORDER BY x, id)",
+        "lag(w IGNORE NULLS) OVER w, lead(x IGNORE NULLS) OVER w FROM t WINDOW w AS (PARTITION BY hot ORDER BY id)",
+        "first_value(k IGNORE NULLS) OVER w FROM t WINDOW w AS (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING)",
+        "sum(big) OVER w FROM t WINDOW w AS (PARTITION BY hot ORDER BY k RANGE BETWEEN 20 PRECEDING AND 7 FOLLOWING)",
+        "min(s) OVER w FROM t WINDOW w AS (PARTITION BY hot ORDER BY k DESC RANGE BETWEEN 3 FOLLOWING AND 32 FOLLOWING)",
+        "count(*) OVER (w RANGE 64 PRECEDING), dense_rank() OVER w, lag(s) OVER w FROM t WINDOW w AS (PARTITION BY hot ORDER BY id)",
+        "rank() OVER (PARTITION BY nullif(hot, 7) ORDER BY k) FROM t",
+        "rank() OVER (PARTITION BY other ORDER BY k) FROM t JOIN (SELECT id, hot AS other FROM t) USING (id)",
+        "rank() OVER (PARTITION BY hot ORDER BY k) FROM t JOIN (SELECT DISTINCT hot FROM t) USING (hot)",
+        "rank() OVER (PARTITION BY hot ORDER BY n, id) FROM (SELECT hot, id, count(*) AS n FROM t GROUP BY hot, id)",
+        "rank() OVER (PARTITION BY hot ORDER BY k), row_number() OVER (PARTITION BY hot ORDER BY id) FROM t"
+      })
+  void noSplitOfAnyWindowStageHasTheWholeHotPartition(String calls) {
+    List<Stage> stages =
+        run("SELECT id, " + calls).stream().filter(s -> s.label().contains("window")).toList();
+    assertThat(stages).isNotEmpty();
+    for (Stage stage : stages) {
+      long total = stage.splits().stream().mapToLong(Split::costMicros).sum();
+      assertThat(stage.splits().stream().map(Split::costMicros))
+          .as(stage.label())
+          .allMatch(cost -> cost < total / 4);
+    }
+  }
+
+  @ParameterizedTest
   @MethodSource("dev.daybreak.reference.kernels.OrderedOperatorsTest#windows")
   void everyWindowIsRightWhetherOrNotItCanBeCut(String calls) {
     assertThat(run("SELECT id, " + calls + " FROM t")).hasSizeGreaterThan(1);
