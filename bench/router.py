@@ -14,9 +14,12 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPResponse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Lock
+from time import monotonic
 from urllib.parse import parse_qs, urlsplit
 
 PORT, SERVER_PORT, RECORDS, STORES = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3], sys.argv[4:]
@@ -24,6 +27,17 @@ BLOCK_BYTES = 1 << 20
 TIMEOUT_S = 120
 LISTED = re.compile(rb"<Contents>.*?</Contents>")
 
+
+@dataclass
+class Listing:
+    """The stores' latest replies for one folder."""
+
+    lock: Lock = field(default_factory=Lock)
+    began: float = -1
+    pages: list[tuple[HTTPResponse, bytes]] = field(default_factory=list)
+
+
+listings: defaultdict[str, Listing] = defaultdict(Listing)
 idle: defaultdict[str, deque[HTTPConnection]] = defaultdict(deque)
 listers = ThreadPoolExecutor(64)
 
@@ -100,7 +114,13 @@ class Router(BaseHTTPRequestHandler):
             with self.ask(host) as reply:
                 return reply, reply.read()
 
-        pages = list(listers.map(page, STORES))
+        # A listing that began after this request came is as fresh as its own would be.
+        arrived, listing = monotonic(), listings[self.path]
+        with listing.lock:
+            if listing.began < arrived:
+                began = monotonic()
+                listing.pages, listing.began = list(listers.map(page, STORES)), began
+            pages = listing.pages
         for reply, body in pages:
             if reply.status != HTTPStatus.OK:
                 self.answer(reply, body)
