@@ -197,6 +197,8 @@ public final class Transport implements AutoCloseable {
         if (tls != null) {
           SslHandler encryption = tls.newHandler(channel.alloc());
           encryption.setHandshakeTimeoutMillis(0); // The handshake below has a limit for both.
+          // A read nearly always ends inside a record. By default the buffer would keep 16 reads.
+          encryption.setDiscardAfterReads(1);
           channel.pipeline().addLast(encryption);
         }
         channel.pipeline().addLast(new Handshake(credentials, server, whenTrusted));

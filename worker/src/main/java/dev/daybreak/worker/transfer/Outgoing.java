@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** The blocks of one reply, handed to the socket a piece at a time. */
 final class Outgoing {
   private static final int BUFFER_BYTES = 256 << 10;
+  // Each slow peer pins a piece and its ciphertext, and TLS cuts them into records of 16 KiB
+  // anyway.
+  private static final int ENCRYPTED_BUFFER_BYTES = 64 << 10;
   // Below this, one write of many copied extents beats a system call for each.
   private static final int LEAST_REGION_BYTES = 48 << 10;
   private static final int MOST_REGION_BYTES = 4 << 20;
@@ -82,7 +85,7 @@ final class Outgoing {
     if (isForRegion(extents.getFirst()) && region(extents.getFirst()) instanceof Object region) {
       return region;
     }
-    int capacity = (int) Math.min(BUFFER_BYTES, bytesLeft);
+    int capacity = (int) Math.min(zeroCopy ? BUFFER_BYTES : ENCRYPTED_BUFFER_BYTES, bytesLeft);
     ByteBuf buffer = allocator.ioBuffer(capacity, capacity);
     do {
       copyFromFirstFile(buffer);
