@@ -10,18 +10,25 @@ final class Forecast {
   private Forecast() {}
 
   /** Scales the planner's costs by the pace that the stage, the job and the pool have shown. */
-  static void estimate(Job job, int slots) {
-    double remaining = job.laterCostMicros * job.rate();
+  static void estimate(Job job, Pool pool) {
+    int slots = pool.slotsPerWorker();
+    double later = job.laterCostMicros * job.rate();
+    double remaining = later;
+    int laterWidth =
+        Reach.widthFor((double) job.laterCostMicros / LATER_STAGES, later / LATER_STAGES, 0, slots);
+    double span = later / Math.min(pool.slots(), (long) laterWidth * slots);
     double longestSplit = 0;
     for (StageState stage : job.stages.values()) {
       if (!stage.satisfied()) {
-        remaining += stage.micros(stage.splits.missingCost());
+        double missing = stage.micros(stage.splits.missingCost());
+        remaining += missing;
+        span += missing / Math.min(pool.slots(), (long) Reach.width(stage, slots) * slots);
         longestSplit = Math.max(longestSplit, stage.micros(stage.maxSplitCost));
       }
     }
     job.remainingMicros = remaining;
     job.barriers = job.laterCostMicros > 0 ? 1 + LATER_STAGES : 1;
-    job.spanMicros = remaining / slots + job.barriers * longestSplit;
+    job.spanMicros = span + job.barriers * longestSplit;
   }
 
   /** Sets the jobs' ends as if each had the pool in turn. */

@@ -62,7 +62,7 @@ final class Ranking {
   private void rank() {
     int slots = state.pool.slots();
     List<Job> jobs = new ArrayList<>(state.jobs.all());
-    jobs.forEach(job -> Forecast.estimate(job, slots));
+    jobs.forEach(job -> Forecast.estimate(job, state.pool));
     backlogMicros = jobs.stream().mapToDouble(job -> job.remainingMicros).sum();
     shares.update();
     jobs.sort(Comparator.comparingDouble(job -> job.remainingMicros));

@@ -38,6 +38,11 @@ final class Reach {
    */
   static int width(StageState stage, int slots) {
     long cost = stage.splits.totalCost();
-    return PoolShape.widthFor(Math.max((double) cost, stage.micros(cost) / slots), slots);
+    return widthFor((double) cost, stage.micros(cost), (double) stage.inputBytes, slots);
+  }
+
+  static int widthFor(double cost, double pacedMicros, double inputBytes, int slots) {
+    return PoolShape.widthFor(
+        PoolShape.work(Math.max(cost, pacedMicros / slots), inputBytes), slots);
   }
 }

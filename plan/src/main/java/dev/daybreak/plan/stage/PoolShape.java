@@ -16,9 +16,17 @@ public record PoolShape(int workers, int slots, long slotMemoryBytes) {
   /** Among so few workers, requests cost less than an idle slot does. */
   private static final int FEW_WORKERS = 8;
 
+  /** What a slot is taken to achieve in fetching bytes, and later serving as many. */
+  private static final double MOVED_BYTES_PER_MICRO = 200;
+
+  /** A stage's work: its slots' time, and that of moving what it reads of other stages. */
+  public static double work(double slotMicros, double inputBytes) {
+    return slotMicros + inputBytes / MOVED_BYTES_PER_MICRO;
+  }
+
   /**
-   * The most workers that a stage of this much work should run on. Each one more shortens every
-   * slot's share, and is one more peer for every task that reads the stage.
+   * The most workers that a stage of this much {@link #work} should run on. Each one more shortens
+   * every slot's share, and is one more peer for every task that reads the stage.
    */
   public static int widthFor(double micros, int slotsPerWorker) {
     return (int) Math.max(FEW_WORKERS, Math.sqrt(micros / MICROS_PER_PEER / slotsPerWorker));

@@ -43,25 +43,27 @@ final class SplitLayout {
   static double targetRows(Cutter cutter, Node root, double micros) {
     double rows = inputRows(cutter, root);
     Sizing sizing = cutter.sizing();
-    PoolShape part = sizing.partOf(cutter.pool(), micros);
+    List<Node.Read> shared =
+        Nodes.find(root, Node.Read.class).stream().filter(read -> !read.whole()).toList();
+    double bytes =
+        shared.stream()
+            .filter(cutter::isComplete)
+            .mapToDouble(read -> cutter.slice(read).bytes())
+            .sum();
+    double work = PoolShape.work(micros, bytes);
+    PoolShape part = sizing.partOf(cutter.pool(), work);
+    // The stages that it reads are taken to have been about as wide as it is.
+    int holders =
+        Math.min(
+            shared.stream().mapToInt(read -> cutter.input(read).splits()).sum(), part.workers());
     double splitMicros =
         Math.clamp(
             Math.max(
                 micros / Math.max(1, part.slots()) / SPLITS_PER_SLOT,
-                holders(cutter, root, part) * sizing.microsPerHolder()),
+                holders * sizing.microsPerHolder() * micros / Math.max(1, work)),
             sizing.minSplitMicros(),
             sizing.maxSplitMicros());
     return Math.max(1, rows * splitMicros / Math.max(micros, splitMicros));
-  }
-
-  /** The stages that it reads are taken to have been about as wide as it is. */
-  private static int holders(Cutter cutter, Node root, PoolShape part) {
-    int runs =
-        Nodes.find(root, Node.Read.class).stream()
-            .filter(read -> !read.whole())
-            .mapToInt(read -> cutter.input(read).splits())
-            .sum();
-    return Math.min(runs, part.workers());
   }
 
   List<Split> splits(boolean single) {
