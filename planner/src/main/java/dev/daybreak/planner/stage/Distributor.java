@@ -13,7 +13,7 @@ public final class Distributor {
   /**
    * An aggregate is spread by only some of its keys if they have this many values for each slot.
    */
-  private static final int MIN_KEYS_PER_SLOT = 256;
+  private static final int MIN_KEYS_PER_SLOT = 32;
 
   private final Cutter cutter;
 

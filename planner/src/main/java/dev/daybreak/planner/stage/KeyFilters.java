@@ -20,7 +20,6 @@ final class KeyFilters {
   /** A right side with more than this share of the keys is not worth waiting for. */
   private static final double MAX_SHARE = 0.5;
 
-  private static final double MIN_SCANNED_PER_KEY = 4;
   private static final double MIN_SCANNED_PER_ROW = 2;
   private static final int BITS_PER_KEY = 12;
 
@@ -153,7 +152,6 @@ final class KeyFilters {
       case Node.Scan scan -> {
         double scanned = cutter.estimator().rows(scan);
         if (scanned > (double) cutter.sizing().laneRows()
-            && scanned > MIN_SCANNED_PER_KEY * keyCount()
             && scanned > MIN_SCANNED_PER_ROW * cutter.estimator().rows(join.right())) {
           targets.add(new Target(scan, keys));
         }
