@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -27,6 +28,13 @@ final class LocalFiles {
 
   /** File locks belong to the process, so its threads take turns first. */
   private static final Object REPLACING = new Object();
+
+  /** Makes a new file to write. A file system may report a failed write only at the close. */
+  interface Creator {
+    Creator REAL = file -> FileChannel.open(file, CREATE_NEW, WRITE);
+
+    WritableByteChannel create(Path file) throws IOException;
+  }
 
   private LocalFiles() {}
 
@@ -48,8 +56,8 @@ final class LocalFiles {
   }
 
   /** Writes a new file, without syncing it. */
-  static void write(Path file, Iterable<ByteBuffer> content) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
+  static void write(Creator creator, Path file, Iterable<ByteBuffer> content) throws IOException {
+    try (WritableByteChannel channel = creator.create(file)) {
       for (ByteBuffer buffer : content) {
         for (int at = buffer.position(); at < buffer.limit(); ) {
           at += channel.write(buffer.slice(at, Math.min(IO_STEP_BYTES, buffer.limit() - at)));

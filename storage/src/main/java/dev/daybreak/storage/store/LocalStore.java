@@ -25,6 +25,12 @@ import java.util.UUID;
 
 /** The local file system, with the guarantees of an object store. */
 final class LocalStore implements ObjectStore {
+  private final LocalFiles.Creator creator;
+
+  LocalStore(LocalFiles.Creator creator) {
+    this.creator = creator;
+  }
+
   @Override
   public List<ObjectInfo> list(String folderUrl, int limit) {
     Path folder = pathOf(folderUrl);
@@ -134,7 +140,7 @@ final class LocalStore implements ObjectStore {
     try {
       createFoldersDurably(LocalFiles.folderOf(target));
       try {
-        LocalFiles.write(staged, List.of(ByteBuffer.wrap(content)));
+        LocalFiles.write(creator, staged, List.of(ByteBuffer.wrap(content)));
         return LocalFiles.publish(staged, target, condition);
       } finally {
         Files.deleteIfExists(staged);
@@ -172,7 +178,7 @@ final class LocalStore implements ObjectStore {
   public String uploadPart(
       String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
     try {
-      return new LocalUpload(pathOf(url), uploadId).writePart(partNumber, content);
+      return new LocalUpload(pathOf(url), uploadId).writePart(creator, partNumber, content);
     } catch (NoSuchFileException e) {
       throw StoreException.uploadGone(url);
     } catch (IOException e) {
@@ -184,7 +190,7 @@ final class LocalStore implements ObjectStore {
   public void completeUpload(
       String url, String uploadId, List<String> partEtags, Condition condition) {
     try {
-      new LocalUpload(pathOf(url), uploadId).complete(partEtags, condition);
+      new LocalUpload(pathOf(url), uploadId).complete(creator, partEtags, condition);
     } catch (NoSuchFileException e) {
       throw StoreException.uploadGone(url);
     } catch (IOException e) {

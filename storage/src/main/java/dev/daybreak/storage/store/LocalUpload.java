@@ -2,12 +2,11 @@ package dev.daybreak.storage.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -79,12 +78,13 @@ final class LocalUpload {
     return ids;
   }
 
-  String writePart(int number, Iterable<ByteBuffer> content) throws IOException {
+  String writePart(LocalFiles.Creator creator, int number, Iterable<ByteBuffer> content)
+      throws IOException {
     CRC32C checksum = new CRC32C();
     content.forEach(buffer -> checksum.update(buffer.duplicate()));
     String etag = Long.toHexString(checksum.getValue());
     Path staged = folder.resolve(UUID.randomUUID().toString());
-    LocalFiles.write(staged, content);
+    LocalFiles.write(creator, staged, content);
     LocalFiles.sync(staged);
     Files.move(staged, part(number, etag), ATOMIC_MOVE);
     return etag;
@@ -98,9 +98,10 @@ final class LocalUpload {
     }
   }
 
-  void complete(List<String> partEtags, Condition condition) throws IOException {
+  void complete(LocalFiles.Creator creator, List<String> partEtags, Condition condition)
+      throws IOException {
     Path staged = folder.resolve(UUID.randomUUID().toString());
-    try (FileChannel whole = FileChannel.open(staged, CREATE_NEW, WRITE)) {
+    try (WritableByteChannel whole = creator.create(staged)) {
       for (int i = 0; i < partEtags.size(); i++) {
         try (FileChannel part = FileChannel.open(part(i + 1, partEtags.get(i)))) {
           for (long at = 0, size = part.size(); at < size; ) {

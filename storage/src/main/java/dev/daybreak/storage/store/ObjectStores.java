@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The store that a process uses: it sends each URL to S3 or to the local file system. */
 public final class ObjectStores implements ObjectStore, AutoCloseable {
-  private final LocalStore local = new LocalStore();
+  private final LocalStore local = new LocalStore(LocalFiles.Creator.REAL);
   private final @Nullable S3Settings settings;
   private @Nullable S3Store s3;
 

@@ -25,7 +25,7 @@ final class S3Calls {
 
   /** The last two are the fault of one machine's clock or credentials, not of the job. */
   private static final Set<String> IGNORED_FOR_NOW =
-      Set.of("SlowDown", "RequestTimeTooSkewed", "ExpiredToken");
+      Set.of("SlowDown", WrongClock.CODE, "ExpiredToken");
 
   /** One attempt at a request. */
   interface Attempt<T extends @Nullable Object> {
@@ -51,7 +51,7 @@ final class S3Calls {
       try {
         return attempt.run();
       } catch (AwsServiceException e) {
-        failure = classify(url, e, unknown, failures);
+        failure = classify(url, e, unknown);
       } catch (SdkException | IOException | UncheckedIOException e) {
         failure =
             new StoreException(
@@ -89,8 +89,7 @@ final class S3Calls {
     return inTransit || failure.getCause() != null ? unknown : Kind.REFUSED;
   }
 
-  private static StoreException classify(
-      String url, AwsServiceException failure, Kind unknown, int failures) {
+  private static StoreException classify(String url, AwsServiceException failure, Kind unknown) {
     int status = failure.statusCode();
     String code = codeOf(failure);
     if (status == 412) {
@@ -100,12 +99,11 @@ final class S3Calls {
       return StoreException.uploadGone(url);
     }
     Kind kind;
-    // The reply to a HEAD has no body, and so no code. Its date may show that a clock is wrong, but
-    // not once another call has corrected the client's, so such a refusal is not believed at first.
-    boolean mayBeClock =
-        failure.isClockSkewException() || (status == 403 && code.isEmpty() && failures < 2);
-    if (status == 429 || IGNORED_FOR_NOW.contains(code) || mayBeClock) {
+    if (status == 429 || IGNORED_FOR_NOW.contains(code)) {
       kind = Kind.TRY_AGAIN;
+    } else if (unknown == Kind.DOUBTFUL && (status == 500 || status == 503) && !code.isEmpty()) {
+      // With no code it may be a gateway's answer, and the store may still be at work.
+      kind = Kind.GIVEN_UP;
     } else if ((status >= 500 && status != 501)
         || status < 300
         || status == 408

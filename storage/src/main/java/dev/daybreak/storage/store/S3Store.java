@@ -32,6 +32,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListPartsRequest;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.Part;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -76,7 +77,11 @@ final class S3Store implements ObjectStore {
             .forcePathStyle(true)
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .overrideConfiguration(config -> config.retryStrategy(AwsRetryStrategy.doNotRetry()));
+            .overrideConfiguration(
+                config ->
+                    config
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .addExecutionInterceptor(new WrongClock()));
     if (settings != null) {
       settings.applyTo(builder);
     }
@@ -222,7 +227,8 @@ final class S3Store implements ObjectStore {
                             .ifNoneMatch(ifNoneMatch(condition))
                             .ifMatch(ifMatch(condition))
                             .overrideConfiguration(timeoutFor(content.length)),
-                    bodyOf(List.of(ByteBuffer.wrap(content)), content.length))
+                    RequestBody.fromContentProvider(
+                        () -> new ByteArrayInputStream(content), content.length, BINARY))
                 .eTag());
   }
 
@@ -265,7 +271,14 @@ final class S3Store implements ObjectStore {
                             .uploadId(uploadId)
                             .partNumber(partNumber)
                             .overrideConfiguration(timeoutFor(bytes)),
-                    bodyOf(content, bytes)))
+                    RequestBody.fromContentProvider(
+                        () ->
+                            new PartStream(
+                                streamOf(content.iterator()),
+                                bytes,
+                                () -> firstParts(url, uploadId)),
+                        bytes,
+                        BINARY)))
         .eTag();
   }
 
@@ -338,17 +351,22 @@ final class S3Store implements ObjectStore {
 
   @Override
   public boolean hasParts(String url, String uploadId) {
-    S3Location at = S3Location.parse(url);
-    var request =
-        ListPartsRequest.builder().bucket(at.bucket()).key(at.key()).uploadId(uploadId).build();
     try {
-      return S3Calls.repeatable(url, () -> !client.listParts(request).parts().isEmpty());
+      return !firstParts(url, uploadId).isEmpty();
     } catch (StoreException e) {
       if (e.kind() != Kind.UPLOAD_GONE) {
         throw e;
       }
       return false;
     }
+  }
+
+  /** Fails with {@code UPLOAD_GONE} unless the upload is open. */
+  private List<Part> firstParts(String url, String uploadId) {
+    S3Location at = S3Location.parse(url);
+    var request =
+        ListPartsRequest.builder().bucket(at.bucket()).key(at.key()).uploadId(uploadId).build();
+    return S3Calls.repeatable(url, () -> client.listParts(request).parts());
   }
 
   void close() {
@@ -408,9 +426,5 @@ final class S3Store implements ObjectStore {
                 buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
           }
         });
-  }
-
-  private static RequestBody bodyOf(Iterable<ByteBuffer> content, long bytes) {
-    return RequestBody.fromContentProvider(() -> streamOf(content.iterator()), bytes, BINARY);
   }
 }

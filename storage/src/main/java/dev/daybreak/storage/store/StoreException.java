@@ -18,6 +18,8 @@ public final class StoreException extends RuntimeException {
     UPLOAD_GONE,
     /** The write may or may not have taken effect, or may yet do so. */
     DOUBTFUL,
+    /** The store itself gave the write up. It may have taken effect, but will not do so later. */
+    GIVEN_UP,
     /** The store is busy or out of reach. The same call can safely be made again. */
     TRY_AGAIN,
     /** Trying again will not help: no permission, no such bucket, a malformed URL. */
@@ -46,7 +48,7 @@ public final class StoreException extends RuntimeException {
           case CONDITION_FAILED -> ErrorCode.OUTPUT_EXISTS;
           case CHANGED -> ErrorCode.INPUT_CHANGED;
           case UPLOAD_GONE -> ErrorCode.UPLOAD_GONE;
-          case DOUBTFUL, TRY_AGAIN -> ErrorCode.STORE_UNAVAILABLE;
+          case DOUBTFUL, GIVEN_UP, TRY_AGAIN -> ErrorCode.STORE_UNAVAILABLE;
           case REFUSED -> ErrorCode.ACCESS_DENIED;
         };
     return new JobException(code, String.valueOf(getMessage()), this);

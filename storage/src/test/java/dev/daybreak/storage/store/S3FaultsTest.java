@@ -5,17 +5,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.daybreak.storage.store.StoreException.Kind;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -24,9 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
-import software.amazon.awssdk.http.SdkHttpResponse;
-import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.DateUtils;
 
 /** The S3 client against a server that plays a script of replies. */
 class S3FaultsTest {
@@ -109,13 +115,17 @@ class S3FaultsTest {
   @Test
   void aConditionalWriteIsNeverRepeatedOnceItMayHaveTakenEffect() {
     for (HttpHandler doubt :
-        List.of(LOST_REPLY, SILENCE, error(500, "InternalError"), error(200, "InternalError"))) {
+        List.of(LOST_REPLY, SILENCE, reply(503, "", -1, ""), error(200, "InternalError"))) {
       play(doubt, error(412, "PreconditionFailed"));
       assertThat(
               failureOf(() -> store.completeUpload(URL, "id", List.of("e"), Condition.IF_ABSENT)))
           .isEqualTo(Kind.DOUBTFUL);
       assertThat(requests).hasValue(1);
     }
+    play(error(500, "InternalError"), error(412, "PreconditionFailed"));
+    assertThat(failureOf(() -> store.completeUpload(URL, "id", List.of("e"), Condition.IF_ABSENT)))
+        .isEqualTo(Kind.GIVEN_UP);
+    assertThat(requests).hasValue(1);
     play(LOST_REPLY, error(412, "PreconditionFailed"));
     assertThat(failureOf(() -> store.put(URL, new byte[1], Condition.IF_ABSENT)))
         .isEqualTo(Kind.DOUBTFUL);
@@ -155,35 +165,76 @@ class S3FaultsTest {
     assertThat(failureOf(() -> store.list(URL, 10))).isEqualTo(Kind.REFUSED);
   }
 
+  /** The JDK's server always sends the true date, so this store speaks HTTP by itself. */
   @Test
-  void aRefusalWithNoCodeFromAStoreOnAnotherClockIsTriedAgain() {
-    var reply =
-        SdkHttpResponse.builder().putHeader("Date", "Mon, 01 Jan 2001 00:00:00 GMT").build();
-    var refusal =
-        S3Exception.builder()
-            .statusCode(403)
-            .clockSkew(Duration.ZERO)
-            .awsErrorDetails(AwsErrorDetails.builder().sdkHttpResponse(reply).build())
-            .build();
-    int attempts =
-        S3Calls.repeatable(
-            URL,
-            () -> {
-              if (requests.incrementAndGet() == 1) {
-                throw refusal;
-              }
-              return requests.get();
-            });
-    assertThat(attempts).isEqualTo(2);
+  void aHeadOutlastsAnyJumpsOfTheClock() throws IOException {
+    Queue<Integer> hoursAhead = new ConcurrentLinkedQueue<>(List.of(60, -60, 30, -1, 0));
+    try (var socket = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
+        var jumping =
+            ObjectStores.of(
+                new S3Settings(
+                    URI.create("http://127.0.0.1:" + socket.getLocalPort()), "k", "s"))) {
+      Thread.startVirtualThread(() -> answerHeads(socket, hoursAhead));
+      assertThat(jumping.head(URL)).isEmpty();
+      assertThat(requests).hasValue(6);
+    }
+  }
+
+  /** Refuses a request that was signed an hour or more from its own time, and finds no key. */
+  private void answerHeads(ServerSocket socket, Queue<Integer> hoursAhead) {
+    var signedAt = DateTimeFormatter.ofPattern("'X-Amz-Date: 'yyyyMMdd'T'HHmmssX");
+    while (!socket.isClosed()) {
+      try (Socket call = socket.accept()) {
+        requests.incrementAndGet();
+        int hours = hoursAhead.size() > 1 ? hoursAhead.remove() : hoursAhead.element();
+        var now = OffsetDateTime.now(ZoneOffset.UTC).plusHours(hours);
+        List<String> head =
+            new BufferedReader(new InputStreamReader(call.getInputStream(), UTF_8))
+                .lines()
+                .takeWhile(line -> !line.isEmpty())
+                .toList();
+        boolean timely =
+            head.stream()
+                .filter(line -> line.startsWith("X-Amz-Date"))
+                .map(line -> OffsetDateTime.parse(line, signedAt))
+                .anyMatch(signed -> Duration.between(signed, now).abs().toMinutes() < 15);
+        String reply =
+            "HTTP/1.1 %d X\r\nDate: %s\r\nConnection: close\r\n\r\n"
+                .formatted(timely ? 404 : 403, DateUtils.formatRfc1123Date(now.toInstant()));
+        call.getOutputStream().write(reply.getBytes(UTF_8));
+      } catch (IOException closed) {
+        return;
+      }
+    }
   }
 
   @Test
-  void aRefusalWithNoCodeIsBelievedTheThirdTime() {
-    play(reply(403, "", -1, ""), reply(403, "", -1, ""), reply(403, "", -1, ""));
-    assertThatThrownBy(() -> store.head(URL))
-        .isInstanceOfSatisfying(
-            StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.REFUSED));
-    assertThat(requests).hasValue(3);
+  void aRefusalWithNoCodeFromAStoreOnTheSameClockIsBelieved() {
+    play(reply(403, "", -1, ""));
+    assertThat(failureOf(() -> store.head(URL))).isEqualTo(Kind.REFUSED);
+    assertThat(requests).hasValue(1);
+  }
+
+  @Test
+  void aPartThatWasHeldUpIsNotFinishedOnceItsUploadHasGone() {
+    var wholeParts = new AtomicInteger();
+    server.createContext(
+        "/late/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          wholeParts.addAndGet(exchange.getRequestMethod().equals("PUT") ? 1 : 0);
+          error(404, "NoSuchUpload").handle(exchange);
+        });
+    Iterable<ByteBuffer> paused =
+        Iterables.transform(
+            List.of(0, 1100),
+            millis -> {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(millis));
+              return ByteBuffer.allocate(9);
+            });
+    assertThat(failureOf(() -> store.uploadPart("s3://late/key", "id", 1, paused)))
+        .isEqualTo(Kind.UPLOAD_GONE);
+    assertThat(wholeParts).hasValue(0);
   }
 
   @Test
