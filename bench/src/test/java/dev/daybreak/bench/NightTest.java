@@ -6,6 +6,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.daybreak.api.Api;
+import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.bench.cluster.RealCluster;
@@ -25,6 +26,9 @@ import dev.daybreak.testkit.EmbeddedS3;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -75,42 +79,46 @@ class NightTest {
   }
 
   /**
-   * A night this small can end before the faults land. Every night is checked, until one is hit.
-   * With three workers lost some runs survive, and with all four none does.
+   * The store takes no part until the faults have landed, so every job is still running then. With
+   * three workers lost some runs may survive, and with all four none does.
    */
   @ParameterizedTest
   @ValueSource(ints = {3, 4})
   void losingWorkersAndTheLeaderChangesNoByte(int lost) throws Exception {
-    boolean hit = false;
-    for (int number = 0; !hit; number++) {
-      String output = "faults-" + lost + "-" + number;
-      Process running = startNight(output, "parquet");
-      hit = loseMachinesDuring(running, lost);
-      assertRight(running, output, "parquet");
+    String output = "faults-" + lost;
+    Client client = cluster.client();
+    while (!holdersFullestFirst(client).isEmpty()) {
+      Thread.sleep(10);
     }
+    Process running;
+    try (var _ = store.holdParts()) {
+      running = startNight(output, "parquet");
+      List<String> holders;
+      while ((holders = holdersFullestFirst(client)).size() < 2) {
+        assertThat(running.isAlive()).isTrue();
+        Thread.sleep(10);
+      }
+      List<ClusterFile.Node> workers = new ArrayList<>(cluster.nodes(Role.WORKER));
+      List<String> emptiestFirst = holders.reversed();
+      workers.sort(Comparator.comparing(worker -> -emptiestFirst.indexOf(worker.name())));
+      for (ClusterFile.Node worker : workers.subList(0, lost)) {
+        cluster.lose(worker);
+      }
+      cluster.kill(cluster.leader());
+      assertThat(running.isAlive()).isTrue();
+    }
+    cluster.up();
+
+    assertRight(running, output, "parquet");
   }
 
-  /**
-   * Whether the workers and the leader died after jobs had made runs, and before the night ended.
-   */
-  private static boolean loseMachinesDuring(Process running, int lost) throws Exception {
-    Client client = cluster.client();
-    while (client.jobs(Map.of("state", "running")).jobs().stream()
-            .filter(job -> job.splitsDone() > 0)
-            .count()
-        < 2) {
-      if (!running.isAlive()) {
-        return false;
-      }
-      Thread.sleep(2);
-    }
-    for (ClusterFile.Node worker : cluster.nodes(Role.WORKER).subList(0, lost)) {
-      cluster.lose(worker);
-    }
-    cluster.kill(cluster.leader());
-    boolean hit = running.isAlive();
-    cluster.up();
-    return hit;
+  /** The workers that report stored bytes. */
+  private static List<String> holdersFullestFirst(Client client) {
+    return client.nodes().stream()
+        .filter(node -> node.role() == Role.WORKER && node.storedBytes() > 0)
+        .sorted(Comparator.comparingLong(NodeStatus::storedBytes).reversed())
+        .map(NodeStatus::name)
+        .toList();
   }
 
   private static Process startNight(String output, String extension) throws IOException {
@@ -145,6 +153,7 @@ class NightTest {
         .hasSize(12)
         .containsOnly("succeeded");
     assertThat(report.get("slot_s").get("useful").asDouble()).isPositive();
+    assertThat(report.get("slot_s").values()).allMatch(seconds -> seconds.asDouble() >= 0);
   }
 
   private static Path reference(NightFile.Job job, String file) throws IOException {

@@ -41,6 +41,20 @@ public sealed interface ToLeader {
     }
   }
 
+  /**
+   * Follows {@link Register}: what the worker has measured since its process started. It covers the
+   * reports that no leader heard, or that one heard and did not log.
+   *
+   * @param slotMicros of the tasks that have ended
+   */
+  record Metered(long upMicros, long slotMicros, long waitMicros) implements ToLeader {}
+
+  /**
+   * Comes in place of {@link Register}: the worker's process is ending through a fault inside it.
+   * One that is killed from outside cannot say this, so only this is held against its tasks.
+   */
+  record Crashed(String cause) implements ToLeader {}
+
   /** The task has its inputs and has taken a slot. */
   record TaskStarted(long task) implements ToLeader {}
 

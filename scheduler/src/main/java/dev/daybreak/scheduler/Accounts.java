@@ -8,18 +8,18 @@ final class Accounts {
   private static final double SLOWNESS_GAIN = 0.25;
 
   private final State state;
-  private SlotTime slotTime = SlotTime.NONE;
-  private long capacityMicros;
+  final PoolTime poolTime;
   private long starvedMicros;
 
   Accounts(State state) {
     this.state = state;
+    poolTime = new PoolTime(state);
   }
 
   /** Books the time from the last step to this one, in which nothing was handed out. */
   void elapse(long micros) {
     Pool pool = state.pool;
-    capacityMicros += micros * pool.liveSlots;
+    poolTime.elapse(micros);
     if (!state.jobs.runnable.isEmpty() || !pool.backlogged.isEmpty()) {
       starvedMicros += micros * Math.max(0, pool.usableSlots - pool.running);
     }
@@ -43,7 +43,7 @@ final class Accounts {
     long discarded = (long) ((double) busy * duplicateCost / cost);
     long recomputed = (long) ((double) busy * redoneCost / cost);
     book(
-        stage,
+        attempt,
         new SlotTime(busy - discarded - recomputed, recomputed, discarded, report.waitMicros()));
     if (duplicateCost + redoneCost < cost) {
       stage.job.diskFullSince = null;
@@ -69,7 +69,7 @@ final class Accounts {
   }
 
   void discarded(Attempt attempt, long micros) {
-    book(attempt.stage, new SlotTime(0, 0, micros, 0));
+    book(attempt, new SlotTime(0, 0, micros, 0));
   }
 
   /** For a task that will never report, the leader's own clock has to do. */
@@ -79,22 +79,15 @@ final class Accounts {
     }
   }
 
-  private void book(StageState stage, SlotTime time) {
+  private void book(Attempt attempt, SlotTime time) {
+    StageState stage = attempt.stage;
     Job job = stage.job;
     stage.stats.slotTime = stage.stats.slotTime.plus(time);
     job.slotTime = job.slotTime.plus(time);
     job.team.usedMicros += time.total();
     job.team.unbilledMicros += time.total();
 
-    slotTime = slotTime.plus(time);
-  }
-
-  SlotTime slotTime() {
-    return slotTime;
-  }
-
-  long idleMicros() {
-    return Math.max(0, capacityMicros - slotTime.total());
+    poolTime.book(attempt.worker, time);
   }
 
   long starvedMicros() {

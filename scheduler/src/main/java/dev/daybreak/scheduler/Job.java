@@ -47,6 +47,7 @@ final class Job {
   long pausedUntil = Long.MIN_VALUE;
 
   int failuresInRow;
+  long failingSinceMicros;
 
   /** The workers whose disks it may not add to, and until when. */
   final Map<Worker, Long> diskFullUntil = new HashMap<>();

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pool under this leader. Times are on the scheduler's clock, and totals start with it.
  *
- * @param idleMicros the registered slots' time that no task has accounted for
+ * @param idleMicros the slots' time in which they held no task
  * @param starvedMicros the part of that in which some split was ready to run, or waiting in a queue
  * @param forecastMicros when the live jobs are expected to have ended; null if there are none
  */

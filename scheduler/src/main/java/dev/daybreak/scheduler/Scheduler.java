@@ -31,6 +31,7 @@ public final class Scheduler {
   private final Liveness liveness;
   private final Bench bench;
   private final Blame blame;
+  private final Crashes crashes;
   private final MissingInputs missingInputs;
   private final Ranking ranking;
   private final Placement placement;
@@ -57,6 +58,7 @@ public final class Scheduler {
     liveness = new Liveness(state);
     bench = new Bench(state, attempts);
     blame = new Blame(state, bench, new DiskPressure(state, runs, bench));
+    crashes = new Crashes(state, attempts, blame);
     summaries = new Summaries(state, runs, bench);
     missingInputs = new MissingInputs(state, runs, attempts, bench);
     ranking = new Ranking(state);
@@ -66,7 +68,7 @@ public final class Scheduler {
     copies = new Copies(state, runs);
     protection = new Protection(state, ranking, copies);
     draining = new Draining(state, attempts, copies);
-    sessions = new Sessions(state, term, runs, attempts, accounts, blame, protection);
+    sessions = new Sessions(state, term, runs, attempts, accounts, crashes, protection);
     views = new Views(state, accounts, adoption);
     nextTick = nowMicros;
     nextReview = nowMicros;
@@ -118,6 +120,11 @@ public final class Scheduler {
     return views.pool();
   }
 
+  /** What the next leader's scheduler should be told. */
+  public Legacy legacy() {
+    return accounts.poolTime.legacy(crashes.reported());
+  }
+
   public Optional<JobView> job(String id) {
     return Optional.ofNullable(state.jobs.find(id)).map(views::job);
   }
@@ -138,6 +145,10 @@ public final class Scheduler {
     switch (event) {
       case Event.Received(String name, ToLeader message) ->
           receive(state.pool.member(name), message);
+      case Event.Inherited(Legacy legacy) -> {
+        crashes.inherit(legacy.crashes());
+        accounts.poolTime.inherit(legacy);
+      }
       case Event.JobAdded added -> {
         state.jobs.add(added);
         adoption.added(added);
@@ -147,8 +158,7 @@ public final class Scheduler {
           withJob(id, job -> job.deadlineMicros = deadline);
       case Event.JobEnded(String id) -> withJob(id, this::end);
       case Event.TeamWeighted(String team, double weight) -> state.jobs.team(team).weight = weight;
-      case Event.WorkerConnected(String name) ->
-          sessions.invite(state.pool.member(name), "connected anew");
+      case Event.WorkerConnected(String name) -> connected(state.pool.member(name));
       case Event.WorkerDisconnected(String name) -> disconnected(state.pool.member(name));
       case Event.Drain(String name, boolean on) -> draining.set(state.pool.member(name), on);
     }
@@ -167,6 +177,7 @@ public final class Scheduler {
         StageState stage = new StageState(job, logged.stage(), logged.digest());
         stage.lastHandedMicros = state.now;
         job.stages.put(logged.stage().id(), stage);
+        crashes.stageAdded(stage);
       }
     }
     job.stages.forEach((id, stage) -> stage.wanted = !stage.failed && added.wanted().contains(id));
@@ -190,11 +201,18 @@ public final class Scheduler {
     }
   }
 
+  private void connected(Member member) {
+    if (member.live() instanceof Worker worker) {
+      crashes.linkReplaced(worker);
+    }
+    sessions.invite(member, "connected anew");
+  }
+
   private void disconnected(Member member) {
     Worker worker = member.live();
     if (worker != null) {
       liveness.left(worker);
-      blame.linkClosed(worker);
+      crashes.linkClosed(worker);
     }
     sessions.end(member, "disconnected");
     member.connected = false;
@@ -207,6 +225,8 @@ public final class Scheduler {
     Worker worker = member.live();
     if (worker != null) {
       receiveInSession(worker, message);
+    } else if (message instanceof ToLeader.Crashed(String cause)) {
+      crashes.reported(member, cause);
     } else if (member.connected && message instanceof ToLeader.Register register) {
       if (member.session != null && member.session.incarnation != register.incarnation()) {
         bench.pardon(member);
@@ -237,6 +257,11 @@ public final class Scheduler {
         worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
         worker.disk = disk;
       }
+      case ToLeader.Metered measured -> accounts.poolTime.metered(worker, measured);
+      case ToLeader.Crashed(String cause) -> {
+        sessions.end(worker.member, "stopped");
+        crashes.reported(worker.member, cause);
+      }
       case ToLeader.RunsLost report -> runsLost(report);
       case ToLeader.Summarized answer -> summaries.answered(answer);
       case ToLeader.RunsCopied answer -> copies.copied(worker, answer);
@@ -261,6 +286,7 @@ public final class Scheduler {
     Run run = runs.add(attempt.worker, stage, attempt.range, report.bytes());
     attempts.remove(attempt);
     blame.succeeded(attempt);
+    crashes.succeeded(attempt);
     protection.consider(run);
     if (stage.writtenOff > 0 || stage.splits.anyAttempted(attempt.range)) {
       // It may have made another attempt useless.
@@ -294,7 +320,7 @@ public final class Scheduler {
       sessions.invite(silent.member, "went silent");
     }
     bench.releaseDue();
-    blame.judgeDue();
+    crashes.forgetOld();
 
     copies.forgetUnanswerable();
     draining.advance();

@@ -19,7 +19,7 @@ final class Sessions {
   private final Runs runs;
   private final Attempts attempts;
   private final Accounts accounts;
-  private final Blame blame;
+  private final Crashes crashes;
   private final Protection protection;
   private final Set<String> newlyLost = new LinkedHashSet<>();
 
@@ -29,14 +29,14 @@ final class Sessions {
       Runs runs,
       Attempts attempts,
       Accounts accounts,
-      Blame blame,
+      Crashes crashes,
       Protection protection) {
     this.state = state;
     this.term = term;
     this.runs = runs;
     this.attempts = attempts;
     this.accounts = accounts;
-    this.blame = blame;
+    this.crashes = crashes;
     this.protection = protection;
   }
 
@@ -53,7 +53,7 @@ final class Sessions {
     member.session = worker;
     newlyLost.remove(member.name);
     state.pool.statusChanged(worker);
-    blame.registered(worker);
+    crashes.registered(worker);
     int held = register.runs().stream().mapToInt(stage -> stage.runs().size()).sum();
     String text = "joined with %d runs and %d tasks".formatted(held, register.tasks().size());
     state.outbox.add(new Command.Notice(Command.Notice.Kind.JOINED, member.name, text, List.of()));
@@ -67,6 +67,8 @@ final class Sessions {
       return;
     }
 
+    crashes.sessionEnded(worker);
+    accounts.poolTime.sessionEnded(worker);
     worker.live = false;
     state.pool.statusChanged(worker);
     newlyLost.add(member.name);

@@ -27,6 +27,18 @@ final class Suspects {
     }
   }
 
+  /** These run alone from now on, because a worker that ran them has reported its own crash. */
+  void isolate(Range range) {
+    for (int split = range.start(); split < range.end(); split++) {
+      crashes.merge(split, CRASHES_BEFORE_ALONE, Math::max);
+      isolated.add(split);
+    }
+  }
+
+  int deathsSinceIsolation(int split) {
+    return Math.max(0, crashes.getOrDefault(split, 0) - CRASHES_BEFORE_ALONE);
+  }
+
   /** Takes back {@link #presentAtCrash}, because the worker had not crashed after all. */
   void absolve(Range range) {
     for (int split = range.start(); split < range.end(); split++) {
@@ -42,13 +54,6 @@ final class Suspects {
     List<String> workers = failedAloneOn.computeIfAbsent(split, _ -> new ArrayList<>());
     workers.add(worker);
     return workers.size();
-  }
-
-  void retractFailure(int split, String worker) {
-    List<String> workers = failedAloneOn.get(split);
-    if (workers != null) {
-      workers.remove(worker);
-    }
   }
 
   void succeeded(Range range) {

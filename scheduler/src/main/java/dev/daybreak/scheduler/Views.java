@@ -106,8 +106,8 @@ final class Views {
       }
     }
     return new PoolView(
-        accounts.slotTime(),
-        accounts.idleMicros(),
+        accounts.poolTime.used(),
+        accounts.poolTime.idleMicros(),
         accounts.starvedMicros(),
         state.jobs.all().stream()
             .filter(this::hasForecast)

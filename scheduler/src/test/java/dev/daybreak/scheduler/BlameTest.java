@@ -7,6 +7,9 @@ import static dev.daybreak.scheduler.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.stage.Program;
+import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.ToLeader;
@@ -14,10 +17,12 @@ import dev.daybreak.scheduler.Rig.Held;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlameTest {
   private static Rig withOneSplit(int workers) {
@@ -67,21 +72,94 @@ class BlameTest {
     assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
   }
 
-  @Test
-  void aSplitThatKillsWorkersRunsAloneOnThreeAndThenFails() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSplitThatCrashesThreeWorkersAloneFailsItsJob(boolean leaderChanges) {
     Rig rig = withOneSplit(8);
+    List<String> alive = new ArrayList<>(rig.disks.keySet());
     List<Held> tries = new ArrayList<>();
     while (!rig.tasks.isEmpty()) {
       tries.add(rig.tasks.getFirst());
-      rig.kill(tries.getLast().worker());
-      rig.pass(6 * SECOND);
+      alive.remove(tries.getLast().worker());
+      rig.crash(tries.getLast().worker());
+      if (leaderChanges) {
+        rig.replaceLeader(
+            new Event.Inherited(rig.scheduler.legacy()),
+            new Event.JobAdded("job", "team", null, true),
+            Rig.stages("job", Rig.scan(0, 1)));
+        alive.forEach(worker -> rig.tell(new Event.WorkerConnected(worker)));
+      }
+      rig.pass(2 * SECOND);
     }
 
-    assertThat(tries.stream().map(task -> task.order().alone()))
-        .containsExactly(false, false, true, true, true);
+    assertThat(tries.stream().map(task -> task.order().alone())).containsExactly(false, true, true);
     assertThat(rig.commands(Command.StageFailed.class))
-        .singleElement()
-        .satisfies(failed -> assertThat(failed.message()).contains("Split 0", "alone"));
+        .isNotEmpty()
+        .allSatisfy(failed -> assertThat(failed.message()).contains("Split 0", "alone", "no heap"));
+  }
+
+  @Test
+  void aSplitThatWasOnlyBesideACrashIsNotCharged() {
+    Rig rig = new Rig(1, 2);
+    rig.submit("guilty", Rig.scan(0, 1));
+    rig.submit("innocent", Rig.scan(0, 1));
+    for (int round = 0; round < 10 && !rig.tasks.isEmpty(); round++) {
+      Held first = rig.tasks.getFirst();
+      rig.begin(first);
+      if (first.job().equals("guilty")) {
+        rig.crash("w0");
+        rig.start("w0");
+      } else {
+        rig.finish(first);
+      }
+      rig.pass(SECOND);
+    }
+
+    assertThat(rig.commands(Command.StageFailed.class))
+        .extracting(Command.StageFailed::job)
+        .containsExactly("guilty");
+    assertThat(rig.commands(Command.StageComplete.class))
+        .extracting(Command.StageComplete::job)
+        .containsExactly("innocent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anyNumberOfKillsFromOutsideOnlyCostsTime(boolean workersReturn) {
+    Rig rig = withOneSplit(31);
+    for (int kills = 0; kills < 30; kills++) {
+      Held task = rig.tasks.getFirst();
+      rig.begin(task);
+      rig.kill(task.worker());
+      if (workersReturn) {
+        rig.start(task.worker());
+      }
+      rig.pass(33 * SECOND);
+    }
+    rig.finishAll();
+
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
+  }
+
+  @Test
+  void anUploadThatTakesNoPartForAMinuteIsGivenUp() {
+    Rig rig = new Rig(2, 2);
+    Stage scan = Rig.scan(0, 1);
+    var layout = new Sink.Layout(OutputFormat.CSV, List.of(), List.of());
+    var program =
+        new Program(scan.program().root(), new Sink.Upload(layout, false, null), Map.of());
+    rig.submit("job", new Stage(0, "", program, scan.splits(), 1, 0));
+    long began = rig.now;
+    for (int i = 0; i < 100 && rig.commands(Command.StageFailed.class).isEmpty(); i++) {
+      List.copyOf(rig.tasks).forEach(task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
+      rig.pass(4 * SECOND);
+    }
+
+    assertThat(rig.commands(Command.StageFailed.class))
+        .extracting(Command.StageFailed::code)
+        .containsExactly(ErrorCode.UPLOAD_GONE);
+    assertThat(rig.now - began).isGreaterThan(MINUTE);
   }
 
   @Test

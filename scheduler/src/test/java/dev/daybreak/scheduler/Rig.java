@@ -130,6 +130,16 @@ final class Rig {
     tell(new Event.WorkerDisconnected(worker));
   }
 
+  /** The worker crashes, and says so on a new link. */
+  void crash(String worker) {
+    tasks.removeIf(task -> task.worker.equals(worker));
+    silent.add(worker);
+    tell(new Event.WorkerDisconnected(worker), new Event.WorkerConnected(worker));
+    say(worker, new ToLeader.Crashed("no heap"));
+    tell(new Event.WorkerDisconnected(worker));
+    silent.remove(worker);
+  }
+
   void replaceLeader(Event... jobs) {
     scheduler = new Scheduler(++term, policy, now);
     tell(jobs);

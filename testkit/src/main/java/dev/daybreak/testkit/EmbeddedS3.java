@@ -1,6 +1,8 @@
 package dev.daybreak.testkit;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -8,15 +10,35 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.gaul.s3proxy.BlobStores;
 import org.gaul.s3proxy.S3Proxy;
 import org.gaul.s3proxy.auth.AuthenticationType;
+import org.gaul.s3proxy.blobstore.BlobStore;
+import org.gaul.s3proxy.blobstore.ForwardingBlobStore;
+import org.gaul.s3proxy.blobstore.domain.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /** S3Proxy on a free loopback port, with fresh credentials, keeping its objects in a folder. */
 public final class EmbeddedS3 implements AutoCloseable {
   private final Path folder;
   private final S3Proxy proxy;
   private final String secretKey = UUID.randomUUID().toString();
+  private volatile CompletableFuture<?> partsMayPass = CompletableFuture.completedFuture(true);
+
+  private final class Gated extends ForwardingBlobStore {
+    Gated(BlobStore store) {
+      super(store);
+    }
+
+    @Override
+    public UploadPartResponse uploadMultipartPart(
+        MultipartUpload upload, UploadPartRequest request, InputStream body) {
+      partsMayPass.join();
+      return super.uploadMultipartPart(upload, request, body);
+    }
+  }
 
   private EmbeddedS3(Path folder) throws Exception {
     this.folder = Files.createDirectories(folder);
@@ -24,7 +46,7 @@ public final class EmbeddedS3 implements AutoCloseable {
     properties.setProperty("jclouds.filesystem.basedir", folder.toString());
     proxy =
         S3Proxy.builder()
-            .blobStore(BlobStores.create("filesystem", properties))
+            .blobStore(new Gated(BlobStores.create("filesystem", properties)))
             .endpoint(URI.create("http://127.0.0.1:0"))
             .awsAuthentication(AuthenticationType.AWS_V2_OR_V4, accessKey(), secretKey)
             .v4MaxNonChunkedRequestSize(1L << 30)
@@ -50,6 +72,13 @@ public final class EmbeddedS3 implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     return "s3://" + name;
+  }
+
+  /** Takes no part of any upload until the result is closed, so that no job can end. */
+  public Closeable holdParts() {
+    var gate = new CompletableFuture<Boolean>();
+    partsMayPass = gate;
+    return () -> gate.complete(true);
   }
 
   /** The file that holds the object at an {@code s3://} URL. */

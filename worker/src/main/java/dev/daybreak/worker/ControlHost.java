@@ -3,6 +3,7 @@ package dev.daybreak.worker;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.control.WorkerControl;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlHost implements Host {
   private final Consumer<Throwable> onBug;
+  private final Meter meter = new Meter();
   private @Nullable WorkerControl control;
   private Consumer<Command> commands = _ -> {};
 
@@ -41,12 +43,20 @@ final class ControlHost implements Host {
   public synchronized void post(Event event) {
     if (control != null) {
       try {
-        control.step(event).forEach(commands);
+        meter.count(event);
+        control.step(event).forEach(this::execute);
       } catch (RuntimeException | Error bug) {
         // Half a step leaves a state that no invariant describes. A dead worker is harmless.
         stop();
         onBug.accept(bug);
       }
+    }
+  }
+
+  private void execute(Command command) {
+    commands.accept(command);
+    if (command instanceof Command.Send(long link, ToLeader.Register _)) {
+      commands.accept(new Command.Send(link, meter.read()));
     }
   }
 

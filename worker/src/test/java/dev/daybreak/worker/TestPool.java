@@ -56,6 +56,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
       link = newLinks.take();
       send(new ToWorker.Lead(1));
       registration = next(ToLeader.Register.class);
+      next(ToLeader.Metered.class);
       peer = registration.peer();
       send(Orders.define(Orders.PRODUCER), Orders.define(Orders.CONSUMER, Orders.PRODUCER));
     }

@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +49,6 @@ public final class NightRun {
   // Guarded by this. A job is in neither until it has been acknowledged or refused.
   private final Map<String, Live> liveById = new LinkedHashMap<>();
   private final Map<String, NightReport.Job> endedByName = new HashMap<>();
-  private final Map<String, SlotSeconds> slotTimeById = new ConcurrentHashMap<>();
   private boolean anyRefused;
 
   private long beganNanos;
@@ -165,7 +163,6 @@ public final class NightRun {
 
   private synchronized void update(Live live) {
     JobStatus status = live.status();
-    slotTimeById.put(status.id(), status.slotS());
     liveById.put(status.id(), live);
     if (status.state().ended()) {
       liveById.remove(status.id());
@@ -214,18 +211,13 @@ public final class NightRun {
     return lines;
   }
 
-  /**
-   * A leader that dies takes the pool's latest counts with it, so they can even fall. The night's
-   * own jobs used at least what they report.
-   */
-  private SlotSeconds slotTimeBetween(SlotSeconds before, SlotSeconds after) {
-    SlotSeconds own = slotTimeById.values().stream().reduce(SlotSeconds.NONE, SlotSeconds::plus);
+  private static SlotSeconds slotTimeBetween(SlotSeconds before, SlotSeconds after) {
     return new SlotSeconds(
-        rounded(Math.max(own.useful(), after.useful() - before.useful())),
-        rounded(Math.max(own.recomputed(), after.recomputed() - before.recomputed())),
-        rounded(Math.max(own.discarded(), after.discarded() - before.discarded())),
-        rounded(Math.max(own.waiting(), after.waiting() - before.waiting())),
-        rounded(Math.max(own.idle(), after.idle() - before.idle())));
+        rounded(after.useful() - before.useful()),
+        rounded(after.recomputed() - before.recomputed()),
+        rounded(after.discarded() - before.discarded()),
+        rounded(after.waiting() - before.waiting()),
+        rounded(after.idle() - before.idle()));
   }
 
   private double elapsedS() {

@@ -77,7 +77,9 @@ public final class NodeJvm {
             "-Dio.netty.leakDetection.level=disabled",
             "-XX:TrimNativeHeapInterval=5000");
     return command(
-        Stream.concat(WORKER_COMPILER_OPTIONS.stream(), options.stream()).toList(),
+        Stream.of(WORKER_COMPILER_OPTIONS, options, CrashMain.hooks(config, name))
+            .flatMap(List::stream)
+            .toList(),
         Role.WORKER,
         List.of(config, name, dir, host, settings.slots(), settings.memory()));
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -50,7 +51,13 @@ public final class NodeMain {
         WorkerConfig config = worker(pool.with(settings), name, dir, args[4]);
         Worker worker = Worker.start(config, ObjectStores.fromEnvironment());
         Terminal.note(started);
-        worker.awaitClosed();
+        try {
+          worker.awaitClosed();
+        } catch (CompletionException bug) {
+          worker.close();
+          CrashMain.report(pool, name, "an internal error, which its log shows");
+          throw bug;
+        }
       }
     }
   }

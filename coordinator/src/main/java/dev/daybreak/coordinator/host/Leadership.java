@@ -220,7 +220,7 @@ public final class Leadership {
     for (String uploadId : List.copyOf(unlogged.keySet())) {
       Errand.Open open = unlogged.remove(uploadId);
       if (open != null) {
-        var _ = tools.errands().run(new Errand.Settle(open.job(), open.url(), uploadId));
+        var _ = tools.errands().run(Errand.Clean.of(open, uploadId));
       }
     }
   }

@@ -1,8 +1,12 @@
 package dev.daybreak.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.api.JobState;
 import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,31 +15,37 @@ final class Cleanup {
   /** A part that lands after its upload's abort can stay in the store, so workers stop first. */
   private static final long PARTS_LAND_MICROS = 2_000_000;
 
-  /** How long a request that was given up, or whose leader fell, may yet open an upload. */
-  private static final long LATE_OPEN_MICROS = 30_000_000;
+  private static final long SECOND_SWEEP_MICROS = 30_000_000;
 
   /** Calls to open an upload whose id is not in the log. Earlier leaders count for one. */
   private int unloggedOpens;
 
-  /** Until then an upload may still appear, so a sweep that begins earlier must be repeated. */
-  private long quietFromMicros;
+  /** When a call was last known that may yet open an upload, if any was. */
+  private @Nullable Long doubtMicros;
 
   private long sweptMicros;
 
-  Cleanup(boolean inherited, long nowMicros) {
-    unloggedOpens = inherited ? 1 : 0;
-    quietFromMicros = nowMicros + (inherited ? LATE_OPEN_MICROS : 0);
+  Cleanup(Upload logged, boolean inherited, long nowMicros) {
+    // A leader opens an upload only while the witness holds none, and logs any doubt with the id.
+    if (inherited && (logged.id() == null || logged.afterDoubt())) {
+      unloggedOpens = 1;
+      doubtMicros = nowMicros;
+    }
   }
 
   void openReturned(Errand.Result result, long nowMicros) {
     unloggedOpens++;
     if (result instanceof Errand.Failed failed && failed.code() == ErrorCode.STORE_UNAVAILABLE) {
-      quietFromMicros = nowMicros + LATE_OPEN_MICROS;
+      doubtMicros = nowMicros;
     }
   }
 
   void openLogged() {
     unloggedOpens--;
+  }
+
+  boolean inDoubt() {
+    return doubtMicros != null;
   }
 
   Errand.Clean errand(LoggedJob ended) {
@@ -44,9 +54,13 @@ final class Cleanup {
         !published
             || Stream.concat(Stream.ofNullable(ended.query()), ended.steps().stream())
                 .anyMatch(blob -> blob.bytes() == null);
-    String uploadId = published ? null : ended.upload().id();
+    Upload upload = ended.upload();
+    List<String> open =
+        Stream.concat(
+                Stream.ofNullable(published ? null : upload.id()), upload.abandoned().stream())
+            .toList();
     return new Errand.Clean(
-        ended.id(), ended.output(), uploadId, unloggedOpens > 0, null, hasStoredPlans);
+        ended.id(), ended.output(), open, unloggedOpens > 0, null, hasStoredPlans);
   }
 
   static long firstPauseMicros(LoggedJob ended, @Nullable Staging staging) {
@@ -61,11 +75,15 @@ final class Cleanup {
     sweptMicros = micros;
   }
 
+  /** Whether an upload may have appeared since the last sweep began, or may yet. */
   boolean sweptTooEarly() {
-    return sweptMicros < quietFromMicros;
+    return doubtMicros != null && sweptMicros < doubtMicros + Commit.LATE_CALL_MICROS;
   }
 
-  long microsUntilQuiet(long nowMicros) {
-    return Math.max(0, quietFromMicros - nowMicros);
+  /** Each pause is as long as all before it, so a late upload lives no longer than it was late. */
+  long nextPauseMicros(long nowMicros) {
+    long waited = nowMicros - requireNonNull(doubtMicros);
+    return Math.min(
+        Math.max(waited, SECOND_SWEEP_MICROS), Math.max(0, Commit.LATE_CALL_MICROS - waited));
   }
 }

@@ -42,11 +42,21 @@ public sealed interface Errand {
 
   record Open(String job, String url) implements Errand {}
 
-  /** Completes the upload. If that fails in any way, it goes on as {@link Settle}. */
-  record Publish(String job, String url, Upload upload) implements Errand {}
+  /**
+   * Completes the upload. If that fails in any way, it goes on as {@link Settle}.
+   *
+   * @param mayAbandon as there, provided that the store answers this call
+   */
+  record Publish(String job, String url, Upload upload, boolean mayAbandon) implements Errand {}
 
-  /** Aborts the upload, so that it can no longer be published, then looks at the key. */
-  record Settle(String job, String url, String uploadId) implements Errand {}
+  /**
+   * Aborts the upload, so that it can no longer be published, then looks at the key.
+   *
+   * @param cause why the upload is given up
+   * @param mayAbandon whether it can do without the abort, as no call to complete it is under way
+   */
+  record Settle(String job, String url, String uploadId, Failed cause, boolean mayAbandon)
+      implements Errand {}
 
   /**
    * Aborts an ended job's open uploads, and removes its plans from the state store.
@@ -57,13 +67,18 @@ public sealed interface Errand {
   record Clean(
       String job,
       String url,
-      @Nullable String uploadId,
+      List<String> uploadIds,
       boolean mayHaveStrays,
       @Nullable String spared,
       boolean hasStoredPlans)
       implements Errand {
+    /** Aborts one upload that nothing will use. */
+    public static Clean of(Open open, String uploadId) {
+      return new Clean(open.job(), open.url(), List.of(uploadId), false, null, false);
+    }
+
     Clean sparing(@Nullable String other) {
-      return new Clean(job, url, uploadId, mayHaveStrays, other, hasStoredPlans);
+      return new Clean(job, url, uploadIds, mayHaveStrays, other, hasStoredPlans);
     }
   }
 
@@ -83,12 +98,21 @@ public sealed interface Errand {
   record Published() implements Result {}
 
   /**
-   * The upload is aborted, and the key does not hold this job's output.
+   * The upload will never be completed, and the key does not hold this job's output.
    *
    * @param etag of what it holds, if anything
    * @param cause why the upload was not completed
+   * @param leftOpen whether the store would not abort it
    */
-  record Unpublished(@Nullable String etag, Failed cause) implements Result {}
+  record Unpublished(@Nullable String etag, Failed cause, boolean leftOpen) implements Result {}
+
+  /**
+   * The output may be in place, or may yet appear.
+   *
+   * @param callIsOut whether this errand's call to complete the upload may yet take effect
+   * @param storeAnswers whether the key could be looked at, so that only the upload is in trouble
+   */
+  record Unsettled(Failed cause, boolean callIsOut, boolean storeAnswers) implements Result {}
 
   record Cleaned() implements Result {}
 

@@ -16,8 +16,11 @@ import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +29,6 @@ public final class Errands {
   private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
   private static final int MAX_LOGGED_BYTES = 64 << 10;
   private static final String PLANS = "/plans/";
-  private static final Errand.Failed ENDED_BY_ANOTHER =
-      new Errand.Failed(ErrorCode.UPLOAD_GONE, "The upload was ended by someone else.");
 
   private final ObjectStore store;
   private final String stateUrl;
@@ -53,8 +54,7 @@ public final class Errands {
         case Errand.Advance advance -> advance(advance);
         case Errand.Open(String job, String url) -> open(job, url);
         case Errand.Publish publish -> publish(publish);
-        case Errand.Settle(String job, String url, String uploadId) ->
-            settle(job, url, uploadId, ENDED_BY_ANOTHER);
+        case Errand.Settle settle -> settle(settle, false);
         case Errand.Clean clean -> clean(clean);
       };
     } catch (JobException e) {
@@ -170,44 +170,61 @@ public final class Errands {
       return new Errand.Published();
     } catch (StoreException e) {
       // Even a refusal proves nothing: this call, or an earlier leader's, may have published.
-      return settle(publish.job(), publish.url(), id, Errand.Failed.of(e.asJobException()));
+      boolean callIsOut = e.kind() == StoreException.Kind.DOUBTFUL;
+      Errand.Failed cause = Errand.Failed.of(e.asJobException());
+      boolean mayAbandon = publish.mayAbandon() && !callIsOut;
+      return settle(
+          new Errand.Settle(publish.job(), publish.url(), id, cause, mayAbandon), callIsOut);
     }
   }
 
-  private Errand.Result settle(String job, String url, String uploadId, Errand.Failed cause) {
-    StoreException refusal = null;
+  private Errand.Result settle(Errand.Settle settle, boolean callIsOut) {
+    StoreException unaborted = tryToAbort(settle.url(), settle.uploadId());
+    ObjectInfo found;
     try {
-      store.abortUpload(url, uploadId);
+      found = store.head(settle.url()).orElse(null);
     } catch (StoreException e) {
-      if (e.kind() != StoreException.Kind.REFUSED) {
-        throw e;
-      }
-      refusal = e;
+      return new Errand.Unsettled(
+          Errand.Failed.of(e.asJobException()), callIsOut && unaborted != null, false);
     }
-    ObjectInfo found = store.head(url).orElse(null);
-    if (found != null && job.equals(found.owner())) {
+    if (found != null && settle.job().equals(found.owner())) {
       return new Errand.Published();
     }
-    if (refusal != null) {
+    if (unaborted != null && !settle.mayAbandon()) {
       // The upload can still be completed, so a key without it proves nothing.
-      throw refusal;
+      return new Errand.Unsettled(Errand.Failed.of(unaborted.asJobException()), callIsOut, true);
     }
-    return new Errand.Unpublished(found == null ? null : found.etag(), cause);
+    return new Errand.Unpublished(
+        found == null ? null : found.etag(), settle.cause(), unaborted != null);
+  }
+
+  private @Nullable StoreException tryToAbort(String url, String uploadId) {
+    try {
+      store.abortUpload(url, uploadId);
+      return null;
+    } catch (StoreException e) {
+      return e;
+    }
   }
 
   private Errand.Cleaned clean(Errand.Clean clean) {
     if (clean.hasStoredPlans()) {
       discardPlans(clean.job());
     }
-    if (clean.uploadId() != null) {
-      store.abortUpload(clean.url(), clean.uploadId());
-    }
+    List<String> uploads = new ArrayList<>(clean.uploadIds());
     if (clean.mayHaveStrays()) {
       // S3 does not tell whose an open upload is. But workers hear only of ids that are witnessed,
       // so one with parts is another writer's.
       store.listUploads(clean.url()).stream()
-          .filter(id -> !id.equals(clean.spared()) && !store.hasParts(clean.url(), id))
-          .forEach(id -> store.abortUpload(clean.url(), id));
+          .filter(id -> !id.equals(clean.spared()) && !clean.uploadIds().contains(id))
+          .filter(id -> !store.hasParts(clean.url(), id))
+          .forEach(uploads::add);
+    }
+    // One that the store has damaged must not keep the others open.
+    List<StoreException> failures =
+        uploads.stream().flatMap(id -> Stream.ofNullable(tryToAbort(clean.url(), id))).toList();
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
     }
     return new Errand.Cleaned();
   }

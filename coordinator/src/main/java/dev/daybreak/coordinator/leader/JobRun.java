@@ -63,6 +63,9 @@ final class JobRun implements Commit.Context {
   private static final long FIRST_RETRY_MICROS = 50_000;
   private static final long LAST_RETRY_MICROS = 5_000_000;
 
+  /** About a day's. No later job leaves the history until this one counts as cleaned. */
+  private static final int MAX_CLEAN_FAILURES = 10_000;
+
   private final String id;
   private final Context leader;
   private final Commit commit;
@@ -93,11 +96,11 @@ final class JobRun implements Commit.Context {
   JobRun(LoggedJob job, boolean inherited, Context leader) {
     this.id = job.id();
     this.leader = leader;
-    this.commit = new Commit(id, job.output(), this);
     this.phase = job.ending() == null ? Phase.WAITING : Phase.ENDED;
     this.deadline = job.submission().deadline();
     this.uploadVersion = job.version();
-    this.cleanup = new Cleanup(inherited, leader.now().micros());
+    this.cleanup = new Cleanup(job.upload(), inherited, leader.now().micros());
+    this.commit = new Commit(id, job.output(), job.upload(), this);
   }
 
   LoggedJob logged() {
@@ -204,7 +207,7 @@ final class JobRun implements Commit.Context {
     if (job.ending() != null && !(errand instanceof Errand.Clean)) {
       return;
     }
-    if (!(result instanceof Errand.Failed)) {
+    if (!(result instanceof Errand.Failed || result instanceof Errand.Unsettled)) {
       failures = 0;
       trouble = null;
     }
@@ -218,14 +221,19 @@ final class JobRun implements Commit.Context {
           log(new Change.Stepped(id, job.steps().size(), proposedStep.blob(), leader.now().wall()));
         }
       }
-      case Errand.Opened(String uploadId) -> commit.opened(job.upload(), uploadId);
+      case Errand.Opened(String uploadId) ->
+          commit.opened(job.upload(), uploadId, cleanup.inDoubt());
       case Errand.Published() -> commit.published();
       case Errand.Unpublished unpublished -> {
         trouble = unpublished.cause().message();
         commit.unpublished(job.upload(), unpublished);
       }
+      case Errand.Unsettled unsettled -> {
+        trouble = unsettled.cause().message();
+        runAfterFailures(commit.afterUnsettled(job.upload(), errand, unsettled), ++failures);
+      }
       case Errand.Cleaned() when cleanup.sweptTooEarly() ->
-          runAfter(cleanup.microsUntilQuiet(leader.now().micros()), errand);
+          runAfter(cleanup.nextPauseMicros(leader.now().micros()), errand);
       case Errand.Cleaned() -> log(new Change.Cleaned(id));
       case Errand.Failed failed -> errandFailed(job, errand, failed);
     }
@@ -241,16 +249,25 @@ final class JobRun implements Commit.Context {
   private void errandFailed(LoggedJob job, Errand errand, Errand.Failed failed) {
     // After a failure to publish, the output may be in place or may yet appear.
     if (errand instanceof Errand.Publish
-        || failed.code().fault() == ErrorCode.Fault.ENVIRONMENT
+        || (failed.code().fault() == ErrorCode.Fault.ENVIRONMENT && !hasCleanedInVain(errand))
         || (job.state() == JobState.COMMITTING && commit.outlivesRefusal())) {
       trouble = failed.message();
-      runAfterFailures(errand, ++failures);
+      runAfterFailures(
+          errand instanceof Errand.Publish
+              ? commit.afterUnsettled(
+                  job.upload(), errand, new Errand.Unsettled(failed, true, false))
+              : errand,
+          ++failures);
     } else if (errand instanceof Errand.Clean) {
       log(new Change.Cleaned(id));
     } else {
       phase = errand instanceof Errand.Load ? Phase.RUNNING : phase;
       fail(failed.code(), failed.message());
     }
+  }
+
+  private boolean hasCleanedInVain(Errand errand) {
+    return errand instanceof Errand.Clean && failures >= MAX_CLEAN_FAILURES;
   }
 
   void stageComplete(int stage, StageSummary summary) {
@@ -288,6 +305,11 @@ final class JobRun implements Commit.Context {
     if (redone.size() < MAX_REDOS_KEPT) {
       redone.add(redo);
     }
+  }
+
+  @Override
+  public Moment now() {
+    return leader.now();
   }
 
   @Override

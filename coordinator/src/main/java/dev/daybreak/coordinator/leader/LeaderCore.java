@@ -9,7 +9,6 @@ import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
-import dev.daybreak.coordinator.log.Tally;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.PoolShape;
@@ -113,6 +112,9 @@ public final class LeaderCore {
     while (!heldAnswers.isEmpty() && heldAnswers.getFirst().version() <= witnessed) {
       effects.add(heldAnswers.removeFirst().answer());
     }
+    if (pool.owesTally() && outbox.hasNext()) {
+      host.propose(new Change.Tallied(pool.tally()));
+    }
     Batch batch = outbox.next();
     if (batch != null) {
       effects.add(new Effect.Append(batch));
@@ -142,6 +144,8 @@ public final class LeaderCore {
         JobRun run = requireNonNull(runs.get(errand.job()));
         if (result instanceof Errand.Failed failed) {
           note(run, errand.getClass().getSimpleName() + " failed: " + failed.message());
+        } else if (result instanceof Errand.Unsettled unsettled) {
+          note(run, "cannot settle its upload: " + unsettled.cause().message());
         }
         run.errandDone(errand, result);
         toDrive.add(run);
@@ -266,6 +270,10 @@ public final class LeaderCore {
         String text = notice.worker() + " " + notice.text() + ".";
         effects.add(new Effect.Note(text));
         pool.record(notice, text, now);
+        if (!notice.jobs().isEmpty()) {
+          // It may be a crash, which the next leader must know of.
+          tallyAtMicros = now.micros();
+        }
         var redo = new JobProfile.Redo(now.wall(), notice.worker(), text);
         notice.jobs().forEach(job -> withUnfinished(job, run -> run.noteRedo(redo)));
       }
@@ -285,9 +293,8 @@ public final class LeaderCore {
       dispatch(retries.remove().errand());
     }
     if (now.micros() >= tallyAtMicros && pool.isOpen()) {
-      Tally tally = pool.tally();
-      if (log.unfinished() > 0 || !tally.events().equals(log.tally().events())) {
-        host.propose(new Change.Tallied(tally));
+      if (log.unfinished() > 0 || !pool.events().equals(log.tally().events())) {
+        host.propose(new Change.Tallied(pool.tally()));
       }
       tallyAtMicros = now.micros() + TALLY_EVERY_MICROS;
     }

@@ -34,9 +34,14 @@ final class Outbox {
     waiting.add(proposal);
   }
 
+  /** Whether {@link #next} would give a batch. */
+  boolean hasNext() {
+    return underWay.isEmpty() && !waiting.isEmpty();
+  }
+
   /** The next batch, if there is one and the last is committed. */
   @Nullable Batch next() {
-    if (!underWay.isEmpty() || waiting.isEmpty()) {
+    if (!hasNext()) {
       return null;
     }
     underWay = new ArrayList<>();

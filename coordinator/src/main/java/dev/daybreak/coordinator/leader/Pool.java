@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.coordinator.log.Tally;
@@ -8,6 +10,7 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Command;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.JobView;
+import dev.daybreak.scheduler.Legacy;
 import dev.daybreak.scheduler.Policy;
 import dev.daybreak.scheduler.PoolView;
 import dev.daybreak.scheduler.Scheduler;
@@ -26,18 +29,22 @@ final class Pool {
   private final String leader;
   private final long epoch;
   private final Policy policy;
-  private final SlotSeconds inherited;
+  private final Tally inherited;
   private final Deque<PoolEvent> history;
   private final List<Event> told = new ArrayList<>();
   private final List<Event> heard = new ArrayList<>();
   private @Nullable Scheduler scheduler;
+  private boolean tallyOwed;
   private long movedBytes;
 
   Pool(String leader, long epoch, Policy policy, Tally tally, Moment now) {
     this.leader = leader;
     this.epoch = epoch;
     this.policy = policy;
-    inherited = tally.slotS();
+    inherited = tally;
+    if (tally.legacy() != null) {
+      tell(new Event.Inherited(tally.legacy()));
+    }
     history = new ArrayDeque<>(tally.events());
     record(new PoolEvent(now.wall(), PoolEvent.Kind.LEADER_ELECTED, leader, leader + " leads."));
   }
@@ -115,10 +122,30 @@ final class Pool {
     }
   }
 
+  /** The figures for a client. They go with the next batch, so that it never sees them fall. */
+  Tally show() {
+    tallyOwed = true;
+    return figures(null);
+  }
+
+  List<PoolEvent> events() {
+    return List.copyOf(history);
+  }
+
+  boolean owesTally() {
+    return tallyOwed && isOpen();
+  }
+
   Tally tally() {
+    tallyOwed = false;
+    return figures(requireNonNull(scheduler).legacy());
+  }
+
+  private Tally figures(@Nullable Legacy legacy) {
     PoolView view = view();
     var unused = new SlotSeconds(0, 0, 0, 0, view.idleMicros() / MICROS);
-    return new Tally(inherited.plus(seconds(view.slotTime())).plus(unused), List.copyOf(history));
+    SlotSeconds total = inherited.slotS().plus(seconds(view.slotTime())).plus(unused);
+    return new Tally(total, events(), legacy);
   }
 
   static SlotSeconds seconds(SlotTime time) {

@@ -242,7 +242,7 @@ public final class Reports {
     PoolView view = pool.view();
     List<PoolView.WorkerView> usable =
         view.workers().stream().filter(worker -> worker.state() == PoolView.State.UP).toList();
-    Tally tally = pool.tally();
+    Tally tally = pool.show();
     return new PoolStatus(
         now.wall(),
         pool.leader(),

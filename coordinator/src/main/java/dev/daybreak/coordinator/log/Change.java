@@ -1,6 +1,8 @@
 package dev.daybreak.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.Token;
@@ -36,17 +38,33 @@ public sealed interface Change {
   /** The job's next step, counting from 0. */
   record Stepped(String job, int number, Blob step, Instant at) implements OfJob {}
 
-  record UploadOpened(String job, int attempt, String uploadId) implements OfJob {}
+  /**
+   * An upload is open.
+   *
+   * @param afterDoubt whether another call, of this leader or an earlier one, may open one too
+   */
+  record UploadOpened(
+      String job,
+      int attempt,
+      String uploadId,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean afterDoubt)
+      implements OfJob {}
 
   /** The decision to publish these parts. It wins over any later cancellation. */
   record CommitDecided(String job, int attempt, List<String> etags) implements OfJob {}
 
   /**
-   * The upload has been aborted, and was not published.
+   * The upload was not published, and never will be.
    *
    * @param keyAbsent whether the output's key was then free
+   * @param leftOpen whether it has yet to be aborted
    */
-  record UploadDropped(String job, int attempt, boolean keyAbsent) implements OfJob {}
+  record UploadDropped(
+      String job,
+      int attempt,
+      boolean keyAbsent,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean leftOpen)
+      implements OfJob {}
 
   record Ended(String job, Ending ending) implements OfJob {}
 

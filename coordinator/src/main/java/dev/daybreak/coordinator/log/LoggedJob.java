@@ -28,7 +28,7 @@ public record LoggedJob(
     boolean cleaned) {
 
   static LoggedJob of(Change.Submitted submitted, long version) {
-    var upload = new Upload(0, null, List.of(), false, submitted.replaces());
+    Upload upload = Upload.first(submitted.replaces());
     return new LoggedJob(version, version, submitted, null, List.of(), null, upload, null, false);
   }
 
@@ -73,17 +73,16 @@ public record LoggedJob(
               : null;
       case Change.Stepped stepped ->
           query != null && stepped.number() == steps.size() ? withStep(stepped, now) : null;
-      case Change.UploadOpened(_, int attempt, String id) ->
+      case Change.UploadOpened(_, int attempt, String id, boolean afterDoubt) ->
           attempt == upload.attempt() && upload.id() == null
-              ? with(
-                  new Upload(attempt, id, List.of(), upload.committing(), upload.replaces()), now)
+              ? with(upload.opened(id, afterDoubt), now)
               : null;
       case Change.CommitDecided(_, int attempt, List<String> etags) ->
           attempt == upload.attempt() && upload.id() != null && !upload.publishable()
-              ? with(new Upload(attempt, upload.id(), etags, true, upload.replaces()), now)
+              ? with(upload.decided(etags), now)
               : null;
-      case Change.UploadDropped dropped ->
-          dropped.attempt() == upload.attempt() ? withoutUpload(dropped.keyAbsent(), now) : null;
+      case Change.UploadDropped(_, int attempt, boolean keyAbsent, boolean leftOpen) ->
+          attempt == upload.attempt() ? with(upload.next(keyAbsent, leftOpen), now) : null;
       case Change.Ended(_, Ending proposed) ->
           mayEnd(proposed.state()) ? ended(proposed, now) : null;
       case Change.Cleaned _ -> null;
@@ -107,18 +106,12 @@ public record LoggedJob(
     return new LoggedJob(number, now, submitted, query, longer, started, upload, null, false);
   }
 
-  private LoggedJob withoutUpload(boolean keyAbsent, long now) {
-    String replaces = keyAbsent ? null : upload.replaces();
-    return with(
-        new Upload(upload.attempt() + 1, null, List.of(), upload.committing(), replaces), now);
-  }
-
   private LoggedJob with(Upload next, long now) {
     return new LoggedJob(number, now, submitted, query, steps, startedAt, next, null, false);
   }
 
   private LoggedJob ended(Ending how, long now) {
-    var closed = new Upload(upload.attempt(), upload.id(), List.of(), upload.committing(), null);
-    return new LoggedJob(number, now, submitted, query, steps, startedAt, closed, how, false);
+    return new LoggedJob(
+        number, now, submitted, query, steps, startedAt, upload.closed(), how, false);
   }
 }

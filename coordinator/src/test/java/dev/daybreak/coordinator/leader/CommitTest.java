@@ -317,13 +317,112 @@ class CommitTest {
   }
 
   @Test
-  void aCommitThatCannotBeAbortedSaysWhyAndWaits() {
+  void aCommitThatCanBeNeitherCompletedNorAbortedFailsTheJob() {
     Set<String> refused = new HashSet<>(Set.of("completeUpload", "abortUpload"));
     World world = start(refusing(refused::contains), false);
-    world.runUntil(() -> world.micros() > 60_000_000);
-    assertThat(world.status(JOB).state()).isEqualTo(JobState.COMMITTING);
-    assertThat(world.status(JOB).reason()).contains("Not permitted.");
+    world.runUntil(() -> world.logged(JOB).ending() != null || world.micros() > 60_000_000);
     refused.clear();
+    world.settle();
+    assertOutcome(world, JobState.FAILED, null);
+    assertThat(world.status(JOB).reason()).contains("Not permitted.");
+  }
+
+  /** Fails every call to complete or abort the first upload that is opened, until it is mended. */
+  private final class DamagingStore {
+    final List<Supplier<Object>> completions = new ArrayList<>();
+    boolean mended;
+    private Object damaged;
+
+    ObjectStore answering(StoreException.Kind kind) {
+      return FaultyStore.withArguments(
+          store,
+          (method, arguments, real) -> {
+            if (!mended && arguments.contains(damaged)) {
+              if (method.equals("completeUpload")) {
+                completions.add(real);
+              }
+              throw new StoreException(kind, "The store answered 503.");
+            }
+            Object result = real.get();
+            damaged = damaged == null && method.equals("createUpload") ? result : damaged;
+            return result;
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRY_AGAIN", "GIVEN_UP"})
+  void aDamagedUploadIsReplacedAtOnceAndAbortedWhenItCanBe(StoreException.Kind answer) {
+    var damaging = new DamagingStore();
+    World world = start(damaging.answering(answer), false);
+    world.runUntil(() -> world.reported.containsKey(JOB));
+    assertThat(world.micros()).isLessThan(5_000_000);
+    world.crash(false);
+    store.delete(output.toString());
+    damaging.mended = true;
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, null);
+    assertThat(damaging.completions).hasSize(1);
+  }
+
+  @Test
+  void aDamagedUploadIsReplacedWheneverTheLeaderDies() {
+    boolean more = true;
+    for (int moves = 0; more; moves++) {
+      var damaging = new DamagingStore();
+      World world = start(damaging.answering(StoreException.Kind.GIVEN_UP), false);
+      world.run(moves);
+      more = !world.reported.containsKey(JOB);
+      world.crash(moves % 2 == 0);
+      world.runUntil(() -> world.status(JOB).state().ended());
+      damaging.mended = true;
+      world.settle();
+      assertOutcome(world, JobState.SUCCEEDED, JOB);
+    }
+  }
+
+  /** A second upload's output could be consumed before that call publishes the first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedUploadIsKeptWhileACallMayStillCompleteIt(boolean byDeposedLeader) {
+    var damaging = new DamagingStore();
+    World world =
+        start(
+            damaging.answering(
+                byDeposedLeader ? StoreException.Kind.GIVEN_UP : StoreException.Kind.DOUBTFUL),
+            false);
+    world.runUntil(() -> world.logged(JOB).upload().publishable());
+    if (byDeposedLeader) {
+      world.crash(false);
+    }
+    world.runUntil(() -> world.micros() > 14 * 60_000_000L);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.COMMITTING);
+    assertThat(world.status(JOB).reason()).contains("503");
+    var _ = damaging.completions.getFirst().get();
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB);
+    assertThat(world.logged(JOB).upload().attempt()).isZero();
+  }
+
+  @Test
+  void anUploadAboutWhichNoCallIsEverAnsweredIsReplacedInTheEnd() {
+    var damaging = new DamagingStore();
+    World world = start(damaging.answering(StoreException.Kind.DOUBTFUL), false);
+    world.runUntil(() -> world.reported.containsKey(JOB));
+    damaging.mended = true;
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 14})
+  void anUploadThatADeposedLeaderOpensLateAndNeverAbortsIsSwept(int minutesLate) {
+    World world = start(store, false);
+    assertThat(world.crash(false)).hasAtLeastOneElementOfType(Errand.Open.class);
+    world.runUntil(() -> world.reported.containsKey(JOB));
+    world.crash(false);
+    world.runUntil(() -> world.micros() > minutesLate * 60_000_000L);
+    var _ = store.createUpload(output.toString(), JOB);
     world.settle();
     assertOutcome(world, JobState.SUCCEEDED, JOB);
   }

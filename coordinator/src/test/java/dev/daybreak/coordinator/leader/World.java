@@ -144,7 +144,7 @@ final class World {
   /** Does an errand for a leader that has been replaced, as its host would on waking. */
   void wake(Errand errand) {
     if (errands.run(errand) instanceof Errand.Opened(String uploadId)) {
-      errands.run(new Errand.Settle(errand.job(), ((Errand.Open) errand).url(), uploadId));
+      errands.run(Errand.Clean.of((Errand.Open) errand, uploadId));
     }
   }
 
@@ -157,7 +157,8 @@ final class World {
   void move() {
     switch (pending.poll()) {
       case null -> {
-        micros += TICK_MICROS;
+        // Late sweeps go on for minutes after the last job has ended.
+        micros += committed.unfinished() == 0 ? 20 * TICK_MICROS : TICK_MICROS;
         tell();
       }
       case Effect.Send send ->

@@ -54,9 +54,9 @@ class StoredTest {
             new Change.Submitted("j", job, "print", "etag", AT),
             new Change.Pinned("j", blob),
             new Change.Stepped("j", 0, blob, AT),
-            new Change.UploadOpened("j", 0, "first"),
-            new Change.UploadDropped("j", 0, true),
-            new Change.UploadOpened("j", 1, "second"),
+            new Change.UploadOpened("j", 0, "first", false),
+            new Change.UploadDropped("j", 0, true, false),
+            new Change.UploadOpened("j", 1, "second", false),
             new Change.CommitDecided("j", 1, List.of("part")),
             new Change.Ended("j", ending),
             new Change.Cleaned("j"),
@@ -65,7 +65,7 @@ class StoredTest {
             new Change.TokenRevoked("other"),
             new Change.TableSet("a", "t", table),
             new Change.DrainSet("w", true),
-            new Change.Tallied(new Tally(SlotSeconds.NONE, List.of(event))),
+            new Change.Tallied(new Tally(SlotSeconds.NONE, List.of(event), null)),
             new Change.Barrier()));
   }
 

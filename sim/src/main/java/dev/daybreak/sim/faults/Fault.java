@@ -3,6 +3,8 @@ package dev.daybreak.sim.faults;
 /** The kinds of fault. Each seed allows a few of them, so that rare pairs meet often. */
 enum Fault {
   WORKER_KILLED,
+  /** Whichever worker runs one split is killed from outside, again and again. */
+  SPLIT_HUNTED,
   WORKER_WIPED,
   WORKER_POWER_LOST,
   WORKER_PAUSED,
@@ -26,6 +28,10 @@ enum Fault {
   STORE_FLAKY,
   STORE_CUT,
   UPLOAD_ABORTED,
+  /** The store fails every call about one upload. */
+  UPLOAD_DAMAGED,
+  /** A succeeded job's output is deleted. */
+  OUTPUT_CONSUMED,
   KEY_TAKEN,
   JOB_CANCELLED,
   BAD_JOBS

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -213,14 +212,8 @@ final class Leadership {
     life.after(
         2 * world.latency(),
         () -> {
-          Set<String> before = Set.copyOf(world.store.uploads.keySet());
           Errand.Result result = errands.run(errand);
           world.promises.rethrow();
-          if (errand instanceof Errand.Open && epoch != world.consensus.group().epoch()) {
-            world.store.uploads.keySet().stream()
-                .filter(id -> !before.contains(id))
-                .forEach(world.store.openedByDeposed::add);
-          }
           after(world.latency(), () -> take(new Input.ErrandDone(errand, result)));
         });
   }

@@ -4,6 +4,7 @@ import static dev.daybreak.sim.Timeline.MILLI;
 import static dev.daybreak.sim.Timeline.SECOND;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.protocol.RunId;
 import dev.daybreak.storage.store.Condition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,11 @@ import java.util.Set;
 
 /** Injects the seed's faults, and heals them. */
 final class Nemesis {
+  /** Long enough for about seven kills. */
+  private static final long HUNT_MICROS = 40 * SECOND;
+
+  private static final int MOST_DAMAGED = 4;
+
   private final World world;
   private final Clients clients;
   private final Set<Runnable> unhealed = new LinkedHashSet<>();
@@ -37,6 +43,8 @@ final class Nemesis {
     world.trace("!!!", fault + " " + worker.name + " " + coordinator.name);
     switch (fault) {
       case WORKER_KILLED, WORKER_WIPED, WORKER_POWER_LOST -> kill(worker, fault);
+      case SPLIT_HUNTED ->
+          worker.running.values().stream().findFirst().ifPresent(task -> hunt(task.work().run()));
       case WORKER_PAUSED -> {
         Life life = worker.life;
         life.pause();
@@ -84,6 +92,21 @@ final class Nemesis {
         heal(cut(coordinator.name, Network.STORE));
       }
       case UPLOAD_ABORTED -> world.store.uploads.values().removeIf(_ -> world.chance(0.5));
+      case UPLOAD_DAMAGED -> {
+        if (!world.store.uploads.isEmpty() && world.store.damaged.size() < MOST_DAMAGED) {
+          String id = world.pick(List.copyOf(world.store.uploads.keySet()));
+          world.store.damaged.add(id);
+          heal(worker, () -> world.store.damaged.remove(id));
+        }
+      }
+      case OUTPUT_CONSUMED -> {
+        List<String> ended = new ArrayList<>(world.promises.acknowledgedJobs());
+        ended.removeAll(world.promises.unfinished());
+        // One that another job failed to replace stays, as the evidence for that failure.
+        if (!world.faults.contains(Fault.KEY_TAKEN)) {
+          world.store.objects.values().removeIf(object -> ended.contains(object.owner()));
+        }
+      }
       case KEY_TAKEN -> takeKey("s3://out/" + world.pick(world.recipes).number() + ".csv");
       case JOB_CANCELLED -> {
         List<String> jobs = world.promises.unfinished();
@@ -107,6 +130,27 @@ final class Nemesis {
       worker.disk.values().forEach(file -> file.corrupt |= world.chance(0.1));
     }
     heal(worker, worker::start);
+  }
+
+  private void hunt(RunId prey) {
+    long until = world.time.now() + HUNT_MICROS;
+    world.time.every(
+        5 * MILLI,
+        () -> {
+          for (SimWorker worker : world.workers) {
+            if (worker.running.values().stream()
+                .map(task -> task.work().run())
+                .anyMatch(
+                    run ->
+                        run.stage().equals(prey.stage()) && run.range().overlaps(prey.range()))) {
+              world.trace(worker.name, "is killed for running " + prey);
+              worker.kill(false);
+              world.time.after(world.between(20 * MILLI, SECOND), worker::start);
+            }
+          }
+          return world.time.now() < until
+              && world.promises.unfinished().contains(prey.stage().job());
+        });
   }
 
   private void restart(SimCoordinator coordinator) {

@@ -17,7 +17,6 @@ public final class Seeds {
     LongAdder events = new LongAdder();
     LongAdder faults = new LongAdder();
     LongAdder outputs = new LongAdder();
-    LongAdder leaks = new LongAdder();
     LongAdder failed = new LongAdder();
     LongStream.range(first, first + count)
         .parallel()
@@ -28,7 +27,6 @@ public final class Seeds {
                 events.add(outcome.events());
                 faults.add(outcome.faults());
                 outputs.add(outcome.jobsSucceeded());
-                leaks.add(outcome.emptyUploadsLeft());
               } catch (RuntimeException | AssertionError e) {
                 failed.increment();
                 System.out.println("seed " + seed + ": " + e);
@@ -37,7 +35,6 @@ public final class Seeds {
     System.out.printf(
         "%d of %d seeds failed. The rest had %d events, %d faults and %d right outputs.%n",
         failed.sum(), count, events.sum(), faults.sum(), outputs.sum());
-    System.out.println("Empty uploads left by deposed leaders: " + leaks.sum());
     System.exit(failed.sum() == 0 ? 0 : 1);
   }
 }

@@ -45,6 +45,7 @@ final class SimWorker {
   private final long diskBytes;
   private final Transfers transfers;
   private final Set<Long> lending = new HashSet<>();
+  private boolean crashed;
   private long incarnation;
   private long linksOpened;
   private long newestEpoch;
@@ -73,6 +74,7 @@ final class SimWorker {
     world.trace(name, "starts");
     life = new Life(world.time);
     control = newControl();
+    crashed = false;
     powered = true;
     newestEpoch = 0;
     disk.values().removeIf(file -> file.run == null);
@@ -96,6 +98,24 @@ final class SimWorker {
     links.clear();
   }
 
+  /** Another process takes the worker's place for a moment, to tell any leader that asks. */
+  private void crash() {
+    kill(false);
+    Life reporter = new Life(world.time);
+    life = reporter;
+    control = newControl();
+    crashed = true;
+    life.after(world.between(MILLI, SECOND), this::connect);
+    world.time.after(
+        2 * SECOND,
+        () -> {
+          if (reporter.alive()) {
+            kill(false);
+          }
+          world.time.after(world.between(100 * MILLI, 10 * SECOND), this::start);
+        });
+  }
+
   private void connect() {
     List.copyOf(links.values()).forEach(Link::probe);
     for (SimCoordinator coordinator : world.coordinators) {
@@ -109,6 +129,10 @@ final class SimWorker {
 
   void received(Link link, long epoch, ToWorker message) {
     if (links.get(link.coordinator) != link) {
+      return;
+    }
+    if (crashed) {
+      link.toLeader(new ToLeader.Crashed("its task killed it"));
       return;
     }
     newestEpoch = Math.max(newestEpoch, epoch);
@@ -209,8 +233,7 @@ final class SimWorker {
       case THROWS -> stop(task, ErrorCode.INTERNAL_ERROR, micros);
       case KILLS_WORKER -> {
         world.trace(name, "is killed by its task");
-        kill(false);
-        world.time.after(world.between(100 * MILLI, 10 * SECOND), this::start);
+        crash();
       }
       case NONE -> {
         if (diskFault != null) {

@@ -18,11 +18,9 @@ public final class Simulation {
   /**
    * What a seed that kept the promises did.
    *
-   * @param emptyUploadsLeft those that a deposed leader opened after their jobs had been cleaned
    * @param fingerprint the same whenever the seed is run again
    */
-  public record Outcome(
-      long events, int faults, long jobsSucceeded, int emptyUploadsLeft, long fingerprint) {}
+  public record Outcome(long events, int faults, long jobsSucceeded, long fingerprint) {}
 
   private final World world;
   private final Clients clients;
@@ -73,14 +71,8 @@ public final class Simulation {
     nemesis.healLasting();
     world.promises.require(
         await(TIME_TO_CLEAN_UP, () -> litter().isEmpty()), "Left behind: %s", litter());
-    world.time.runUntil(world.time.now() + 10 * SECOND, world.store.uploads::isEmpty);
-    int emptyUploadsLeft = world.store.uploads.size();
     return new Outcome(
-        world.time.actionsScheduled(),
-        strikes,
-        world.promises.succeeded(),
-        emptyUploadsLeft,
-        world.fingerprint());
+        world.time.actionsScheduled(), strikes, world.promises.succeeded(), world.fingerprint());
   }
 
   private void drawFaults() {
@@ -131,12 +123,7 @@ public final class Simulation {
       }
     }
     world.store.uploads.forEach(
-        (id, upload) -> {
-          // No leader can know of these. They are a known leak, and hold no bytes.
-          if (!world.store.openedByDeposed.contains(id) || !upload.parts().isEmpty()) {
-            litter.add("upload " + id + " of " + upload.owner());
-          }
-        });
+        (id, upload) -> litter.add("upload " + id + " of " + upload.owner()));
     return litter;
   }
 }

@@ -28,8 +28,8 @@ final class Store {
   final NavigableMap<String, Stored> objects = new TreeMap<>();
   final Map<String, OpenUpload> uploads = new TreeMap<>();
 
-  /** Uploads that a leader opened after it was deposed, which may be after its job was cleaned. */
-  final Set<String> openedByDeposed = new HashSet<>();
+  /** The uploads about which every call fails. */
+  final Set<String> damaged = new HashSet<>();
 
   /** The chance that a call fails, before or after it has taken effect. */
   double flakiness;
@@ -65,7 +65,14 @@ final class Store {
     return stored.etag;
   }
 
+  private void requireSound(String id) {
+    if (damaged.contains(id)) {
+      throw new StoreException(Kind.GIVEN_UP, "Upload " + id + " is damaged");
+    }
+  }
+
   private OpenUpload open(String id) {
+    requireSound(id);
     OpenUpload upload = uploads.get(id);
     if (upload == null) {
       throw new StoreException(Kind.UPLOAD_GONE, "No upload " + id);
@@ -185,7 +192,11 @@ final class Store {
 
     @Override
     public void abortUpload(String url, String id) {
-      call(() -> uploads.keySet().remove(id));
+      call(
+          () -> {
+            requireSound(id);
+            return uploads.keySet().remove(id);
+          });
     }
 
     @Override
@@ -195,7 +206,12 @@ final class Store {
 
     @Override
     public List<String> listUploads(String url) {
-      return call(() -> uploads.keySet().stream().filter(id -> open(id).url.equals(url)).toList());
+      return call(
+          () ->
+              uploads.entrySet().stream()
+                  .filter(upload -> upload.getValue().url.equals(url))
+                  .map(Map.Entry::getKey)
+                  .toList());
     }
   }
 }
