@@ -25,6 +25,15 @@ import java.util.Map;
 public final class Training {
   private static final String BUCKET = "s3://training";
 
+  /** A cache has the profiles of optimised methods only, so a short night must optimise early. */
+  private static final String RECORDING =
+      """
+      -XX:AOTCacheOutput=%p.aot -XX:CICompilerCount=6
+      -XX:Tier3InvocationThreshold=100 -XX:Tier3MinInvocationThreshold=50
+      -XX:Tier3CompileThreshold=1000 -XX:Tier4InvocationThreshold=1500
+      -XX:Tier4MinInvocationThreshold=100 -XX:Tier4CompileThreshold=10000
+      -XX:Tier4BackEdgeThreshold=40000""";
+
   private Training() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
@@ -43,7 +52,7 @@ public final class Training {
     for (Role role : Role.values()) {
       // A JVM that reads a cache cannot record one.
       Files.deleteIfExists(NodeJvm.cache(role));
-      environment.put(NodeJvm.optionsVariable(role), "-XX:AOTCacheOutput=%p.aot");
+      environment.put(NodeJvm.optionsVariable(role), RECORDING);
     }
     try (RealCluster cluster = new RealCluster(dir, environment)) {
       cluster.up("--workers", 2, "--slots", 2, "--memory", "1g", "--state", BUCKET + "/state");

@@ -3,7 +3,6 @@ package dev.daybreak.bench.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import com.google.common.io.Resources;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -131,7 +130,7 @@ public final class Night {
   private static Workload.Job job(int number, Kind kind, double submitAtS) throws IOException {
     // Each job drops a different share (0 to 20%) of the scans, so no two answers agree.
     String sql =
-        resource("jobs/" + kind.template() + ".sql")
+        Workload.resource("jobs/" + kind.template() + ".sql")
             .replace("{scans}", "scans_" + kind.span().name())
             .replace("{since}", kind.span().since())
             .replace("{min_charge}", String.format(Locale.ROOT, "%.2f", number * 0.25));
@@ -145,7 +144,7 @@ public final class Night {
   private static void generate(
       Path data, List<String> tables, double scale, int seed, int part, DuckDb duckDb)
       throws IOException {
-    for (String sql : resource("gen.sql").split(";\n", -1)) {
+    for (String sql : Workload.resource("gen.sql").split(";\n", -1)) {
       boolean writesUnusedTable =
           sql.contains("{dir}")
               && tables.stream().noneMatch(table -> sql.contains("{dir}/" + table));
@@ -157,9 +156,5 @@ public final class Night {
                 .replace("{dir}", data.toString().replace("'", "''")));
       }
     }
-  }
-
-  private static String resource(String name) throws IOException {
-    return Resources.toString(Resources.getResource(Night.class, name), UTF_8);
   }
 }

@@ -26,12 +26,18 @@ public final class NodeJvm {
    * Every worker compiles the same code, on the cores that run its tasks. The engine's time is in
    * small loops, which gain nothing from being inlined into their callers, and the glue between
    * them runs once a batch. So inline little, and optimise only what has looped or been called
-   * often.
+   * often. A profile from the cache can show a hot call as rare, so no call is too rare to inline,
+   * and word loads are inlined whatever it shows.
    */
   private static final List<String> WORKER_COMPILER_OPTIONS =
       List.of(
           "-XX:FreqInlineSize=80",
           "-XX:InlineSmallCode=600",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:MinInlineFrequencyRatio=0",
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=inline,jdk.internal.misc.Unsafe::convEndian",
+          "-XX:CompileCommand=inline,dev.daybreak.engine.column.Bytes::*Long",
           "-XX:Tier3InvocationThreshold=1000",
           "-XX:Tier3MinInvocationThreshold=10",
           "-XX:Tier3CompileThreshold=5000",
