@@ -11,6 +11,7 @@ import dev.daybreak.planner.cost.Estimator;
 import dev.daybreak.planner.rewrite.ColumnPruning;
 import dev.daybreak.planner.rewrite.DistinctAggregates;
 import dev.daybreak.planner.rewrite.EarlyAggregates;
+import dev.daybreak.planner.rewrite.GroupedWindows;
 import dev.daybreak.planner.rewrite.JoinOrder;
 import dev.daybreak.planner.rewrite.Pushdown;
 import dev.daybreak.planner.rewrite.RankFilters;
@@ -42,6 +43,7 @@ public final class Optimizer {
     node = Nodes.rewrite(node, RankFilters::rewrite);
     node = Nodes.rewrite(node, WindowMerging::rewrite);
     node = ColumnPruning.apply(node, needed);
+    node = Nodes.rewrite(node, each -> GroupedWindows.rewrite(each, ids));
     node = Nodes.rewrite(node, each -> DistinctAggregates.rewrite(each, ids));
     node = new JoinOrder(new Estimator(tables, node), ids).apply(node);
     node = ColumnPruning.apply(node, needed);

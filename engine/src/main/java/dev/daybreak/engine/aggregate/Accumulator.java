@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Type;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -34,6 +35,11 @@ public interface Accumulator {
       case STRING_AGG, STRING_AGG_DESC ->
           new JoinedStrings(function == AggregateFunction.STRING_AGG_DESC, argTypes);
     };
+  }
+
+  /** Whether some rows are all of one group, so that their total can be kept in a register. */
+  static boolean oneGroup(int[] groups, int count) {
+    return count > 0 && Arrays.equals(groups, 0, count - 1, groups, 1, count);
   }
 
   /** Makes room for exactly this many groups, unless there is room already. */

@@ -3,6 +3,7 @@ package dev.daybreak.engine.aggregate;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.LongColumn;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** COUNT, of rows or of values that are not null. */
 final class Count implements Accumulator {
@@ -18,7 +19,9 @@ final class Count implements Accumulator {
   public void addValues(int[] groups, Column[] args, int count) {
     long[] totals = counts;
     boolean[] nulls = args.length == 0 ? null : args[0].nulls();
-    if (nulls == null) {
+    if (Accumulator.oneGroup(groups, count)) {
+      totals[groups[0]] += valuesAmong(nulls, count);
+    } else if (nulls == null) {
       for (int row = 0; row < count; row++) {
         totals[groups[row]]++;
       }
@@ -27,6 +30,15 @@ final class Count implements Accumulator {
         totals[groups[row]] += nulls[row] ? 0 : 1;
       }
     }
+  }
+
+  /** How many of the first rows are not null. */
+  static int valuesAmong(boolean @Nullable [] nulls, int count) {
+    int values = count;
+    for (int row = 0; nulls != null && row < count; row++) {
+      values -= nulls[row] ? 1 : 0;
+    }
+    return values;
   }
 
   @Override

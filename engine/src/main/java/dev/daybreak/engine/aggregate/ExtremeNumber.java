@@ -43,6 +43,10 @@ final class ExtremeNumber extends WordAccumulator {
       addWide(groups, states, count);
       return;
     }
+    if (Accumulator.oneGroup(groups, count)) {
+      addToOne(groups[0], values, nulls, count);
+      return;
+    }
     long[] best = words;
     boolean anyLeast = false;
     for (int row = 0; row < count; row++) {
@@ -55,6 +59,18 @@ final class ExtremeNumber extends WordAccumulator {
     if (anyLeast) {
       Scratch.markSeen(seen, groups, nulls, count);
     }
+  }
+
+  private void addToOne(int group, long[] values, boolean @Nullable [] nulls, int count) {
+    long best = words[group];
+    for (int row = 0; row < count; row++) {
+      long rank = ordered(values[row]) ^ flip;
+      if (rank > best && (nulls == null || !nulls[row])) {
+        best = rank;
+      }
+    }
+    words[group] = best;
+    seen[group] = seen[group] || Count.valuesAmong(nulls, count) > 0;
   }
 
   private void markRanked(int fromGroup, int toGroup) {

@@ -72,6 +72,12 @@ final class IntegerSum implements Accumulator {
   }
 
   private void addNumbers(int[] groups, Column column, int count) {
+    if (column instanceof LongColumn(var values, var nulls)
+        && Accumulator.oneGroup(groups, count)
+        && addAtOnce(groups[0], values, count)) {
+      seen[groups[0]] = seen[groups[0]] || Count.valuesAmong(nulls, count) > 0;
+      return;
+    }
     if (column instanceof WideColumn wide) {
       for (int row = 0; row < count; row++) {
         addLow(groups[row], wide.low()[row]);
@@ -84,6 +90,21 @@ final class IntegerSum implements Accumulator {
       }
     }
     Scratch.markSeen(seen, groups, column.nulls(), count);
+  }
+
+  /** Adds nothing, and returns false, if the values are so large that their sum might wrap. */
+  private boolean addAtOnce(int group, long[] values, int count) {
+    long sum = 0;
+    long sizes = 0;
+    for (int row = 0; row < count; row++) {
+      sum += values[row];
+      sizes |= values[row] ^ (values[row] >> 63);
+    }
+    boolean fits = sizes < Long.MAX_VALUE / count;
+    if (fits) {
+      addLow(group, sum);
+    }
+    return fits;
   }
 
   private void addLow(int group, long value) {

@@ -172,7 +172,8 @@ final class Casts {
       }
       long[] out = result.values(rows);
       for (int row = 0; row < rows; row++) {
-        out[row] = Double.doubleToRawLongBits((double) values[row] / divisor);
+        double unscaled = (double) values[row];
+        out[row] = Double.doubleToRawLongBits(divisor == 1 ? unscaled : unscaled / divisor);
       }
       return new LongColumn(out, nulls);
     };

@@ -108,14 +108,9 @@ public final class CutWindowOperator implements BatchStream {
       if (count > 0) {
         each.ranges.find(batch, ranges);
       }
-      for (int i = 0; i < count; i++) {
-        pieceOfRow[selected[i]] = each.firstPiece + ranges[selected[i]];
-      }
+      place(count, each.firstPiece);
     }
-    for (int row = 0; row < rows; row++) {
-      tags[row] = pieceOfRow[row];
-      rowsOfPiece[pieceOfRow[row]]++;
-    }
+    count(rows);
     Batch withPiece = new Batch(rows, Columns.concat(batch.columns(), new LongColumn(tags, null)));
     states.add(batch, pieceOfRow);
     if (edges != null) {
@@ -124,6 +119,21 @@ public final class CutWindowOperator implements BatchStream {
     }
     return new Batch(
         rows, Columns.concat(Columns.concat(withPiece.columns(), OWN_ROLES), noStates));
+  }
+
+  private void place(int count, int firstPiece) {
+    for (int i = 0; i < count; i++) {
+      pieceOfRow[selected[i]] = firstPiece + ranges[selected[i]];
+    }
+  }
+
+  private void count(int rows) {
+    for (int row = 0; row < rows; row++) {
+      tags[row] = pieceOfRow[row];
+    }
+    for (int row = 0; row < rows; row++) {
+      rowsOfPiece[pieceOfRow[row]]++;
+    }
   }
 
   private RowBuffer contextRows() {

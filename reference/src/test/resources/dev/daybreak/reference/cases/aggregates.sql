@@ -37,3 +37,7 @@ SELECT k, regr_slope(x, i), regr_intercept(x, i), regr_count(x, i)::BIGINT, regr
 SELECT g, round(epoch(avg(ts - dt))) FROM mid GROUP BY g;
 -- same as SELECT count(DISTINCT (k, g)) FILTER (WHERE k + g IS NOT NULL), count(DISTINCT k), quantile_disc(x, 0.9), quantile_cont(x, 0.9) FROM big
 SELECT count(DISTINCT k, g), approx_distinct(k), approx_percentile(x, 0.9), percentile(x, 0.9) FROM big;
+SELECT g, mode(k), count(*), sum(x), min(k), max(s) FROM big GROUP BY g;
+SELECT mode(k), count(*), avg(d) FROM zero;
+SELECT g, mode(k), count(DISTINCT s) FROM big GROUP BY ROLLUP (g);
+SELECT g, max(n), sum(n) FROM (SELECT g, count(i) OVER (PARTITION BY g, k) AS n FROM big) GROUP BY g;

@@ -1,7 +1,10 @@
 package dev.daybreak.sql.scalar;
 
+import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
@@ -36,7 +39,9 @@ final class Quantiles {
         Functions.call(
             "ceil",
             Arithmetic.multiply(group.countAmong(List.of(), value), Literals.exact(fraction)));
-    return valueAt(Functions.call("greatest", place, Build.bigint(1)), value, group);
+    Expr isThere =
+        Comparisons.equal(rank(value, group), Functions.call("greatest", place, Build.bigint(1)));
+    return Aggregates.min(Build.onlyIf(isThere, value), group);
   }
 
   static Expr continuous(Expr value, BigDecimal fraction, Accumulator group) {
@@ -50,10 +55,12 @@ final class Quantiles {
             Arithmetic.multiply(
                 Arithmetic.subtract(count, Build.bigint(1)), Build.real(fraction.doubleValue()));
     Expr rowsPlace = placeAmong.apply(group.countAmong(List.of(), value));
-    Expr low =
-        valueAt(Arithmetic.add(Functions.call("floor", rowsPlace), Build.bigint(1)), value, group);
-    Expr high =
-        valueAt(Arithmetic.add(Functions.call("ceil", rowsPlace), Build.bigint(1)), value, group);
+    // The one or two rows that lie less than a step from the place.
+    Expr index = Arithmetic.subtract(rank(value, group), Build.bigint(1));
+    Expr distance = Functions.call("abs", Arithmetic.subtract(index, rowsPlace));
+    Expr nearest = Build.onlyIf(Exprs.test(Function.LESS, distance, Build.real(1)), value);
+    Expr low = Aggregates.min(nearest, group);
+    Expr high = group.aggregate(AggregateFunction.MAX, List.of(nearest));
     Expr place = placeAmong.apply(Aggregates.count(value, group));
     Expr share = Arithmetic.subtract(place, Functions.call("floor", place));
     Type type = Coercion.isWhole(value.type()) ? Type.DOUBLE : value.type();
@@ -79,8 +86,7 @@ final class Quantiles {
     return Arithmetic.add(low, Functions.call("trunc", part, Build.bigint(scale)));
   }
 
-  private static Expr valueAt(Expr place, Expr value, Accumulator group) {
-    Expr rank = group.rank(List.of(new Ordering(value, false, false)));
-    return Aggregates.min(Build.onlyIf(Comparisons.equal(rank, place), value), group);
+  private static Expr rank(Expr value, Accumulator group) {
+    return group.rank(List.of(new Ordering(value, false, false)));
   }
 }
