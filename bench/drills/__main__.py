@@ -1,6 +1,6 @@
 """Long nights with faults, on separate machines.
 
-Run `make` once, and upload its data. Then, under `bench/machines SETTINGS with`, give the same timetable to
+Run `make` once, and put its data where the pool can read it. Then, under `bench/machines SETTINGS with`, give the same timetable to
 `worker` on each worker's machine, to `coordinator` on each coordinator's, and to `client`.
 """
 
@@ -16,7 +16,7 @@ from .timetable import DRILLS, turns
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="drill", description=__doc__)
     commands = parser.add_subparsers(dest="role", required=True)
-    make = commands.add_parser("make", help="write long nights, whose tables are links to those of a prepared one")
+    make = commands.add_parser("make", help="write long nights, whose tables are hard links to those of a prepared one")
     make.add_argument("source", type=Path, help="a folder from `daybreak bench prepare`")
     make.add_argument("--rounds", type=int, required=True, help="how many times its jobs are repeated")
     make.add_argument("--seed", type=int, default=1, help="for the times at which small jobs arrive")
@@ -25,6 +25,7 @@ def parse() -> argparse.Namespace:
     coordinator = commands.add_parser("coordinator", help="run a coordinator")
     coordinator.add_argument("--name", required=True)
     submitter = commands.add_parser("client", help="run and check the nights, and print their figures")
+    submitter.add_argument("--data", required=True, help="the URL or path at which the pool finds FOLDER/data")
     for command in (make, worker, coordinator, submitter):
         command.add_argument("folder", type=Path, help="the long nights', or the node's own")
         command.add_argument("--length", type=float, required=True, help="about how many seconds a clean night takes")
@@ -46,7 +47,7 @@ def main() -> None:
     timetable = turns(options.begin, options.length, options.nights)
     if options.role == "client":
         for turn in timetable:
-            client.run(options.folder, turn)
+            client.run(options.folder, options.data, turn)
         return
     node = Node(options.command, options.folder)
     try:

@@ -16,10 +16,10 @@ from .timetable import DRILLS, ONE_FAULT_AT, Turn, sleep_until
 SAMPLE_EVERY_S = 0.5
 
 
-def run(folder: Path, turn: Turn) -> None:
+def run(folder: Path, data: str, turn: Turn) -> None:
     sleep_until(turn.begin)
     report_file = folder / f"{turn.name}.report.json"
-    places = ["--data", f"s3://{BUCKET}/in/{folder.name}", "--output", f"s3://{BUCKET}/out/{turn.name}"]
+    places = ["--data", data, "--output", f"s3://{BUCKET}/out/{turn.name}"]
     command = [DAYBREAK, "night", str(folder / f"{DRILLS[turn.drill]}.json"), *places, "--report", str(report_file)]
     samples = [(time.time(), ask("/v1/pool"))]
     with (folder / f"{turn.name}.log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as night:

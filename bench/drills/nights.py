@@ -4,8 +4,10 @@ Each round of its jobs reads the tables under other names and paths, so no cache
 """
 
 import json
+import os
 import random
 import re
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -38,7 +40,7 @@ class LongNights:
         for number in range(self.rounds):
             for table, path in self.night["tables"].items():
                 name = f"r{number}_{table}"
-                (self.folder / "data" / name).symlink_to(self.source / "data" / path)
+                shutil.copytree(self.source / "data" / path, self.folder / "data" / name, copy_function=os.link)
                 tables[name] = name
         nights = {
             "night": self.all_at_once(),
