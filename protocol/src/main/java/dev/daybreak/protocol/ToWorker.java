@@ -65,6 +65,9 @@ public sealed interface ToWorker {
   record RunTask(long task, RunId run, List<Split> splits, int priority, boolean alone)
       implements ToWorker {}
 
+  /** Give the task another priority, whether it waits or runs. If it is unknown, do nothing. */
+  record SetPriority(long task, int priority) implements ToWorker {}
+
   /** Return the task if it has not taken a slot yet. Otherwise, or if it is unknown, do nothing. */
   record TakeBack(long task) implements ToWorker {}
 

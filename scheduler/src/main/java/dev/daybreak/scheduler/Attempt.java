@@ -12,12 +12,14 @@ final class Attempt {
   final StageState stage;
   final Range range;
   final Worker worker;
-  final int priority;
+
   final boolean alone;
   final long expectedMicros;
 
   /** When it was handed out, or took its slot once it has. */
   long sinceMicros;
+
+  int priority;
 
   boolean started;
 

@@ -120,6 +120,17 @@ final class Attempts {
     count(attempt, 1);
   }
 
+  /** Jobs rise and fall in rank, and a task that was left behind could be passed for ever. */
+  void followRanks() {
+    for (Attempt attempt : byId.values()) {
+      int priority = attempt.job().priority;
+      if (attempt.priority != priority && attempt.priority != Tier.REPAIR_PRIORITY) {
+        attempt.priority = priority;
+        state.outbox.send(attempt.worker, new ToWorker.SetPriority(attempt.id, priority));
+      }
+    }
+  }
+
   /** Asks for a task back, if it has not started. */
   void recall(Attempt attempt) {
     count(attempt, -1);

@@ -330,8 +330,7 @@ public final class Scheduler {
       nextReview =
           state.now + Math.min(MAX_REVIEW_MICROS, attempts.all().size() * REVIEW_MICROS_PER_TASK);
       stragglers.duplicateLate();
-      stealing.recallOvertaken();
-      Preemption.makeRoomForDeadlines(state, attempts);
+      attempts.followRanks();
     }
   }
 

@@ -46,21 +46,6 @@ final class Stealing {
     }
   }
 
-  /** A task keeps the priority that it was sent with, so one whose job has risen is sent anew. */
-  void recallOvertaken() {
-    for (Attempt attempt : attempts.all()) {
-      if (attempt.queued()
-          && attempt.priority > attempt.job().priority
-          && attempt.worker.attempts.stream()
-              .anyMatch(
-                  other ->
-                      other.queued() && other.id > attempt.id && other.priority < attempt.priority)
-          && attempt.stage.inputsReady()) {
-        attempts.recall(attempt);
-      }
-    }
-  }
-
   /** Whether an idle slot would take its splits. If not, they would only come back here. */
   private boolean movable(Attempt attempt) {
     StageState stage = attempt.stage;

@@ -20,9 +20,10 @@ final class HeldSlot implements Slot {
   private static final long RECONSIDER_MILLIS = 50;
 
   private final long task;
-  private final int priority;
+
   private final SlotGate gate;
   private final Consumer<Event> events;
+  private volatile int priority;
   private @Nullable SlotClock clock;
   private volatile @Nullable Thread holder;
 
@@ -64,13 +65,12 @@ final class HeldSlot implements Slot {
   public void giveWay(BooleanSupplier mayWait) {
     SlotClock held = Objects.requireNonNull(clock);
     held.pause();
-    SlotGate.Turn turn = gate.giveWay(task, priority);
-    while (!beginsSoon(turn) && mayWait.getAsBoolean()) {
-      // Urgent tasks still want the slot.
-    }
-    gate.moveToFront(turn);
-    turn.begun.join();
+    await(gate.giveWay(task, priority), mayWait);
     held.resume();
+  }
+
+  void setPriority(int priority) {
+    this.priority = priority;
   }
 
   void leave() {
@@ -79,11 +79,13 @@ final class HeldSlot implements Slot {
   }
 
   private void awaitTurn() {
-    gate.join(task, priority).begun.join();
+    await(gate.join(task, priority), () -> true);
     holder = Thread.currentThread();
   }
 
-  private static boolean beginsSoon(SlotGate.Turn turn) {
-    return turn.begun.copy().completeOnTimeout(false, RECONSIDER_MILLIS, MILLISECONDS).join();
+  private void await(SlotGate.Turn turn, BooleanSupplier mayWait) {
+    while (!turn.begun.copy().completeOnTimeout(false, RECONSIDER_MILLIS, MILLISECONDS).join()) {
+      gate.move(turn, mayWait.getAsBoolean() ? priority : Integer.MIN_VALUE);
+    }
   }
 }

@@ -57,9 +57,9 @@ final class SlotGate {
     return join(task, priority);
   }
 
-  synchronized void moveToFront(Turn turn) {
+  synchronized void move(Turn turn, int priority) {
     if (line.remove(turn)) {
-      turn.priority = Integer.MIN_VALUE;
+      turn.priority = priority;
       line.add(turn);
       admit();
     }

@@ -25,13 +25,15 @@ final class Slots implements AutoCloseable {
   // Expressions are evaluated by recursion. Untouched stack costs nothing.
   private static final long STACK_BYTES = 8 << 20;
 
+  private record Started(TaskContext context, HeldSlot slot) {}
+
   private final MemoryPool memory;
   private final FileStore store;
   private final Computation computation;
   private final Consumer<Event> events;
   private final SlotGate gate;
   private final ExecutorService threads;
-  private final Map<Long, TaskContext> running = new ConcurrentHashMap<>();
+  private final Map<Long, Started> running = new ConcurrentHashMap<>();
 
   Slots(
       int count,
@@ -52,7 +54,7 @@ final class Slots implements AutoCloseable {
   void start(Command.Start start) {
     HeldSlot slot = new HeldSlot(start.work().task(), start.priority(), gate, events);
     TaskContext context = memory.openTask(store.spillFolder(), slot);
-    running.put(start.work().task(), context);
+    running.put(start.work().task(), new Started(context, slot));
     threads.execute(
         () -> {
           Event outcome = run(start, context, slot.take());
@@ -63,14 +65,20 @@ final class Slots implements AutoCloseable {
   }
 
   void cancel(long task) {
-    if (running.get(task) instanceof TaskContext context) {
-      context.cancel();
+    if (running.get(task) instanceof Started started) {
+      started.context.cancel();
+    }
+  }
+
+  void setPriority(long task, int priority) {
+    if (running.get(task) instanceof Started started) {
+      started.slot.setPriority(priority);
     }
   }
 
   @Override
   public void close() {
-    running.values().forEach(TaskContext::cancel);
+    running.keySet().forEach(this::cancel);
     threads.close();
   }
 

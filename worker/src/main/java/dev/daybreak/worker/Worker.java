@@ -149,6 +149,7 @@ public final class Worker implements AutoCloseable {
       case Command.Disconnect(String peer) -> peers.disconnect(peer);
       case Command.Prefetch(Command.Work work) -> chore(() -> computation.prefetch(work));
       case Command.Start start -> slots.start(start);
+      case Command.SetPriority(long task, int priority) -> slots.setPriority(task, priority);
       case Command.Cancel(long task) -> slots.cancel(task);
       case Command.Summarize summarize -> chore(() -> host.post(summarize(summarize)));
       case Command.Delete(long file) -> store.delete(file);

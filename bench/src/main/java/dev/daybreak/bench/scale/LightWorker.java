@@ -119,7 +119,11 @@ final class LightWorker {
       case Command.ListRuns list -> events.add(new Event.Listed(list.request(), List.of()));
       case Command.Fetch fetch -> events.add(new Event.FetchFailed(fetch.file()));
       case Command.Copy copy -> events.add(new Event.FetchFailed(copy.file()));
-      case Command.Cancel _, Command.Disconnect _, Command.Prefetch _, Command.ReleaseJob _ -> {}
+      case Command.Cancel _,
+          Command.SetPriority _,
+          Command.Disconnect _,
+          Command.Prefetch _,
+          Command.ReleaseJob _ -> {}
     }
   }
 

@@ -173,6 +173,9 @@ final class SimWorker {
       case Command.Fetch fetch -> transfers.fetch(fetch);
       case Command.Copy copy -> transfers.copy(copy);
       case Command.Start start -> begin(start);
+      case Command.SetPriority(long task, int priority) ->
+          running.computeIfPresent(
+              task, (_, old) -> new Command.Start(old.work(), priority, old.file(), old.inputs()));
       case Command.Cancel(long task) ->
           life.after(world.latency(), () -> stop(task, ErrorCode.CANCELLED, 0));
       case Command.Summarize order -> life.after(world.latency(), () -> summarize(order));

@@ -37,6 +37,7 @@ final class ModelWorker {
   private static final class Task {
     final ToWorker.RunTask order;
     final ModelStage stage;
+    int priority;
     boolean gathered;
     boolean lacking;
     boolean started;
@@ -53,6 +54,7 @@ final class ModelWorker {
 
     Task(ToWorker.RunTask order, ModelStage stage) {
       this.order = order;
+      this.priority = order.priority();
       this.stage = stage;
     }
   }
@@ -89,6 +91,12 @@ final class ModelWorker {
       case ToWorker.RunTask order -> accept(order);
       case ToWorker.Holders _ ->
           tasks.values().stream().filter(task -> task.lacking).toList().forEach(this::gather);
+      case ToWorker.SetPriority(long id, int priority) -> {
+        if (tasks.get(id) instanceof Task task) {
+          task.priority = priority;
+          startWhatFits();
+        }
+      }
       case ToWorker.TakeBack(long id) -> giveBack(id, false);
       case ToWorker.CancelTask(long id) -> giveBack(id, true);
       case ToWorker.Summarize order ->
@@ -245,19 +253,19 @@ final class ModelWorker {
   /** A paused task goes on before any but an urgent one starts. */
   private static boolean precedes(Task task, Task other) {
     if (task.started == other.started) {
-      return task.order.priority() < other.order.priority();
+      return task.priority < other.priority;
     }
     return task.started
-        ? !Priorities.displaces(other.order.priority(), task.order.priority())
-        : Priorities.displaces(task.order.priority(), other.order.priority());
+        ? !Priorities.displaces(other.priority, task.priority)
+        : Priorities.displaces(task.priority, other.priority);
   }
 
   private boolean pauseOneFor(Task urgent) {
-    if (!Priorities.isUrgent(urgent.order.priority())) {
+    if (!Priorities.isUrgent(urgent.priority)) {
       return false;
     }
-    Task last = Collections.max(inSlots, Comparator.comparingInt(task -> task.order.priority()));
-    boolean displaces = Priorities.displaces(urgent.order.priority(), last.order.priority());
+    Task last = Collections.max(inSlots, Comparator.comparingInt(task -> task.priority));
+    boolean displaces = Priorities.displaces(urgent.priority, last.priority);
     if (displaces) {
       leaveSlot(last);
     }

@@ -65,6 +65,9 @@ public sealed interface Command {
    */
   record Start(Work work, int priority, long file, List<Input> inputs) implements Command {}
 
+  /** A task that has started now has this priority. No answer. */
+  record SetPriority(long task, int priority) implements Command {}
+
   /** Stop a running task soon. Its {@link Start} is still answered. */
   record Cancel(long task) implements Command {}
 

@@ -37,10 +37,12 @@ final class Tasks {
     final List<Need> needs;
     // For each input, the news as of which the leader has been told what this task lacks.
     final Map<StageState, Long> told = new HashMap<>();
+    int priority;
     boolean prefetched;
 
     Waiting(ToWorker.RunTask order, Command.Work work, StageState stage, List<Need> needs) {
       this.order = order;
+      this.priority = order.priority();
       this.work = work;
       this.stage = stage;
       this.needs = needs;
@@ -88,6 +90,15 @@ final class Tasks {
       var work = new Command.Work(order.task(), order.run(), definition.program(), order.splits());
       List<Need> wanted = needs.open(stage.job, definition.inputs(), order.splits());
       waiting.put(order.task(), new Waiting(order, work, stage, wanted));
+    }
+  }
+
+  void setPriority(long id, int priority) {
+    if (waiting.get(id) instanceof Waiting task) {
+      task.priority = priority;
+    } else if (running.get(id) instanceof Running run) {
+      run.task.priority = priority;
+      out.add(new Command.SetPriority(id, priority));
     }
   }
 
@@ -230,8 +241,7 @@ final class Tasks {
     }
     Waiting best = null;
     for (Waiting task : waiting.values()) {
-      if ((best == null || precedes(task.order, best.order))
-          && task.needs.stream().allMatch(Need::isLocal)) {
+      if ((best == null || precedes(task, best)) && task.needs.stream().allMatch(Need::isLocal)) {
         best = task;
       }
     }
@@ -252,12 +262,12 @@ final class Tasks {
   }
 
   private boolean displacesOne(Waiting task) {
-    int priority = task.order.priority();
+
     long inItsWay =
         running.values().stream()
-            .filter(run -> !run.lent && !Priorities.displaces(priority, run.task.order.priority()))
+            .filter(run -> !run.lent && !Priorities.displaces(task.priority, run.task.priority))
             .count();
-    return Priorities.isUrgent(priority)
+    return Priorities.isUrgent(task.priority)
         && inItsWay < slots
         && running.size() < MOST_WITH_URGENT_PER_SLOT * slots;
   }
@@ -266,8 +276,9 @@ final class Tasks {
     return task.order.splits().stream().mapToLong(Split::costMicros).sum() <= BRIEF_MICROS;
   }
 
-  private static boolean precedes(ToWorker.RunTask newer, ToWorker.RunTask older) {
-    return newer.alone() != older.alone() ? newer.alone() : newer.priority() < older.priority();
+  private static boolean precedes(Waiting newer, Waiting older) {
+    boolean alone = newer.order.alone();
+    return alone != older.order.alone() ? alone : newer.priority < older.priority;
   }
 
   private void start(Waiting task) {
@@ -283,7 +294,7 @@ final class Tasks {
     out.add(
         new Command.Start(
             task.work,
-            task.order.priority(),
+            task.priority,
             output.file,
             task.needs.stream().map(Need::toInput).toList()));
   }

@@ -120,6 +120,7 @@ public final class WorkerControl {
           gathering.addHolders(holdings.stage(stage), holders);
       case ToWorker.PeersLost(List<String> peers) -> forget(peers);
       case ToWorker.RunTask order -> tasks.add(order);
+      case ToWorker.SetPriority(long task, int priority) -> tasks.setPriority(task, priority);
       case ToWorker.TakeBack(long task) -> tasks.takeBack(task);
       case ToWorker.CancelTask(long task) -> tasks.cancel(task);
       case ToWorker.Summarize order -> summaries.start(order);

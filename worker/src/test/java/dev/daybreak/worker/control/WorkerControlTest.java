@@ -92,6 +92,27 @@ class WorkerControlTest {
   }
 
   @Test
+  void aTaskThatHasRisenIsNotDisplaced() {
+    order(produce(1, 0, 1), produce(2, 1, 2));
+    order(new ToWorker.SetPriority(1, -2), new ToWorker.SetPriority(2, -1));
+    assertThat(one(Command.SetPriority.class)).isEqualTo(new Command.SetPriority(1, -2));
+    assertThat(one(Command.Start.class).work().task()).isEqualTo(1);
+    order(new ToWorker.SetPriority(2, -3));
+    assertThat(one(Command.Start.class).priority()).isEqualTo(-3);
+  }
+
+  @Test
+  void urgentTasksDisplaceLessUrgentOnesUpToThreeInASlot() {
+    order(produce(1, 0, 1), produce(2, run(1, 2), -1, false), produce(3, run(2, 3), -1, false));
+    order(produce(4, run(3, 4), -2, false), produce(5, run(4, 5), -3, false));
+    assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(1L, 2L, 4L);
+    step(new Event.TaskSealed(4, 1, 1, 0));
+    step(new Event.TaskSealed(5, 1, 1, 0));
+    step(new Event.TaskSealed(2, 1, 1, 0));
+    assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(5L, 3L);
+  }
+
+  @Test
   void aBriefTaskDoesNotBorrowASlotPastALongOne() {
     var hour = new Split(List.of(), List.of(), 1, 3_600_000_000L, null);
     var longTask = new ToWorker.RunTask(2, run(1, 2), List.of(hour), 0, false);
