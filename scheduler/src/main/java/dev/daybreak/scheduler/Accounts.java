@@ -49,7 +49,7 @@ final class Accounts {
       stage.job.diskFullSince = null;
       stage.job.diskFullUntil.values().removeIf(until -> until <= state.now);
     }
-    if (Tier.SHORT.owns(attempt.priority)) {
+    if (stage.job.small) {
       stage.job.team.shortMicros += report.slotMicros();
     }
     stage.stats.recordTask(report.slotMicros());

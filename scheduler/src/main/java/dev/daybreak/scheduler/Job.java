@@ -58,6 +58,7 @@ final class Job {
   int rank = Integer.MAX_VALUE;
 
   Tier tier = Tier.ORDINARY;
+  boolean small;
   int priority = Integer.MAX_VALUE;
   double remainingMicros;
 

@@ -92,10 +92,14 @@ final class Ranking {
   }
 
   private Tier tier(Job job, boolean atRisk, double shortLimit) {
+    job.small = job.sizeMicros() <= shortLimit;
+    boolean mayGoAhead = job.small && shares.hasCreditForShortJobs(job.team, backlogMicros);
     if (atRisk) {
-      return Shares.hasCreditForDeadlines(job.team, backlogMicros) ? Tier.DEADLINE : Tier.LATE;
+      // A team's one large job must not cost it the deadline of a small one.
+      boolean credit = mayGoAhead || Shares.hasCreditForDeadlines(job.team, backlogMicros);
+      return credit ? Tier.DEADLINE : Tier.LATE;
     }
-    if (job.sizeMicros() <= shortLimit && shares.hasCreditForShortJobs(job.team, backlogMicros)) {
+    if (mayGoAhead) {
       return Tier.SHORT;
     }
     if (job.team.owed) {

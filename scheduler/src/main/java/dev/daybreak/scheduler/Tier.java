@@ -47,10 +47,6 @@ enum Tier {
         };
   }
 
-  boolean owns(int priority) {
-    return priority >= firstPriority() && priority < firstPriority() + PRIORITIES;
-  }
-
   @SuppressWarnings("EnumOrdinal") // The tiers are declared in their order.
   private int firstPriority() {
     return REPAIR_PRIORITY + 1 + ordinal() * PRIORITIES;
