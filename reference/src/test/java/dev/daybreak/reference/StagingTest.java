@@ -297,6 +297,17 @@ class StagingTest {
         .isEqualTo(files.size());
   }
 
+  @Test
+  void aDistinctCountOfSmallGroupsMovesItsRowsOnce() {
+    table("visits", "SELECT i % 1000 AS page, hash(i)::VARCHAR AS guest FROM range(100000) t(i)");
+    List<Stage> stages = run("SELECT page, count(DISTINCT guest) AS n FROM visits GROUP BY page");
+    assertThat(stages)
+        .map(stage -> stage.program().sink())
+        .filteredOn(Sink.Hash.class::isInstance)
+        .singleElement()
+        .satisfies(sink -> assertThat(((Sink.Hash) sink).keys()).hasSize(1));
+  }
+
   private static void table(String name, String query) {
     Path file = dir.resolve(name + ".parquet");
     duck.execute("CREATE TABLE " + name + " AS " + query);

@@ -18,6 +18,9 @@ final class Bypass {
   /** A key is hot if it has one row in this many of a sample. */
   private static final int HOT_ONE_IN = 64;
 
+  /** Only such a key saves more work than it costs to take its rows out of every batch. */
+  private static final int DOMINANT_ONE_IN = 4;
+
   private static final int MIN_HOT_ROWS = 4;
   private static final int MAX_HOT_KEYS = 1024;
 
@@ -26,6 +29,8 @@ final class Bypass {
 
   private final AggregateShape shape;
   private final GroupTable hotGroups;
+  private final int takenOneIn;
+  private final KeyTable sampled;
   private final Accumulator[] converters;
   private final BatchGatherer hotKeyGatherer;
   private final int[] ids = new int[Batch.MAX_ROWS];
@@ -37,8 +42,14 @@ final class Bypass {
   private long rows;
   private boolean clustered;
 
-  /** The hot keys' rows are added to {@code hotGroups}, which starts empty. */
-  Bypass(AggregateShape shape, GroupTable hotGroups) {
+  /**
+   * The hot keys' rows are added to {@code hotGroups}, which starts empty.
+   *
+   * @param combinedLater whether the rows that it passes are still to be combined by this task
+   */
+  Bypass(AggregateShape shape, GroupTable hotGroups, boolean combinedLater) {
+    this.takenOneIn = combinedLater ? DOMINANT_ONE_IN : HOT_ONE_IN;
+    this.sampled = new KeyTable(shape.keyTypes);
     this.shape = shape;
     this.hotGroups = hotGroups;
     this.converters = shape.newAccumulators();
@@ -81,13 +92,14 @@ final class Bypass {
   }
 
   private void sample(Column[] keys, int count) {
-    KeyTable distinct = new KeyTable(shape.keyTypes);
-    distinct.insert(keys, count, ids);
+    sampled.clear();
+    sampled.insert(keys, count, ids);
     int threshold = Math.max(MIN_HOT_ROWS, count / HOT_ONE_IN);
-    int[] counts = new int[distinct.size()];
+    int takenRows = Math.max(MIN_HOT_ROWS, count / takenOneIn);
+    int[] counts = new int[sampled.size()];
     int hotKeys = 0;
     for (int row = 0; row < count; row++) {
-      if (++counts[ids[row]] == threshold) {
+      if (++counts[ids[row]] == takenRows) {
         hotRows[hotKeys++] = row;
       }
     }

@@ -119,7 +119,7 @@ final class PartialAggregation implements BatchStream {
     }
     if (output == null) {
       table = new GroupTable(shape);
-      bypass = bypassNext ? new Bypass(shape, table) : null;
+      bypass = bypassNext ? new Bypass(shape, table, deferred != null) : null;
       memory.close();
       repeats.clear();
       bypassNext = false;

@@ -30,7 +30,7 @@ final class PackingChooser {
     ofBatch = new FieldRanges(columns);
     sinceNarrowed = new FieldRanges(columns);
     ofEpoch = new FieldRanges(columns);
-    epochRows = Math.max(4 * Batch.MAX_ROWS, 128L * buckets);
+    epochRows = Math.max(4 * Batch.MAX_ROWS, 16L * buckets);
   }
 
   /** Whether the last choice may not cover the earlier rows, as any other does. */
@@ -59,7 +59,7 @@ final class PackingChooser {
         narrowed = true;
         sinceNarrowed.clear();
         sinceNarrowed.include(ofEpoch);
-        epochRows *= 2;
+        epochRows *= 4;
       }
       ofEpoch.clear();
       rowsInEpoch = 0;

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AggregationTest {
   @TempDir Path folder;
@@ -260,6 +261,25 @@ class AggregationTest {
     assertTrue(Collections.frequency(passed, List.of(BigInteger.valueOf(-1))) < 35_000);
     assertEquals(new HashSet<>(rows), new HashSet<>(passed));
     assertTrue(pool.peakBytes() < 8 << 20, "the table stayed small");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  void aHotKeyAmongDeferredRowsLeavesOneRow(int hotOneIn) {
+    RandomRows data = new RandomRows(0);
+    List<Symbol> keys = data.symbols(List.of(Type.BIGINT));
+    List<List<Object>> rows =
+        IntStream.range(0, 400_000)
+            .map(i -> i % hotOneIn == 0 ? -1 : data.random.nextInt(100_000))
+            .mapToObj(key -> List.<Object>of(BigInteger.valueOf(key)))
+            .toList();
+    var node = new Node.Aggregate(RandomRows.leaf(keys), keys, List.of(), true);
+    TaskContext task = new MemoryPool(1 << 28, 1).openTask(folder);
+    BatchStream output = Aggregation.open(node, data.stream(Columns.types(keys), rows), task);
+
+    List<List<Object>> passed = RandomRows.collect(Columns.types(keys), output);
+    assertEquals(new HashSet<>(rows), new HashSet<>(passed));
+    assertEquals(new HashSet<>(rows).size(), passed.size());
   }
 
   @Test

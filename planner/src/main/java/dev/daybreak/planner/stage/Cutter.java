@@ -33,6 +33,9 @@ public final class Cutter {
   private static final int MIN_BUCKETS = 16;
   private static final int MAX_BUCKETS = 1 << 14;
 
+  /** Beyond this, longer blocks save more than lanes of twice the size cost. */
+  private static final int AMPLE_BUCKETS_PER_SLOT = 8;
+
   /** So that a hot bucket can be read by this many consumers. */
   private static final int MIN_RANGES = 32;
 
@@ -152,7 +155,9 @@ public final class Cutter {
     if (keys.isEmpty()) {
       return new Sink.Single(List.of(), 0);
     }
-    int wanted = (int) Math.clamp(rows / (double) sizing.laneRows(), MIN_BUCKETS, MAX_BUCKETS);
+    double lanes = rows / (double) sizing.laneRows();
+    double fewer = Math.max(lanes / 2, (double) AMPLE_BUCKETS_PER_SLOT * pool.slots());
+    int wanted = (int) Math.clamp(Math.min(lanes, fewer), MIN_BUCKETS, MAX_BUCKETS);
     return new Sink.Hash(keys, Integer.highestOneBit(2 * wanted - 1));
   }
 
