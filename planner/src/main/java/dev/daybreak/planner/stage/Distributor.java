@@ -15,9 +15,6 @@ public final class Distributor {
    */
   private static final int MIN_KEYS_PER_SLOT = 32;
 
-  /** Fewer will do if the groups that share one of those values fit a lane. */
-  private static final int MIN_LIGHT_KEYS_PER_SLOT = 32;
-
   private final Cutter cutter;
 
   public Distributor(Cutter cutter) {
@@ -135,10 +132,7 @@ public final class Distributor {
   private List<Symbol> spreadingKeys(Node.Aggregate node, List<Symbol> wanted) {
     List<Symbol> common = node.keys().stream().filter(wanted::contains).toList();
     double values = cutter.estimator().of(node).groups(common);
-    boolean valueFitsLane =
-        cutter.estimator().rows(node) <= values * (double) cutter.sizing().laneRows();
-    double perSlot = valueFitsLane ? MIN_LIGHT_KEYS_PER_SLOT : MIN_KEYS_PER_SLOT;
-    return values >= perSlot * cutter.pool().slots() ? common : node.keys();
+    return values >= (double) MIN_KEYS_PER_SLOT * cutter.pool().slots() ? common : node.keys();
   }
 
   private Flow window(Node.Window node) {
