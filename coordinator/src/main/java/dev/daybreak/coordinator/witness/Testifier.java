@@ -37,6 +37,7 @@ public final class Testifier {
   private final long epoch;
   private final UUID writer = UUID.randomUUID();
   private @Nullable Testimony last;
+  private long offered;
   private int jobsAtCheckpoint;
 
   public Testifier(Witness witness, long epoch, Source source) {
@@ -79,7 +80,9 @@ public final class Testifier {
               position,
               checkpoint ? number : last.checkpoint(),
               Blob.of(evidence.changes()));
-      last = witness.append(next);
+      boolean firstTry = number > offered;
+      offered = number;
+      last = last.writer().equals(writer) ? witness.append(next, firstTry) : witness.takeOver(next);
       if (last.equals(next)) {
         jobsAtCheckpoint = checkpoint ? evidence.changes().jobs().size() : jobsAtCheckpoint;
         return Standing.LEADING;

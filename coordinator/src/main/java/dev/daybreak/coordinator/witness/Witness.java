@@ -33,10 +33,14 @@ public final class Witness {
   private final String testimonies;
   private final String bases;
 
+  /** An empty object for each number at which the writer changed, or another tried to. */
+  private final String takeovers;
+
   public Witness(ObjectStore store, String stateUrl) {
     this.store = store;
     this.testimonies = stateUrl + "/witness/";
     this.bases = stateUrl + "/generations/";
+    this.takeovers = stateUrl + "/takeovers/";
   }
 
   /** The last testimony; empty before the cluster's first start. */
@@ -61,7 +65,7 @@ public final class Witness {
         condemned = last.generation().number();
         store.put(bases + nameOf(condemned) + OVER, new byte[0], Condition.ALWAYS);
       }
-      last = append(founding(last, writer, members));
+      last = takeOver(founding(last, writer, members));
     }
     return last.generation();
   }
@@ -116,11 +120,29 @@ public final class Witness {
     return namesIn(bases).anyMatch(name -> name.compareTo(own) > 0);
   }
 
-  /** Offers the next testimony, and returns it, or else a later one than its predecessor. */
-  Testimony append(Testimony next) {
+  /**
+   * Offers a testimony to follow another writer's, and returns it, or else a later one than that.
+   *
+   * <p>Invariant: a number at which the writer changed is never pruned. So a writer that has been
+   * replaced finds its next number taken, however long it has slept.
+   */
+  Testimony takeOver(Testimony next) {
+    store.put(takeovers + nameOf(next.number()), new byte[0], Condition.ALWAYS);
+    return append(next, false);
+  }
+
+  /**
+   * The same, to follow the writer's own.
+   *
+   * @param firstTry whether it has not offered this number before. Then one call is enough
+   */
+  Testimony append(Testimony next, boolean firstTry) {
     Testimony found = next;
     try {
       store.put(urlOf(next.number()), Stored.encode(next), Condition.IF_ABSENT);
+      if (firstTry) {
+        return next;
+      }
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;
@@ -128,18 +150,23 @@ public final class Witness {
       // This may be the writer's own, whose reply was lost.
       found = read(next.number());
     }
-    // A number is also free once it has been pruned. Pruning goes in order, so the one before
-    // has gone too, and a writer that slept through it all learns here that it is late.
-    if (next.number() > 1 && store.head(urlOf(next.number() - 1)).isEmpty()) {
-      return latest().filter(last -> last.number() > next.number()).orElseThrow(this::erased);
+    // The number may have been free only because it was pruned, and then later ones are there.
+    List<Long> numbers = numbersIn(testimonies);
+    long newest = numbers.stream().max(Long::compare).orElseThrow(this::erased);
+    if (newest > next.number()) {
+      return read(newest);
+    }
+    if (next.number() > 1 && !numbers.contains(next.number() - 1)) {
+      throw erased();
     }
     return found;
   }
 
   /** Deletes what a checkpoint has made needless, but for the testimony just before it. */
   public void prune(Testimony last) {
+    Set<Long> kept = Set.copyOf(numbersIn(takeovers));
     for (long number : numbersIn(testimonies)) {
-      if (number < last.checkpoint() - 1) {
+      if (number < last.checkpoint() - 1 && !kept.contains(number)) {
         store.delete(urlOf(number));
       }
     }

@@ -11,6 +11,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -140,12 +141,51 @@ class WitnessTest {
     var loseReply = new AtomicBoolean();
     var sleeper = new Leader(losingAReplyWhen(loseReply), 1, new JobLog());
     sleeper.testifier.testify();
+    loseReply.set(true);
+    assertThatThrownBy(() -> sleeper.weigh("doubtful")).isInstanceOf(StoreException.class);
     Leader next = elect(2, sleeper.log);
     IntStream.range(0, 510).forEach(i -> next.weigh("team" + i));
     witness.prune(next.testifier.last());
     loseReply.set(true);
     assertThatThrownBy(() -> sleeper.weigh("late")).isInstanceOf(StoreException.class);
     assertThat(sleeper.testifier.testify()).isEqualTo(Testifier.Standing.DEPOSED);
+  }
+
+  @Test
+  void aLeaderThatSleptThroughPruningBeforeItsFirstWriteIsShutOut() {
+    Leader first = elect(1, new JobLog());
+    var slept = new AtomicBoolean();
+    ObjectStore sleepy =
+        FaultyStore.of(
+            store,
+            (method, _, real) -> {
+              if (method.equals("put") && !slept.getAndSet(true)) {
+                first.weigh("kept");
+                Leader third = elect(3, first.log);
+                IntStream.range(0, 510).forEach(i -> third.weigh("team" + i));
+                witness.prune(third.testifier.last());
+              }
+              return real.get();
+            });
+    var sleeper = new Leader(new Witness(sleepy, state.toString()), 2, first.log);
+    assertThat(sleeper.testifier.testify()).isEqualTo(Testifier.Standing.DEPOSED);
+  }
+
+  @Test
+  void aLeaderTestifiesInOneCall() {
+    List<String> calls = new ArrayList<>();
+    ObjectStore counted =
+        FaultyStore.of(
+            store,
+            (method, _, real) -> {
+              calls.add(method);
+              return real.get();
+            });
+    var leader = new Leader(new Witness(counted, state.toString()), 1, new JobLog());
+    leader.testifier.testify();
+    calls.clear();
+    leader.weigh("a");
+    assertThat(calls).containsExactly("put");
   }
 
   private Witness losingAReplyWhen(AtomicBoolean loseReply) {
