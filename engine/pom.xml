@@ -18,5 +18,9 @@
       <groupId>org.safere</groupId>
       <artifactId>safere</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -8,11 +8,11 @@ public enum DatePart {
   MILLENNIUM("millennia", "millenniums", "mil", "mils"),
   CENTURY("centuries", "cent", "c"),
   DECADE("decades", "dec", "decs"),
-  YEAR("years", "yr", "yrs", "y"),
+  YEAR("years", "yr", "yrs", "y", "yy", "yyyy"),
   QUARTER("quarters"),
-  MONTH("months", "mon", "mons"),
+  MONTH("months", "mon", "mons", "mm"),
   WEEK("weeks", "w", "weekofyear"),
-  DAY("days", "d", "dayofmonth"),
+  DAY("days", "d", "dd", "dayofmonth", "day_of_month"),
   HOUR("hours", "hr", "hrs", "h"),
   MINUTE("minutes", "min", "mins", "m"),
   SECOND("seconds", "sec", "secs", "s"),
@@ -21,9 +21,9 @@ public enum DatePart {
   /** Sunday is 0. */
   DOW("dayofweek", "weekday"),
   /** Monday is 1. */
-  ISODOW,
-  DOY("dayofyear"),
-  ISOYEAR,
+  ISODOW("day_of_week"),
+  DOY("dayofyear", "day_of_year"),
+  ISOYEAR("year_of_week", "yow"),
   YEARWEEK,
   EPOCH;
 

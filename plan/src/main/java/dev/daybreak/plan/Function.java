@@ -25,6 +25,8 @@ public enum Function {
   CASE,
   /** (T, T...) T: the first that is not null. */
   COALESCE,
+  /** (T) T: null for a row in which the argument fails on a value. */
+  TRY,
   /** (VARCHAR) T: fails the job with this message. */
   ERROR,
 
@@ -150,12 +152,15 @@ public enum Function {
   LENGTH,
   /** (VARCHAR) BIGINT, in bytes. */
   OCTET_LENGTH,
-  /** (VARCHAR) VARCHAR, as are the next four. */
+  /** (VARCHAR) VARCHAR, as are the next seven. */
   UPPER,
   LOWER,
   REVERSE,
   MD5,
+  SHA1,
   SHA256,
+  INITCAP,
+  STRIP_ACCENTS,
   /** (VARCHAR, Int start [, Int length]) VARCHAR. */
   SUBSTRING,
   /** (VARCHAR, Int) VARCHAR. */
@@ -191,6 +196,17 @@ public enum Function {
   /** (VARCHAR, VARCHAR) BIGINT, over bytes. */
   LEVENSHTEIN,
 
+  /** (Int, Int base) VARCHAR: the digits of its 64 bits, without a sign. */
+  TO_BASE,
+  /** (DOUBLE, Int digits, BOOLEAN) VARCHAR: so many digits after the point, and perhaps commas. */
+  TO_FIXED,
+  /**
+   * (VARCHAR, BOOLEAN, literal...) VARCHAR: the value of a JSON text at a path of VARCHAR keys and
+   * Int positions. An object or array is written without spaces if the flag is true, and else is
+   * null.
+   */
+  JSON_TEXT,
+
   // Patterns. Regular expressions are RE2's. Options are among c, i, l, s, m, n, p and g.
 
   /** (VARCHAR, VARCHAR pattern [, VARCHAR escape]) BOOLEAN. ILIKE is LIKE of LOWERs. */
@@ -216,6 +232,11 @@ public enum Function {
   DATE_SUB,
   /** (DATE, Int) DATE or (TIMESTAMP, Int) TIMESTAMP. The day is cut to the month's last. */
   ADD_MONTHS,
+  /**
+   * (Int, literal VARCHAR) BIGINT. The text has keys and values in turn, between spaces, with keys
+   * ascending. Gives the value of the last key that is not above the argument, or of the first key.
+   */
+  STEP,
   /** (DATE) DATE. */
   LAST_DAY,
   /** (Int, Int, Int) DATE. */

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,7 +35,26 @@ class SmallHeapTest {
           "SELECT max(before), sum(n) FROM (SELECT lag(s) OVER w AS before, rank() OVER w AS n FROM t WINDOW w AS (PARTITION BY k ORDER BY s))",
           "SELECT id FROM (SELECT id FROM t ORDER BY s LIMIT 10 OFFSET 900000)",
           "SELECT max(md5(v)) FROM (SELECT repeat(s, 2000) AS v FROM t WHERE id < 1000 ORDER BY v LIMIT 3)",
-          "SELECT count(*) FROM (SELECT count(*) FROM t WHERE id < 100 GROUP BY CUBE (id, k, s, id + 1, id + 2, id + 3, id + 4, id + 5, id + 6, id + 7))");
+          "SELECT count(*) FROM (SELECT count(*) FROM t WHERE id < 100 GROUP BY CUBE (id, k, s, id + 1, id + 2, id + 3, id + 4, id + 5, id + 6, id + 7))",
+          "SELECT max(md5(before)) FROM (SELECT lag(v) OVER (ORDER BY v) AS before FROM (SELECT repeat(s, 5000) AS v FROM t WHERE id < 150))",
+          "SELECT id % 7, "
+              + repeated(1000, "sum(CASE WHEN k % 5000 = # THEN id + # ELSE 0 END)", ", ")
+              + " FROM t WHERE id < 50000 GROUP BY 1",
+          "SELECT "
+              + repeated(1000, "max(c#)", ", ")
+              + " FROM (SELECT "
+              + repeated(1000, "sum(k + #) AS c#", ", ")
+              + " FROM t WHERE id < 20000 GROUP BY id % 9001)",
+          "SELECT "
+              + repeated(200, "max(length(repeat(s, 10) || '#'))", ", ")
+              + " FROM t WHERE id < 4000",
+          "SELECT count(*) FROM t WHERE id < 50000 AND ("
+              + repeated(900, "(id % 1000 = # AND k + 1 > # AND k % 7 + 1 <> #)", " OR ")
+              + ")");
+
+  /** Each of its rows needs 600 MB at once. */
+  private static final String GREEDY =
+      "SELECT " + repeated(200, "max(length(repeat(s, 15000 + #)))", ", ") + " FROM t";
 
   /** Its frames add up to 100 TB. */
   private static final String HOPELESS =
@@ -69,7 +90,7 @@ class SmallHeapTest {
     } finally {
       child.destroyForcibly();
     }
-    assertThat(log).content().contains("LIMIT_EXCEEDED");
+    assertThat(log).content().contains("LIMIT_EXCEEDED", "OUT_OF_MEMORY");
     try (Warehouse warehouse = Warehouse.overFiles(tables, outputs)) {
       for (int i = 0; i < QUERIES.size(); i++) {
         Answer actual = Answer.read(warehouse.db, outputs.resolve(i + ".parquet"));
@@ -78,6 +99,13 @@ class SmallHeapTest {
             .isEmpty();
       }
     }
+  }
+
+  /** So many copies, each with its number in place of #. */
+  private static String repeated(int count, String template, String separator) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> template.replace("#", Integer.toString(i)))
+        .collect(Collectors.joining(separator));
   }
 
   /** Takes the table's folder, and one for the outputs. */
@@ -92,10 +120,12 @@ class SmallHeapTest {
           System.out.println(QUERIES.get(i));
           Reference.run(QUERIES.get(i), tables, args[1] + "/" + i + ".parquet", stores, options);
         }
-        try {
-          Reference.run(HOPELESS, tables, args[1] + "/hopeless.parquet", stores, options);
-        } catch (JobException e) {
-          System.out.println(e.code());
+        for (String sql : List.of(HOPELESS, GREEDY)) {
+          try {
+            Reference.run(sql, tables, args[1] + "/hopeless.parquet", stores, options);
+          } catch (JobException e) {
+            System.out.println(e.code());
+          }
         }
       }
     }

@@ -15,6 +15,7 @@ import dev.daybreak.engine.join.JoinTable;
 import dev.daybreak.engine.join.Joins;
 import dev.daybreak.engine.join.KeyFilter;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.memory.TaskScratch;
 import dev.daybreak.engine.sort.SortOperator;
 import dev.daybreak.engine.sort.TopPerGroupOperator;
 import dev.daybreak.engine.window.CutWindowOperator;
@@ -78,7 +79,8 @@ final class Pipelines {
   }
 
   private BatchStream open(Node node, Lane lane) {
-    return LongTextSplitter.over(node.outputs(), operator(node, lane));
+    return LongTextSplitter.over(
+        node.outputs(), operator(node, lane), TaskScratch.of(context).batchRows());
   }
 
   private BatchStream operator(Node node, Lane lane) {
@@ -104,8 +106,8 @@ final class Pipelines {
 
   private BatchStream unary(Node.Unary node, BatchStream input) {
     return switch (node) {
-      case Node.Filter n -> new FilterOperator(n, input);
-      case Node.Project n -> new ProjectOperator(n, input);
+      case Node.Filter n -> new FilterOperator(n, input, context);
+      case Node.Project n -> new ProjectOperator(n, input, context);
       case Node.Expand n -> new ExpandOperator(n, input);
       case Node.Aggregate n -> Aggregation.open(n, input, context);
       case Node.CutWindow n -> new CutWindowOperator(n, input, context);

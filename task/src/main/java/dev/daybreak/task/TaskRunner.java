@@ -5,6 +5,7 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.exchange.ExchangeWriter;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.memory.TaskScratch;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Sink;
@@ -35,6 +36,8 @@ public final class TaskRunner {
     if (task.program().sink() instanceof Sink.Upload upload && upload.encoded()) {
       return new OutputParts(task, context, store).uploadChunks(upload, inputs);
     }
+    ScratchNeed need = ScratchNeed.of(root);
+    TaskScratch.of(context).prepare(need.perRow(), need.fixed());
     try (BatchStream rows = new Pipelines(task, context, inputs, scanner, copies).open()) {
       return switch (task.program().sink()) {
         case Sink.Upload upload -> new OutputParts(task, context, store).uploadRows(upload, rows);

@@ -100,7 +100,9 @@ final class GroupTable {
   }
 
   private @Nullable Batch next(boolean allStates) {
-    int count = Math.min(Batch.MAX_ROWS, keys.size() - emitted);
+    int count =
+        Math.min(
+            Batch.rowsFor(shape.keyPositions.length + accumulators.length), keys.size() - emitted);
     if (count == 0) {
       return null;
     }

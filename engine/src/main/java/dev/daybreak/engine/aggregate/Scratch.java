@@ -11,17 +11,17 @@ final class Scratch {
   private boolean[] nulls = {};
 
   long[] values(int count) {
-    values = values.length < count ? new long[Math.max(count, Batch.MAX_ROWS)] : values;
+    values = values.length < count ? new long[Batch.capacity(count)] : values;
     return values;
   }
 
   long[] high(int count) {
-    high = high.length < count ? new long[Math.max(count, Batch.MAX_ROWS)] : high;
+    high = high.length < count ? new long[Batch.capacity(count)] : high;
     return high;
   }
 
   boolean[] nulls(int count) {
-    nulls = nulls.length < count ? new boolean[Math.max(count, Batch.MAX_ROWS)] : nulls;
+    nulls = nulls.length < count ? new boolean[Batch.capacity(count)] : nulls;
     return nulls;
   }
 

@@ -48,7 +48,7 @@ public final class BlockDecoder {
       throw corrupt("has version %d, not %d".formatted(version, BlockFormat.VERSION));
     }
     readShape(unsigned(Integer.BYTES));
-    words = packing.roomIn(words);
+    words = packing.roomIn(words, rows);
     for (int word = 0; word < packing.words(); word++) {
       int width = BlockFormat.bytesOf(packing, word);
       loadWords(bytes, at, width, rows, words[word], 0);
@@ -107,7 +107,7 @@ public final class BlockDecoder {
     if (forms[column] == BlockFormat.DICTIONARY) {
       return new DictionaryColumn(dictionary(column), values, nulls);
     }
-    starts[column] = starts[column].length < rows ? new int[Batch.MAX_ROWS] : starts[column];
+    starts[column] = starts[column].length < rows ? new int[Batch.capacity(rows)] : starts[column];
     int[] own = starts[column];
     int start = at;
     for (int row = 0; row < rows; row++) {

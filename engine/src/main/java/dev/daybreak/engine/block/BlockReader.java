@@ -20,11 +20,15 @@ public final class BlockReader implements BatchStream {
   private final TaskContext task;
   private final BlockDecoder decoder;
   private final RowBuffer joined;
+  private final int batchRows;
+  private final int longEnoughRows;
   private @Nullable Batch waiting;
   private boolean ended;
 
   public BlockReader(List<Type> types, BlockSource source, TaskContext task) {
     this.source = source;
+    this.batchRows = Batch.rowsFor(types.size());
+    this.longEnoughRows = Math.min(LONG_ENOUGH_ROWS, batchRows / 2);
     this.task = task;
     this.decoder = new BlockDecoder(types.size());
     this.joined = RowBuffer.keepingDictionaries(types);
@@ -37,7 +41,7 @@ public final class BlockReader implements BatchStream {
     long joinedBytes = 0;
     while (waiting == null
         && !ended
-        && joined.rowCount() <= Batch.MAX_ROWS - LONG_ENOUGH_ROWS
+        && joined.rowCount() <= batchRows - longEnoughRows
         && joinedBytes < LONG_ENOUGH_BYTES) {
       ByteBuffer block = source.next();
       if (block == null) {
@@ -45,7 +49,7 @@ public final class BlockReader implements BatchStream {
         break;
       }
       Batch batch = decoder.decode(block);
-      if (batch.rows() >= LONG_ENOUGH_ROWS || block.remaining() >= LONG_ENOUGH_BYTES) {
+      if (batch.rows() >= longEnoughRows || block.remaining() >= LONG_ENOUGH_BYTES) {
         waiting = batch;
       } else {
         joined.append(batch);

@@ -67,8 +67,11 @@ public final class BlockWriter implements AutoCloseable {
     fields = new Fields(types.size());
     slicer = new BatchGatherer(types.size());
     chooser = new PackingChooser(types.size(), buckets);
-    maxBlockRows = Math.clamp(WANTED_ROWS_IN_ALL / buckets, WANTED_BLOCK_ROWS, Batch.MAX_ROWS);
-    int blockRows = Math.clamp(FIRST_ROWS_IN_ALL / buckets, MIN_BLOCK_ROWS, maxBlockRows);
+    maxBlockRows =
+        Math.min(
+            Math.max(WANTED_ROWS_IN_ALL / buckets, WANTED_BLOCK_ROWS), Batch.rowsFor(types.size()));
+    int firstRows = FIRST_ROWS_IN_ALL / Batch.MAX_ROWS * Batch.rowsFor(types.size());
+    int blockRows = Math.clamp(firstRows / buckets, MIN_BLOCK_ROWS, maxBlockRows);
     waiting = new WaitingRows(Packing.exact(chooser.overall), buckets, blockRows);
   }
 
@@ -97,7 +100,7 @@ public final class BlockWriter implements AutoCloseable {
     }
     rowsWritten += rows;
     growIfDue();
-    words = packing.roomIn(words);
+    words = packing.roomIn(words, rows);
     packing.pack(fields, rows, words);
     for (int from = 0; from < rows; ) {
       int to = waiting.add(words, bucketOfRow, from, rows);
@@ -182,7 +185,7 @@ public final class BlockWriter implements AutoCloseable {
     int rows = waiting.rows(bucket);
     for (WaitingStrings column : strings) {
       if (column.needsCodesOf(rows)) {
-        wordsOfBlock = waiting.packing.roomIn(wordsOfBlock);
+        wordsOfBlock = waiting.packing.roomIn(wordsOfBlock, rows);
         waiting.load(bucket, wordsOfBlock, 0);
         break;
       }

@@ -61,12 +61,13 @@ final class WaitingRows {
     Arrays.setAll(unpackers, Unpacker::new);
     Fields fields = new Fields(columns);
     long[][] words = {};
-    int[] buckets = new int[Batch.MAX_ROWS];
+    int most = Math.max(blockRows, Batch.rowsFor(columns));
+    int[] buckets = new int[most];
     for (int bucket = 0; bucket < fills.length; ) {
       int rows = 0;
-      for (; bucket < fills.length && rows + fills[bucket] <= Batch.MAX_ROWS; bucket++) {
+      for (; bucket < fills.length && rows + fills[bucket] <= most; bucket++) {
         if (fills[bucket] > 0) {
-          words = other.roomIn(packing.roomIn(words));
+          words = other.roomIn(packing.roomIn(words, most), most);
           load(bucket, words, rows);
           Arrays.fill(buckets, rows, rows + fills[bucket], bucket);
           rows += fills[bucket];

@@ -57,7 +57,7 @@ final class WaitingStrings {
     if (!(strings instanceof DictionaryColumn) && merged.size() == 0) {
       return false;
     }
-    codes = codes.length < rows ? new int[Batch.MAX_ROWS] : codes;
+    codes = codes.length < rows ? new int[Batch.capacity(rows)] : codes;
     coder.code(strings, rows, codes);
     fields.setInts(column, codes, strings.nulls(), rows);
     return merged.fitsDictionary();

@@ -45,6 +45,10 @@ abstract sealed class ColumnBuffer {
     nulls = null;
   }
 
+  boolean hasRoomForText(Column source, int count) {
+    return true;
+  }
+
   abstract void appendValues(Column source, int count, int size, int capacity);
 
   abstract Column view(boolean @Nullable [] isNull);
@@ -131,6 +135,11 @@ abstract sealed class ColumnBuffer {
       coder = null;
       codes = new int[0];
       heap.addAll(gatherer.flatten(source, count), count);
+    }
+
+    @Override
+    boolean hasRoomForText(Column source, int count) {
+      return coder != null || gatherer.flatten(source, count).totalBytes(count) <= heap.freeBytes();
     }
 
     @Override

@@ -54,7 +54,7 @@ public final class Gatherer {
     if (source == null) {
       return null;
     }
-    boolean[] target = nulls.length < count ? new boolean[capacity(count)] : nulls;
+    boolean[] target = nulls.length < count ? new boolean[Batch.capacity(count)] : nulls;
     for (int i = 0; i < count; i++) {
       target[i] = source[rows[i]];
     }
@@ -63,7 +63,7 @@ public final class Gatherer {
   }
 
   private static long[] pick(long[] source, int[] rows, int count, long[] scratch) {
-    long[] target = scratch.length < count ? new long[capacity(count)] : scratch;
+    long[] target = scratch.length < count ? new long[Batch.capacity(count)] : scratch;
     for (int i = 0; i < count; i++) {
       target[i] = source[rows[i]];
     }
@@ -71,14 +71,10 @@ public final class Gatherer {
   }
 
   private static int[] pick(int[] source, int[] rows, int count, int[] scratch) {
-    int[] target = scratch.length < count ? new int[capacity(count)] : scratch;
+    int[] target = scratch.length < count ? new int[Batch.capacity(count)] : scratch;
     for (int i = 0; i < count; i++) {
       target[i] = source[rows[i]];
     }
     return target;
-  }
-
-  private static int capacity(int count) {
-    return Math.max(count, Batch.MAX_ROWS);
   }
 }

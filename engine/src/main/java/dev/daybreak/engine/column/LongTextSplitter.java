@@ -5,41 +5,44 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts batches so that none has much more than {@link #MAX_BATCH_BYTES} of text. Strings are views,
- * so a batch of long or repeated ones costs nothing until an operator copies it, and operators ask
- * for memory only between batches.
+ * Cuts batches so that none has too many rows, or much more than {@link #MAX_BATCH_BYTES} of text.
+ * Strings are views, so a batch of long or repeated ones costs nothing until an operator copies it,
+ * and operators ask for memory only between batches.
  */
 public final class LongTextSplitter implements BatchStream {
   public static final int MAX_BATCH_BYTES = 1 << 20;
 
-  private final BatchStream input;
-  private final BatchGatherer slicer;
+  private final int maxRows;
+  private final boolean hasText;
+  private @Nullable BatchStream input;
+  private BatchGatherer slicer;
   private @Nullable Batch current;
   private int from;
 
-  private LongTextSplitter(BatchStream input, int columns) {
+  private LongTextSplitter(List<Symbol> layout, BatchStream input, int maxRows) {
     this.input = input;
-    this.slicer = new BatchGatherer(columns);
+    this.maxRows = maxRows;
+    this.hasText = layout.stream().anyMatch(column -> column.type().bytes());
+    this.slicer = new BatchGatherer(layout.size());
   }
 
-  /** The same rows. A stream without strings is returned as it is. */
-  public static BatchStream over(List<Symbol> layout, BatchStream input) {
-    for (Symbol column : layout) {
-      if (column.type().bytes()) {
-        return new LongTextSplitter(input, layout.size());
-      }
-    }
-    return input;
+  /** The same rows. The input is closed as soon as it ends, so that its arrays can be freed. */
+  public static BatchStream over(List<Symbol> layout, BatchStream input, int maxRows) {
+    return new LongTextSplitter(layout, input, maxRows);
   }
 
   /** How many rows, starting at {@code from}, should be handled together. At least one. */
   public static int rowsThatFit(Batch batch, int from) {
+    return rowsThatFit(batch, from, batch.rows());
+  }
+
+  private static int rowsThatFit(Batch batch, int from, int to) {
     if (from == 0 && mostBytes(batch) <= MAX_BATCH_BYTES) {
-      return batch.rows();
+      return to;
     }
     long bytes = 0;
     int row = from;
-    for (; row < batch.rows() && bytes < MAX_BATCH_BYTES; row++) {
+    for (; row < to && bytes < MAX_BATCH_BYTES; row++) {
       for (Column column : batch.columns()) {
         bytes += length(column, row);
       }
@@ -50,20 +53,28 @@ public final class LongTextSplitter implements BatchStream {
   @Override
   public @Nullable Batch next() {
     if (current == null || from == current.rows()) {
-      current = input.next();
+      current = input == null ? null : input.next();
       from = 0;
     }
     if (current == null) {
+      close();
       return null;
     }
-    int count = rowsThatFit(current, from);
+    int to = Math.min(current.rows(), from + maxRows);
+    int count = hasText ? rowsThatFit(current, from, to) : to - from;
     from += count;
     return count == current.rows() ? current : slicer.slice(current.columns(), from - count, count);
   }
 
   @Override
   public void close() {
-    input.close();
+    BatchStream open = input;
+    input = null;
+    slicer = new BatchGatherer(0);
+    current = null;
+    if (open != null) {
+      open.close();
+    }
   }
 
   /** A quick upper bound on a batch's text. */

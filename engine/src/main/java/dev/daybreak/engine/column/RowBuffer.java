@@ -73,7 +73,7 @@ public final class RowBuffer {
 
       @Override
       public @Nullable Batch next() {
-        int count = Math.min(Batch.MAX_ROWS, rowCount - from);
+        int count = Math.min(Batch.rowsFor(columns.length), rowCount - from);
         if (count <= 0) {
           return null;
         }
@@ -93,6 +93,18 @@ public final class RowBuffer {
       bytes += buffer.retainedBytes();
     }
     return bytes;
+  }
+
+  /** How much larger the arrays would get, at most about, if they doubled for the batch. */
+  public long growthFor(Batch batch) {
+    long growth = 0;
+    for (int i = 0; i < buffers.length; i++) {
+      boolean doubles =
+          rowCount + batch.rows() > capacity
+              || !buffers[i].hasRoomForText(batch.column(i), batch.rows());
+      growth += doubles ? buffers[i].retainedBytes() : 0;
+    }
+    return growth;
   }
 
   /** Empties the buffer, and keeps its arrays for the next rows. */

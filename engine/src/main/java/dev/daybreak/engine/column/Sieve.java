@@ -10,4 +10,7 @@ public interface Sieve {
 
   /** Returns how many rows pass. Unless all do, it lists them in ascending order. */
   int select(Batch batch, int[] rows);
+
+  /** Gives back any memory that it has counted. */
+  default void release() {}
 }

@@ -19,6 +19,10 @@ public final class StringHeap {
     return usedBytes;
   }
 
+  public int freeBytes() {
+    return Math.max(0, bytes.length - Bytes.COPY_SLACK - usedBytes);
+  }
+
   public long retainedBytes() {
     return bytes.length + 8L * starts.length;
   }

@@ -26,7 +26,7 @@ final class Branch {
 
   Branch(Expr expr, Compiler compiler) {
     List<Symbol> used = List.copyOf(Exprs.symbols(expr));
-    evaluator = new Compiler(used, compiler.perEntry()).compile(expr);
+    evaluator = new Compiler(used, compiler.perEntry(), compiler.workspace()).compile(expr);
     positions = used.stream().mapToInt(compiler::position).toArray();
     columns = new Column[positions.length];
     gatherers = new Gatherer[positions.length];

@@ -33,6 +33,9 @@ final class Choice implements Evaluator {
     branches = call.args().stream().map(arg -> new Branch(arg, compiler)).toArray(Branch[]::new);
     coalesce = call.function() == Function.COALESCE;
     result = new Result(call.type());
+    if (call.type().bytes()) {
+      compiler.workspace().watch(result);
+    }
     outcomes = coalesce ? null : literalOutcomes(call);
   }
 
@@ -55,7 +58,7 @@ final class Choice implements Evaluator {
   public Column evaluate(Batch batch) {
     int rows = batch.rows();
     if (left.length < rows) {
-      left = new int[LongResult.capacity(rows)];
+      left = new int[Batch.capacity(rows)];
       taken = new int[left.length];
       steps = new int[left.length];
     }

@@ -14,7 +14,7 @@ import java.util.List;
  *
  * @param perEntry whether a part that depends on one string column may work on its dictionary
  */
-record Compiler(List<Symbol> layout, boolean perEntry) {
+record Compiler(List<Symbol> layout, boolean perEntry, Workspace workspace) {
   Evaluator compile(Expr expr) {
     return switch (expr) {
       case Symbol symbol -> {
@@ -37,14 +37,21 @@ record Compiler(List<Symbol> layout, boolean perEntry) {
   private Evaluator compileCall(Call call) {
     List<Symbol> used = perEntry ? List.copyOf(Exprs.symbols(call)) : List.of();
     if (used.size() == 1 && used.getFirst().type().equals(Type.VARCHAR)) {
-      Evaluator direct = new Compiler(used, false).compile(call);
-      return new PerEntry(position(used.getFirst()), direct, call.type());
+      Evaluator direct = new Compiler(used, false, workspace).compile(call);
+      return new PerEntry(position(used.getFirst()), direct, call.type(), workspace);
     }
     return switch (call.function()) {
       case AND, OR -> new Connective(call, this);
       case CASE, COALESCE -> new Choice(call, this);
+      case TRY -> new Attempt(call, this);
       case IN -> applied(InList.kernel(call), call.args().subList(0, 1));
-      default -> applied(Kernels.of(call), call.args());
+      default -> {
+        Kernel kernel = Kernels.of(call);
+        if (call.type().bytes()) {
+          kernel.results().forEach(workspace::watch);
+        }
+        yield applied(kernel, call.args());
+      }
     };
   }
 

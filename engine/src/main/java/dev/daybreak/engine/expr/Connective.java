@@ -27,7 +27,7 @@ final class Connective implements Evaluator {
   public Column evaluate(Batch batch) {
     int rows = batch.rows();
     if (open.length < rows) {
-      open = new int[LongResult.capacity(rows)];
+      open = new int[Batch.capacity(rows)];
       values = new long[open.length];
       nulls = new boolean[open.length];
     }

@@ -17,6 +17,6 @@ public interface Evaluator {
 
   /** Prepares an expression for batches whose columns are the layout's symbols. */
   static Evaluator of(Expr expr, List<Symbol> layout) {
-    return new Compiler(layout, true).compile(Constants.fold(expr));
+    return new Compiler(layout, true, Workspace.uncounted()).compile(Constants.fold(expr));
   }
 }

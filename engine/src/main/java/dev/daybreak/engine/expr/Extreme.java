@@ -1,8 +1,10 @@
 package dev.daybreak.engine.expr;
 
+import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Function;
+import java.util.List;
 
 /** LEAST or GREATEST: each argument in turn challenges the best so far. */
 final class Extreme implements Kernel {
@@ -21,9 +23,14 @@ final class Extreme implements Kernel {
   }
 
   @Override
+  public List<Result> results() {
+    return List.of(results);
+  }
+
+  @Override
   public Column apply(Column[] args, int rows) {
     if (winners.length < rows) {
-      winners = new int[LongResult.capacity(rows)];
+      winners = new int[Batch.capacity(rows)];
       losers = new int[winners.length];
     }
     Column best = args[0];

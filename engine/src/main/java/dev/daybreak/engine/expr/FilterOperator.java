@@ -6,6 +6,7 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.Sieve;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import java.util.Arrays;
@@ -21,9 +22,9 @@ public final class FilterOperator implements BatchStream {
   private final Gatherer[] gatherers;
   private final int[] rows = new int[Batch.MAX_ROWS];
 
-  public FilterOperator(Node.Filter node, BatchStream input) {
+  public FilterOperator(Node.Filter node, BatchStream input, TaskContext task) {
     this(
-        Predicate.of(node.conjuncts(), node.input().outputs()),
+        Predicate.of(node.conjuncts(), node.input().outputs(), task),
         node.input().outputs(),
         node.outputs(),
         input);
@@ -58,5 +59,6 @@ public final class FilterOperator implements BatchStream {
   @Override
   public void close() {
     input.close();
+    sieve.release();
   }
 }

@@ -1,5 +1,6 @@
 package dev.daybreak.engine.expr;
 
+import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.Gatherer;
@@ -56,7 +57,7 @@ final class InList implements Kernel {
       return column;
     }
     if (unknown.length < rows) {
-      unknown = new boolean[LongResult.capacity(rows)];
+      unknown = new boolean[Batch.capacity(rows)];
     }
     for (int row = 0; row < rows; row++) {
       unknown[row] = found[row] == 0;

@@ -1,9 +1,12 @@
 package dev.daybreak.engine.expr;
 
+import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Finds the kernel of each function that evaluates all its arguments. */
 final class Kernels {
@@ -11,7 +14,7 @@ final class Kernels {
 
   static Kernel of(Call call) {
     return switch (call.function()) {
-      case AND, OR, CASE, COALESCE, IN ->
+      case AND, OR, CASE, COALESCE, IN, TRY ->
           throw new IllegalArgumentException(call.function() + " chooses what it evaluates");
       case NOT -> new LongResult().unary(value -> value ^ 1);
       case IS_NULL -> nullTest(1);
@@ -65,6 +68,7 @@ final class Kernels {
           LOWER,
           REVERSE,
           MD5,
+          SHA1,
           SHA256,
           SUBSTRING,
           LEFT,
@@ -86,6 +90,9 @@ final class Kernels {
           CHR,
           LEVENSHTEIN ->
           StringFunctions.kernel(call);
+      case INITCAP, STRIP_ACCENTS, TO_BASE, TO_FIXED -> Spellings.kernel(call);
+      case JSON_TEXT -> JsonText.kernel(call);
+      case STEP -> step(Constants.textArgument(call, 1));
       case LIKE -> LikePattern.kernel(call);
       case REGEXP_MATCHES, REGEXP_FULL_MATCH, REGEXP_EXTRACT, REGEXP_REPLACE ->
           Regexes.kernel(call);
@@ -105,5 +112,18 @@ final class Kernels {
       }
       return new LongColumn(values, null);
     };
+  }
+
+  private static Kernel step(String table) {
+    long[] numbers = Arrays.stream(table.split(" ", -1)).mapToLong(Long::parseLong).toArray();
+    long[] keys = IntStream.range(0, numbers.length / 2).mapToLong(i -> numbers[2 * i]).toArray();
+    Kernel lookUp =
+        new LongResult()
+            .unary(
+                value -> {
+                  int found = Arrays.binarySearch(keys, value);
+                  return numbers[2 * (found >= 0 ? found : Math.max(0, -found - 2)) + 1];
+                });
+    return (args, rows) -> lookUp.apply(new Column[] {args[0]}, rows);
   }
 }

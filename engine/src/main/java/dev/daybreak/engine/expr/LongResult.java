@@ -16,15 +16,10 @@ final class LongResult {
     return ((LongColumn) column).values();
   }
 
-  /** Room for a batch. One row gets no more, since folding a constant needs no more. */
-  static int capacity(int rows) {
-    return rows == 1 ? 1 : Math.max(rows, Batch.MAX_ROWS);
-  }
-
   /** The array to fill. */
   long[] values(int rows) {
     if (values.length < rows) {
-      values = new long[capacity(rows)];
+      values = new long[Batch.capacity(rows)];
     }
     return values;
   }
@@ -59,7 +54,7 @@ final class LongResult {
     for (Column arg : args) {
       boolean[] more = arg.nulls();
       if (union != null && more != null) {
-        boolean[] both = nulls.length < rows ? new boolean[capacity(rows)] : nulls;
+        boolean[] both = nulls.length < rows ? new boolean[Batch.capacity(rows)] : nulls;
         for (int row = 0; row < rows; row++) {
           both[row] = union[row] | more[row];
         }

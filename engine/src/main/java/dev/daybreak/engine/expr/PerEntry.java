@@ -6,6 +6,7 @@ import dev.daybreak.engine.column.Dictionary;
 import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
@@ -18,19 +19,24 @@ import org.jspecify.annotations.Nullable;
  * dictionary behind a few rows at most doubles the work.
  */
 final class PerEntry implements Evaluator {
+  private static final int BYTES_PER_ENTRY = 17;
+
   private final int position;
   private final Evaluator direct;
   private final Type type;
+  private final Workspace workspace;
   private final Gatherer gatherer = new Gatherer();
   private int[] entries = {};
   private @Nullable Dictionary dictionary;
   private long rowsUntilTable;
+  private long tableBytes;
 
   /** The result for each entry of the dictionary, and then for null. */
   private @Nullable Column table;
 
   /** Takes an evaluator whose batches have just the string column. */
-  PerEntry(int position, Evaluator direct, Type type) {
+  PerEntry(int position, Evaluator direct, Type type, Workspace workspace) {
+    this.workspace = workspace;
     this.position = position;
     this.direct = direct;
     this.type = type;
@@ -53,25 +59,41 @@ final class PerEntry implements Evaluator {
   private @Nullable Column tableFor(Dictionary current, int rows) {
     if (current != dictionary) {
       dictionary = current;
-      table = null;
+      dropTable();
       rowsUntilTable = current.size();
     }
     rowsUntilTable -= rows;
     if (table == null && rowsUntilTable < 0) {
+      rowsUntilTable = Long.MAX_VALUE;
       try {
+        hold(BYTES_PER_ENTRY * (current.size() + 1L));
         table = tabulate(current);
       } catch (JobException _) {
-        // The entry that failed may belong to no row that gets here, so only rows can decide.
-        rowsUntilTable = Long.MAX_VALUE;
+        // There is no room, or an entry failed that may belong to no row that gets here.
+        dropTable();
       }
     }
     return table;
   }
 
+  private void hold(long bytes) {
+    if (!workspace.tryHoldTable(bytes)) {
+      throw new JobException(ErrorCode.LIMIT_EXCEEDED, "There is no room for a table of results.");
+    }
+    tableBytes += bytes;
+  }
+
+  private void dropTable() {
+    table = null;
+    workspace.dropTable(tableBytes);
+    tableBytes = 0;
+  }
+
   private Column tabulate(Dictionary source) {
     int size = source.size() + 1;
-    int[] codes = new int[Math.min(size, Batch.MAX_ROWS)];
+    int[] codes = new int[Math.min(size, workspace.batchRows())];
     Result result = new Result(type);
+    result.renewText(this::hold);
     result.start(size);
     for (int first = 0; first < size; first += codes.length) {
       int rows = Math.min(codes.length, size - first);
@@ -106,7 +128,7 @@ final class PerEntry implements Evaluator {
       return coded.codes();
     }
     if (entries.length < rows) {
-      entries = new int[LongResult.capacity(rows)];
+      entries = new int[Batch.capacity(rows)];
     }
     int nullEntry = coded.dictionary().size();
     for (int row = 0; row < rows; row++) {

@@ -2,6 +2,7 @@ package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Sieve;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -27,15 +28,29 @@ public final class Predicate implements Sieve {
 
   private final List<Symbol> layout;
 
-  private Predicate(List<Symbol> layout) {
+  private final Workspace workspace;
+
+  private Predicate(List<? extends Expr> conjuncts, List<Symbol> layout, Workspace workspace) {
     this.layout = layout;
+    this.workspace = workspace;
+    Compiler compiler = new Compiler(layout, true, workspace);
+    conjuncts.forEach(conjunct -> add(Constants.fold(conjunct), compiler));
   }
 
+  /** For conjuncts that make no long text. */
   public static Predicate of(List<? extends Expr> conjuncts, List<Symbol> layout) {
-    Predicate predicate = new Predicate(layout);
-    Compiler compiler = new Compiler(layout, true);
-    conjuncts.forEach(conjunct -> predicate.add(Constants.fold(conjunct), compiler));
-    return predicate;
+    return new Predicate(conjuncts, layout, Workspace.uncounted());
+  }
+
+  /** Its memory counts against the task until it is released. */
+  public static Predicate of(
+      List<? extends Expr> conjuncts, List<Symbol> layout, TaskContext task) {
+    return new Predicate(conjuncts, layout, Workspace.of(task));
+  }
+
+  @Override
+  public void release() {
+    workspace.close();
   }
 
   @Override
@@ -66,7 +81,8 @@ public final class Predicate implements Sieve {
     }
     RangeTest range = RangeTest.of(conjunct, compiler);
     if (range == null) {
-      tests.add(inHalvesIfLong(general(new Branch(conjunct, compiler))));
+      Test test = general(new Branch(conjunct, compiler));
+      tests.add((batch, rows, count) -> inParts(test, batch, rows, count));
     } else if (!tests.isEmpty()
         && tests.getLast() instanceof RangeTest previous
         && previous.position() == range.position()) {
@@ -76,22 +92,24 @@ public final class Predicate implements Sieve {
     }
   }
 
-  /** Takes fewer rows at once where the strings made for them all would be too long. */
-  private static Test inHalvesIfLong(Test test) {
-    return (batch, rows, count) -> {
+  /** Takes fewer rows at once where the arrays or the strings for them all would be too long. */
+  private int inParts(Test test, Batch batch, int[] rows, int count) {
+    if (count <= workspace.batchRows()) {
+      workspace.begin(count);
       try {
         return test.narrow(batch, rows, count);
       } catch (JobException e) {
         if (e.code() != ErrorCode.LIMIT_EXCEEDED || count == 1) {
           throw e;
         }
-        int[] later = Arrays.copyOfRange(rows, count / 2, count);
-        int kept = inHalvesIfLong(test).narrow(batch, rows, count / 2);
-        int keptLater = inHalvesIfLong(test).narrow(batch, later, later.length);
-        System.arraycopy(later, 0, rows, kept, keptLater);
-        return kept + keptLater;
+        workspace.dropText();
       }
-    };
+    }
+    int[] later = Arrays.copyOfRange(rows, count / 2, count);
+    int kept = inParts(test, batch, rows, count / 2);
+    int keptLater = inParts(test, batch, later, later.length);
+    System.arraycopy(later, 0, rows, kept, keptLater);
+    return kept + keptLater;
   }
 
   private static Test general(Branch branch) {

@@ -3,6 +3,7 @@ package dev.daybreak.engine.expr;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Node;
@@ -11,17 +12,19 @@ import org.jspecify.annotations.Nullable;
 /** Computes new columns. Those that only pass through are not copied. */
 public final class ProjectOperator implements BatchStream {
   private final BatchStream input;
+  private final Workspace workspace;
   private final Projection projection;
   private final BatchGatherer slicer;
   private @Nullable Batch current;
   private int from;
 
-  /** Halved whenever the strings made for that many rows are too long. */
+  /** Halved whenever the strings made for that many rows are too long. It grows back. */
   private int rowsAtOnce = Batch.MAX_ROWS;
 
-  public ProjectOperator(Node.Project node, BatchStream input) {
+  public ProjectOperator(Node.Project node, BatchStream input, TaskContext task) {
+    workspace = Workspace.of(task);
     this.input = input;
-    projection = new Projection(node.exprs(), node.input().outputs());
+    projection = new Projection(node.exprs(), node.input().outputs(), workspace);
     slicer = new BatchGatherer(node.input().outputs().size());
   }
 
@@ -30,9 +33,11 @@ public final class ProjectOperator implements BatchStream {
     if (current == null || from == current.rows()) {
       current = input.next();
       from = 0;
+      rowsAtOnce = Math.min(Batch.MAX_ROWS, 2 * rowsAtOnce);
     }
     while (current != null) {
       int count = Math.min(rowsAtOnce, current.rows() - from);
+      workspace.begin(count);
       try {
         Batch projected = projection.apply(slicer.slice(current.columns(), from, count));
         from += count;
@@ -42,6 +47,7 @@ public final class ProjectOperator implements BatchStream {
           throw e;
         }
         rowsAtOnce = count / 2;
+        workspace.dropText();
       }
     }
     return null;
@@ -50,5 +56,6 @@ public final class ProjectOperator implements BatchStream {
   @Override
   public void close() {
     input.close();
+    workspace.close();
   }
 }

@@ -10,8 +10,15 @@ import java.util.List;
 public final class Projection {
   private final Evaluator[] evaluators;
 
+  /** For expressions that make no long text. */
   public Projection(List<? extends Expr> exprs, List<Symbol> layout) {
-    evaluators = exprs.stream().map(expr -> Evaluator.of(expr, layout)).toArray(Evaluator[]::new);
+    this(exprs, layout, Workspace.uncounted());
+  }
+
+  Projection(List<? extends Expr> exprs, List<Symbol> layout, Workspace workspace) {
+    Compiler compiler = new Compiler(layout, true, workspace);
+    evaluators =
+        exprs.stream().map(Constants::fold).map(compiler::compile).toArray(Evaluator[]::new);
   }
 
   /** The result lasts until the next call, and no longer than the batch does. */

@@ -16,25 +16,28 @@ final class Repeated implements Evaluator {
   private static final int[] FIRST_ROW = new int[Batch.MAX_ROWS];
 
   private Column column;
-  private boolean spread;
+
+  /** How many rows the column has. */
+  private int length = Batch.MAX_ROWS;
 
   Repeated(Literal literal) {
-    spread = literal instanceof Literal.Null;
-    column =
-        spread ? Columns.nulls(literal.type()) : Constants.column(literal.type(), List.of(literal));
-    if (column instanceof StringColumn text
-        && text.nulls() == null
-        && literal.type().equals(Type.VARCHAR)) {
+    if (literal instanceof Literal.Null) {
+      column = Columns.nulls(literal.type());
+      return;
+    }
+    column = Constants.column(literal.type(), List.of(literal));
+    if (column instanceof StringColumn text && literal.type().equals(Type.VARCHAR)) {
       column = new DictionaryColumn(new Dictionary(text, 1), FIRST_ROW, null);
-      spread = true;
+    } else {
+      length = 1;
     }
   }
 
   @Override
   public Column evaluate(Batch batch) {
-    if (!spread && batch.rows() > 1) {
-      column = new Gatherer().gather(column, FIRST_ROW, Batch.MAX_ROWS);
-      spread = true;
+    if (length < batch.rows()) {
+      length = Batch.capacity(batch.rows());
+      column = new Gatherer().gather(column, FIRST_ROW, length);
     }
     return column;
   }

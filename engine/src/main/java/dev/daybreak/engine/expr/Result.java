@@ -1,5 +1,6 @@
 package dev.daybreak.engine.expr;
 
+import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.Int128;
@@ -10,19 +11,20 @@ import dev.daybreak.engine.column.WideColumn;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * Builds a column of any type a row at a time, in any order of rows, in arrays that it reuses.
  * Between {@link #start} and {@link #finish}, each row must be set, and a row set to null stays so.
  */
 public final class Result {
-  /** The pool does not count this text, so several slots' worth must fit beside it in any heap. */
+  /** The operators that take such a value copy it before they ask for memory. */
   private static final int MAX_TEXT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 40, 4 << 20, 64 << 20);
 
   private final Type type;
   private final boolean single;
-  private final TextWriter text = new TextWriter(MAX_TEXT_BYTES);
+  private TextWriter text = new TextWriter(MAX_TEXT_BYTES, _ -> {});
   private long[] low = {};
   private long[] high = {};
   private int[] starts = {};
@@ -39,9 +41,14 @@ public final class Result {
     this.single = type.kind() == Type.Kind.FLOAT;
   }
 
+  /** Lets go of the buffer of text, and starts one that tells of its growth. */
+  void renewText(LongConsumer beforeGrowth) {
+    text = new TextWriter(MAX_TEXT_BYTES, beforeGrowth);
+  }
+
   public void start(int count) {
     if (nulls.length < count) {
-      int capacity = LongResult.capacity(count);
+      int capacity = Batch.capacity(count);
       nulls = new boolean[capacity];
       low = new long[type.bytes() ? 0 : capacity];
       high = new long[type.wide() ? capacity : 0];

@@ -3,6 +3,7 @@ package dev.daybreak.engine.expr;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
+import java.util.List;
 
 /**
  * Runs a function once for each row, with no allocation. It serves the functions whose own work
@@ -44,6 +45,11 @@ final class RowWise implements Kernel {
       body.apply(row, result.beginText());
       result.endText();
     };
+  }
+
+  @Override
+  public List<Result> results() {
+    return List.of(result);
   }
 
   @Override

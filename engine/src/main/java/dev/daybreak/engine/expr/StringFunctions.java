@@ -36,6 +36,7 @@ final class StringFunctions {
       case LOWER -> writing((row, out) -> changeCase(row.text(0), false, out));
       case REVERSE -> writing(StringFunctions::reverse);
       case MD5 -> digest("MD5");
+      case SHA1 -> digest("SHA-1");
       case SHA256 -> digest("SHA-256");
       case SUBSTRING -> StringFunctions::substring;
       case LEFT -> StringFunctions::left;

@@ -2,17 +2,14 @@ package dev.daybreak.engine.expr;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.text.TextWriter;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A movable view of one UTF-8 string of a column. Positions are those of the column's bytes. */
 final class Text {
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = LOW_BITS << 7;
 
@@ -61,7 +58,7 @@ final class Text {
     int continuations = 0;
     int at = start;
     for (; at + Long.BYTES <= end; at += Long.BYTES) {
-      long word = (long) WORD.get(bytes, at);
+      long word = Bytes.getLong(bytes, at);
       continuations += Long.bitCount(word & ~(word << 1) & HIGH_BITS);
     }
     for (; at < end; at++) {
@@ -150,7 +147,7 @@ final class Text {
     int at = from;
     for (; at < limit && at + lastOffset + Long.BYTES <= bytes.length; at += Long.BYTES) {
       long differs =
-          ((long) WORD.get(bytes, at) ^ first) | ((long) WORD.get(bytes, at + lastOffset) ^ last);
+          (Bytes.getLong(bytes, at) ^ first) | (Bytes.getLong(bytes, at + lastOffset) ^ last);
       for (long hits = (differs - LOW_BITS) & ~differs & HIGH_BITS; hits != 0; hits &= hits - 1) {
         int candidate = at + (Long.numberOfTrailingZeros(hits) >> 3);
         if (hasAt(candidate, part)) {

@@ -20,7 +20,7 @@ public final class ValuesOperator implements BatchStream {
 
   @Override
   public @Nullable Batch next() {
-    int count = Math.min(Batch.MAX_ROWS, node.rows().size() - emitted);
+    int count = Math.min(Batch.rowsFor(node.outputs().size()), node.rows().size() - emitted);
     if (count == 0) {
       return null;
     }

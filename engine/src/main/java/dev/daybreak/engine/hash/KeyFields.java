@@ -33,7 +33,7 @@ final class KeyFields {
       if (coders[column] == null) {
         fields.setNumbers(column, keys[column], count);
       } else {
-        stringIds = stringIds.length < count ? new int[Batch.MAX_ROWS] : stringIds;
+        stringIds = stringIds.length < count ? new int[Batch.capacity(count)] : stringIds;
         coder(column).code(keys[column], count, stringIds);
         fields.setInts(column, stringIds, keys[column].nulls(), count);
       }

@@ -5,6 +5,8 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.memory.TaskScratch;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
@@ -13,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the pairs that one left batch makes with a table, a batch of them at a time. */
-final class Matcher {
+final class Matcher implements AutoCloseable {
   final int[] leftRows = new int[Batch.MAX_ROWS];
   final int[] rightRows = new int[Batch.MAX_ROWS];
 
@@ -31,6 +33,8 @@ final class Matcher {
   private final int[] starts;
   private final int[] ends;
 
+  private final int batchRows;
+
   private int rows;
   private int nextRow;
 
@@ -43,19 +47,20 @@ final class Matcher {
     final Predicate predicate;
     final int[] passed = new int[Batch.MAX_ROWS];
 
-    Residual(Node.Join join) {
+    Residual(Node.Join join, TaskContext task) {
       List<Symbol> used = List.copyOf(Exprs.symbols(join.residual()));
       columns = new PairColumns(join, used);
-      predicate = Predicate.of(join.residual(), used);
+      predicate = Predicate.of(join.residual(), used, task);
     }
   }
 
-  Matcher(Node.Join join, JoinTable table) {
+  Matcher(Node.Join join, JoinTable table, TaskContext task) {
+    this.batchRows = TaskScratch.of(task).batchRows();
     this.table = table;
     this.keys = join.keys();
     this.keyPositions = Columns.positions(join.leftKeys(), join.left().outputs());
     this.finder = table.keys.newFinder();
-    this.residual = join.residual().isEmpty() ? null : new Residual(join);
+    this.residual = join.residual().isEmpty() ? null : new Residual(join, task);
     this.search = table.ranges == null ? null : table.ranges.new Search(join);
     this.starts = new int[table.unique() ? 0 : Batch.MAX_ROWS];
     this.ends = new int[starts.length];
@@ -118,6 +123,13 @@ final class Matcher {
     return kept;
   }
 
+  @Override
+  public void close() {
+    if (residual != null) {
+      residual.predicate.release();
+    }
+  }
+
   private int uniquePairs() {
     int count = 0;
     for (int row = 0; row < rows; row++) {
@@ -145,7 +157,7 @@ final class Matcher {
       }
       int from = starts[row];
       int wanted = ends[row] - from;
-      int taken = Math.min(wanted, Batch.MAX_ROWS - count);
+      int taken = Math.min(wanted, batchRows - count);
       for (int i = 0; i < taken; i++) {
         leftRows[count + i] = row;
         rightRows[count + i] = rowsByKey[from + i];

@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.memory.TaskScratch;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ final class Probe implements BatchStream {
     this.table = table;
     this.task = task;
     this.history = history;
-    this.matcher = new Matcher(join, table);
+    this.matcher = new Matcher(join, table, task);
     this.output = new PairColumns(join, join.outputs());
     this.memory = task.newReservation();
     this.givesPairs = kind.emitsLeft() && kind.emitsRight();
@@ -140,7 +141,7 @@ final class Probe implements BatchStream {
     while (nextRightRow < table.rowCount) {
       task.checkCancelled();
       int from = nextRightRow;
-      nextRightRow = Math.min(table.rowCount, from + Batch.MAX_ROWS);
+      nextRightRow = Math.min(table.rowCount, from + TaskScratch.of(task).batchRows());
       int count = select(matched, from, nextRightRow, kind == JoinKind.RIGHT_SEMI);
       if (count > 0) {
         return output.rightOnly(table, matcher.leftRows, count);
@@ -163,6 +164,7 @@ final class Probe implements BatchStream {
   @Override
   public void close() {
     left.close();
+    matcher.close();
     memory.close();
   }
 }

@@ -105,6 +105,11 @@ public final class MemoryPool {
     return slotGuaranteeBytes;
   }
 
+  /** The pool divided by the slots. */
+  long slotShareBytes() {
+    return 4 * slotGuaranteeBytes;
+  }
+
   /** Changes a holder from {@code held} to {@code wanted} bytes, if the rules allow it. */
   boolean tryChange(long held, long wanted, @Nullable TaskContext task) {
     if (wanted > MAX_GRANTED_BYTES) {

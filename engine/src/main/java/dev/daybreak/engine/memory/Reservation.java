@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * changed: a refusal is how the pool asks for memory back.
  */
 public final class Reservation implements AutoCloseable {
+  private static final long MIN_REFUSED_BYTES = 64 << 20;
+
   private final MemoryPool pool;
   private final @Nullable TaskContext task;
   private long bytes;
@@ -33,6 +35,9 @@ public final class Reservation implements AutoCloseable {
     if (task != null) {
       task.checkCancelled();
     }
+    if (overruns(wantedBytes - bytes) && wantedBytes <= MemoryPool.ALWAYS_GRANTED_BYTES) {
+      throw exhausted(wantedBytes);
+    }
     if (!pool.tryChange(bytes, wantedBytes, task)) {
       return false;
     }
@@ -43,20 +48,17 @@ public final class Reservation implements AutoCloseable {
   /**
    * Records memory that cannot be spilled, or that has been given up.
    *
-   * @throws JobException if the pool would overflow and this holder has more than half of it, so
-   *     that the greedy job fails rather than the worker or a neighbour
+   * @throws JobException if the pool would overflow and this holder has more than half of it, or
+   *     its task {@linkplain #overruns overruns}, so that the greedy job fails rather than the
+   *     worker or a neighbour
    */
   public void resize(long heldBytes) {
     long growth = heldBytes - bytes;
-    if (growth > 0
-        && heldBytes > Math.max(pool.capacityBytes() / 2, 64 * MemoryPool.ALWAYS_GRANTED_BYTES)
-        && pool.reservedBytes() + growth > pool.capacityBytes()) {
-      throw new JobException(
-          ErrorCode.OUT_OF_MEMORY,
-          """
-          An operator needs %d MiB that it cannot spill, and the worker has %d MiB for all tasks.
-          Shorten the largest values, or give the workers more --memory."""
-              .formatted(heldBytes >> 20, pool.capacityBytes() >> 20));
+    if (overruns(growth)
+        || (growth > 0
+            && heldBytes > Math.max(pool.capacityBytes() / 2, MIN_REFUSED_BYTES)
+            && pool.reservedBytes() + growth > pool.capacityBytes())) {
+      throw exhausted(heldBytes);
     }
     pool.change(growth);
     record(heldBytes);
@@ -65,6 +67,28 @@ public final class Reservation implements AutoCloseable {
   @Override
   public void close() {
     resize(0);
+  }
+
+  /**
+   * Whether the pool would be a quarter over, and this task over its share. Many holders that are
+   * each within the rules can add up to that.
+   */
+  private boolean overruns(long growth) {
+    return growth > 0
+        && task != null
+        && pool.reservedBytes() + growth
+            > Math.max(pool.capacityBytes() + pool.capacityBytes() / 4, MIN_REFUSED_BYTES)
+        && task.reservedBytes() + growth > Math.max(pool.slotShareBytes(), MIN_REFUSED_BYTES / 2);
+  }
+
+  private JobException exhausted(long wantedBytes) {
+    long needed = task == null ? wantedBytes : task.reservedBytes() + wantedBytes - bytes;
+    return new JobException(
+        ErrorCode.OUT_OF_MEMORY,
+        """
+          A task needs %d MiB that it cannot spill, and the worker has %d MiB for all tasks.
+          Read fewer columns, shorten the largest values, or give the workers more --memory."""
+            .formatted(needed >> 20, pool.capacityBytes() >> 20));
   }
 
   private void record(long heldBytes) {

@@ -78,7 +78,7 @@ public final class Fields {
 
   private long[] own(int field, int count) {
     if (scratch[field].length < count) {
-      scratch[field] = new long[Batch.MAX_ROWS];
+      scratch[field] = new long[Batch.capacity(count)];
     }
     fields[field] = scratch[field];
     return scratch[field];

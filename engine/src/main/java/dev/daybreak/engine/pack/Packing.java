@@ -104,7 +104,13 @@ public final class Packing {
 
   /** The given arrays, or others if they are too few, for a batch of packed rows. */
   public long[][] roomIn(long[][] words) {
-    return words.length >= words() ? words : new long[words()][Batch.MAX_ROWS];
+    return roomIn(words, Batch.MAX_ROWS);
+  }
+
+  /** The same, for so many rows. */
+  public long[][] roomIn(long[][] words, int rows) {
+    boolean fits = words.length >= words() && (words.length == 0 || words[0].length >= rows);
+    return fits ? words : new long[Math.max(words.length, words())][Batch.capacity(rows)];
   }
 
   /**

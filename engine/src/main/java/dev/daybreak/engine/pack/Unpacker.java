@@ -25,7 +25,7 @@ public final class Unpacker {
     if (packing.alwaysZero(first + Fields.EXCESS)) {
       return new LongColumn(low, isNull);
     }
-    high = high.length < count ? new long[Batch.MAX_ROWS] : high;
+    high = high.length < count ? new long[Batch.capacity(count)] : high;
     packing.unpack(first + Fields.EXCESS, words, count, high);
     long anyExcess = 0;
     for (int row = 0; row < count; row++) {
@@ -38,7 +38,7 @@ public final class Unpacker {
   /** What {@link Fields#setInts} was given. */
   public int[] ints(Packing packing, long[][] words, int count) {
     long[] source = unpack(Fields.VALUE, packing, words, count);
-    int[] target = ints.length < count ? new int[Batch.MAX_ROWS] : ints;
+    int[] target = ints.length < count ? new int[Batch.capacity(count)] : ints;
     for (int row = 0; row < count; row++) {
       target[row] = (int) source[row];
     }
@@ -51,7 +51,7 @@ public final class Unpacker {
       return null;
     }
     long[] flags = unpack(Fields.IS_NULL, packing, words, count);
-    boolean[] target = nulls.length < count ? new boolean[Batch.MAX_ROWS] : nulls;
+    boolean[] target = nulls.length < count ? new boolean[Batch.capacity(count)] : nulls;
     for (int row = 0; row < count; row++) {
       target[row] = (flags[row] & 1) != 0;
     }
@@ -60,7 +60,7 @@ public final class Unpacker {
   }
 
   private long[] unpack(int field, Packing packing, long[][] words, int count) {
-    values = values.length < count ? new long[Batch.MAX_ROWS] : values;
+    values = values.length < count ? new long[Batch.capacity(count)] : values;
     packing.unpack(first + field, words, count, values);
     return values;
   }

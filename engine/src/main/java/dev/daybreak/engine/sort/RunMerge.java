@@ -67,7 +67,7 @@ final class RunMerge implements BatchStream {
     // A reader holds a block, its words and its columns.
     bytesPerCursor =
         runs.stream().mapToLong(SpillFile::bytesPerBatch).max().orElse(0)
-            + 2L * Long.BYTES * Batch.MAX_ROWS * types.size();
+            + 2L * Long.BYTES * Batch.rowsFor(types.size()) * types.size();
     stretch = RowBuffer.keepingDictionaries(types);
     slicer = new BatchGatherer(types.size());
     memory = task.newReservation();

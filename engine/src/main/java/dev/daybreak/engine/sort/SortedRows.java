@@ -22,7 +22,7 @@ public sealed interface SortedRows {
     public BatchStream stream() {
       return new BatchStream() {
         private final BatchGatherer gatherer = new BatchGatherer(columns.length);
-        private final int[] rows = new int[Math.min(order.length, Batch.MAX_ROWS)];
+        private final int[] rows = new int[Math.min(order.length, Batch.rowsFor(columns.length))];
         private int emitted;
 
         @Override

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Sorter implements AutoCloseable {
   private static final int MIN_FAN_IN = 4;
   private static final int MAX_FAN_IN = 128;
+  private static final long MIN_FORESEEN_BYTES = 8 << 20;
 
   /** Each run keeps a file open. */
   private static final int MAX_RUNS = 256;
@@ -40,7 +41,7 @@ public final class Sorter implements AutoCloseable {
   private int fanIn = MIN_FAN_IN;
 
   /** How many of the rows may be copied at once: fewer than a batch if they are very long. */
-  private int batchRows = Batch.MAX_ROWS;
+  private int batchRows;
 
   /**
    * An empty sorter.
@@ -55,6 +56,7 @@ public final class Sorter implements AutoCloseable {
     this.task = task;
     memory = task.newReservation();
     this.owner = owner;
+    batchRows = Batch.rowsFor(types.size());
     space = task.takeSpare(owner, SortSpace.class, () -> new SortSpace(types));
     memory.resize(space.retainedBytes());
   }
@@ -84,13 +86,22 @@ public final class Sorter implements AutoCloseable {
   }
 
   public void add(Batch batch) {
+    // Large arrays are not doubled first and refused after.
+    if (space.rows.retainedBytes() > MIN_FORESEEN_BYTES
+        && !memory.tryResize(space.bytesToSort() + space.rows.growthFor(batch))) {
+      makeRoom();
+    }
     space.rows.append(batch);
     rowCount += batch.rows();
     if (!memory.tryResize(space.bytesToSort())) {
-      spill();
-      if (runs.size() >= MAX_RUNS) {
-        mergeShortestRuns(fanIn);
-      }
+      makeRoom();
+    }
+  }
+
+  private void makeRoom() {
+    spill();
+    if (runs.size() >= MAX_RUNS) {
+      mergeShortestRuns(fanIn);
     }
   }
 

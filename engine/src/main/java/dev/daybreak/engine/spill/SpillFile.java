@@ -12,9 +12,11 @@ public final class SpillFile implements AutoCloseable {
   private static final int[] ONLY_PARTITION = new int[Batch.MAX_ROWS];
 
   private final SpillPartitions rows;
+  private final int batchRows;
 
   public SpillFile(TaskContext task, List<Type> types) {
     rows = new SpillPartitions(task, types, 1);
+    batchRows = Batch.rowsFor(types.size());
   }
 
   public void write(Batch batch) {
@@ -32,7 +34,7 @@ public final class SpillFile implements AutoCloseable {
 
   /** About the most that a reader holds of the file at once. */
   public long bytesPerBatch() {
-    long fullBatches = Math.max(1, rowCount() / Batch.MAX_ROWS);
+    long fullBatches = Math.max(1, rowCount() / batchRows);
     return Math.min(rows.bytes() / fullBatches, 2L * LongTextSplitter.MAX_BATCH_BYTES);
   }
 

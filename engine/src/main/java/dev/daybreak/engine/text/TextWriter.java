@@ -13,6 +13,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** A growing buffer of UTF-8 that prints values as DuckDB does. */
 public final class TextWriter {
@@ -20,15 +21,19 @@ public final class TextWriter {
 
   private final Int128 wide = new Int128();
   private final int maxBytes;
+  private final LongConsumer beforeGrowth;
   private byte[] bytes = new byte[64];
   private int size;
 
   public TextWriter() {
-    this(MAX_BYTES);
+    this(MAX_BYTES, _ -> {});
   }
 
-  /** A buffer that fails the job rather than grow past a size. */
-  public TextWriter(int maxBytes) {
+  /**
+   * A buffer that fails the job rather than grow past a size. It first tells by how much it grows.
+   */
+  public TextWriter(int maxBytes, LongConsumer beforeGrowth) {
+    this.beforeGrowth = beforeGrowth;
     this.maxBytes = maxBytes;
   }
 
@@ -153,7 +158,9 @@ public final class TextWriter {
           "The strings made for a row pass the limit of %d MiB. Make them shorter."
               .formatted(maxBytes >> 20));
     }
-    bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, (int) (size + more), maxBytes));
+    int length = Math.clamp(2L * bytes.length, (int) (size + more), maxBytes);
+    beforeGrowth.accept((long) length - bytes.length);
+    bytes = Arrays.copyOf(bytes, length);
   }
 
   /** A decimal has a digit before its point, unless its type has none there. */

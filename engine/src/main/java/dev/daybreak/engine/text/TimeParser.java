@@ -77,7 +77,9 @@ final class TimeParser {
 
   private long date() {
     boolean negative = take('-');
-    long year = number(2, 7);
+    int start = at;
+    long year = number(1, 7);
+    exact &= at - start > 1;
     int separator = peek();
     if (year < 0 || !(take('-') || take('/') || take('\\') || take(' '))) {
       return INVALID;

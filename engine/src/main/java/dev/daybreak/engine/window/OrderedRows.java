@@ -9,6 +9,7 @@ import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.engine.expr.Projection;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.engine.memory.TaskScratch;
 import dev.daybreak.engine.sort.SortedRows;
 import dev.daybreak.engine.spill.PagedSpill;
 import dev.daybreak.plan.Expr;
@@ -36,12 +37,12 @@ final class OrderedRows implements AutoCloseable {
     switch (sorted) {
       case SortedRows.InMemory rows -> {
         count = rows.order().length;
-        batchRows = Batch.MAX_ROWS;
+        batchRows = TaskScratch.of(task).batchRows();
         pages = null;
       }
       case SortedRows.Merged rows -> {
         count = rows.rowCount();
-        batchRows = rows.batchRows();
+        batchRows = Math.min(rows.batchRows(), TaskScratch.of(task).batchRows());
         pages = new PagedSpill(task, Columns.types(layout), rows.stream(), count, batchRows);
       }
     }

@@ -11,7 +11,7 @@ abstract class RowReader {
   abstract Column[] pick(long[] rows, int count);
 
   Column[] range(long first, int count) {
-    consecutive = consecutive.length < count ? new long[Batch.MAX_ROWS] : consecutive;
+    consecutive = consecutive.length < count ? new long[Batch.capacity(count)] : consecutive;
     for (int i = 0; i < count; i++) {
       consecutive[i] = first + i;
     }

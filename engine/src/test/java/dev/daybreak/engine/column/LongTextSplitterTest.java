@@ -28,8 +28,8 @@ class LongTextSplitterTest {
 
     assertEquals(
         RandomRows.collect(types, rows.stream()),
-        RandomRows.collect(types, LongTextSplitter.over(layout, rows.stream())));
-    BatchStream cut = LongTextSplitter.over(layout, rows.stream());
+        RandomRows.collect(types, LongTextSplitter.over(layout, rows.stream(), 16)));
+    BatchStream cut = LongTextSplitter.over(layout, rows.stream(), Batch.MAX_ROWS);
     for (Batch batch = cut.next(); batch != null; batch = cut.next()) {
       long bytes = new Gatherer().flatten(batch.column(1), batch.rows()).totalBytes(batch.rows());
       assertTrue(bytes < LongTextSplitter.MAX_BATCH_BYTES + 100_000);

@@ -121,8 +121,8 @@ record MemoryTable(List<Field> fields, List<List<Literal>> rows, boolean diction
   BatchStream open(Node node, TaskContext task) {
     return switch (node) {
       case Node.Scan scan -> scan(scan.outputs());
-      case Node.Project n -> new ProjectOperator(n, open(n.input(), task));
-      case Node.Filter n -> new FilterOperator(n, open(n.input(), task));
+      case Node.Project n -> new ProjectOperator(n, open(n.input(), task), task);
+      case Node.Filter n -> new FilterOperator(n, open(n.input(), task), task);
       case Node.Window n -> new WindowOperator(n, open(n.input(), task), task);
       case Node.Sort n -> new SortOperator(n, open(n.input(), task), task);
       case Node.TopPerGroup n -> new TopPerGroupOperator(n, open(n.input(), task), task);

@@ -17,11 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** The rows of Parquet pieces, which must be opened in the order that the read-ahead has. */
 public final class ParquetSource implements RowSource {
   /** The arrays, each as long as a batch, that a column is decoded through. */
-  private static final long SCRATCH_BYTES_PER_COLUMN = 48L * Batch.MAX_ROWS;
+  private static final long SCRATCH_BYTES_PER_VALUE = 48;
 
   private final ScanRequest request;
   private final ReadAhead readAhead;
   private final TaskContext task;
+  private final int batchRows;
   private final Reservation buffers;
   private final Reservation chunks;
   private final List<ScannedColumn> columns;
@@ -36,13 +37,15 @@ public final class ParquetSource implements RowSource {
     this.readAhead = readAhead;
     this.task = task;
     buffers = task.newReservation();
-    buffers.resize(request.columns().size() * SCRATCH_BYTES_PER_COLUMN);
+    batchRows = Batch.rowsFor(request.columns().size());
+    buffers.resize(SCRATCH_BYTES_PER_VALUE * request.columns().size() * batchRows);
     chunks = task.newReservation();
     columns =
         request.columns().stream()
             .map(
                 symbol ->
-                    new ScannedColumn(symbol, request.inferred(), readAhead.shelf(), task, buffers))
+                    new ScannedColumn(
+                        symbol, request.inferred(), readAhead.shelf(), task, buffers, batchRows))
             .toList();
   }
 
@@ -63,7 +66,7 @@ public final class ParquetSource implements RowSource {
       }
       startGroup(plans.get(++current));
     }
-    int rows = (int) Math.min(leftInGroup, Batch.MAX_ROWS);
+    int rows = (int) Math.min(leftInGroup, batchRows);
     for (ScannedColumn column : columns) {
       try {
         rows = Math.min(rows, column.available());

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ScannedColumn {
   private final Symbol symbol;
   private final boolean inferred;
+  private final int batchRows;
   private final ChunkShelf shelf;
   private final TaskContext task;
   private final Buffer window;
@@ -46,7 +47,13 @@ final class ScannedColumn {
   private int unread;
 
   ScannedColumn(
-      Symbol symbol, boolean inferred, ChunkShelf shelf, TaskContext task, Reservation buffers) {
+      Symbol symbol,
+      boolean inferred,
+      ChunkShelf shelf,
+      TaskContext task,
+      Reservation buffers,
+      int batchRows) {
+    this.batchRows = batchRows;
     this.symbol = symbol;
     this.inferred = inferred;
     this.shelf = shelf;
@@ -86,7 +93,7 @@ final class ScannedColumn {
             "it is %s here, but %s in the files that were sampled. Declare the table's columns"
                 .formatted(column.type(), symbol.type()));
       }
-      reader = new ColumnReader(column);
+      reader = new ColumnReader(column, batchRows);
       Symbol raw = new Symbol(0, column.name(), column.type());
       cast =
           column.type().equals(symbol.type())

@@ -6,6 +6,7 @@ import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.Sieve;
 import dev.daybreak.engine.expr.Predicate;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
@@ -47,9 +48,9 @@ final class LateDecoding {
   private final int[] passed = new int[Batch.MAX_ROWS];
 
   /** The key filters come after the scan's own. */
-  LateDecoding(Node.Scan scan, ScanRequest request, List<Sieve> keyFilters) {
+  LateDecoding(Node.Scan scan, ScanRequest request, List<Sieve> keyFilters, TaskContext task) {
     symbols = scan.columns();
-    steps = Nodes.concat(inSteps(scan.filters()), keyFilters);
+    steps = Nodes.concat(inSteps(scan.filters(), task), keyFilters);
     firstKeyFilter = steps.size() - keyFilters.size();
     needs =
         Stream.concat(steps.stream().map(Sieve::columns), Stream.of(scan.outputs()))
@@ -68,7 +69,7 @@ final class LateDecoding {
   }
 
   /** The filters in order, cut before each that needs a column that those before it did not. */
-  private static List<Sieve> inSteps(List<Expr> filters) {
+  private static List<Sieve> inSteps(List<Expr> filters, TaskContext task) {
     List<Sieve> steps = new ArrayList<>();
     Set<Symbol> read = new HashSet<>();
     for (int from = 0, to; from < filters.size(); from = to) {
@@ -78,9 +79,13 @@ final class LateDecoding {
         to++;
       }
       List<Expr> step = filters.subList(from, to);
-      steps.add(Predicate.of(step, List.copyOf(Exprs.symbols(step))));
+      steps.add(Predicate.of(step, List.copyOf(Exprs.symbols(step)), task));
     }
     return steps;
+  }
+
+  void release() {
+    steps.forEach(Sieve::release);
   }
 
   /** The rows to come are from files in this folder. */

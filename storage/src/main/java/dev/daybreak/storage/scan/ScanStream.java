@@ -93,5 +93,6 @@ final class ScanStream implements BatchStream {
   @Override
   public void close() {
     sources.values().forEach(RowSource::close);
+    decoding.release();
   }
 }

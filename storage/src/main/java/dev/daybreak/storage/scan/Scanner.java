@@ -57,7 +57,7 @@ public final class Scanner {
     ScanRequest request = requestOf(scan, schema);
     ReadAhead readAhead = readAhead(job, request, pieces);
     return new ScanStream(
-        new LateDecoding(scan, request, keyFilters),
+        new LateDecoding(scan, request, keyFilters, task),
         request,
         pieces,
         store,

@@ -1,7 +1,5 @@
 package dev.daybreak.storage.parquet.page;
 
-import static dev.daybreak.engine.column.Batch.MAX_ROWS;
-
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Dictionary;
 import dev.daybreak.engine.column.DictionaryColumn;
@@ -26,10 +24,10 @@ public final class ColumnReader {
   private final FileColumn column;
   private final PlainDecoder plain;
   private final Gatherer lookup = new Gatherer();
-  private final LongColumn numbers = new LongColumn(new long[MAX_ROWS], null);
-  private final int[] scratch = new int[MAX_ROWS];
-  private final Presence presence = new Presence();
-  private final int[] pickedCodes = new int[MAX_ROWS];
+  private final LongColumn numbers;
+  private final int[] scratch;
+  private final Presence presence;
+  private final int[] pickedCodes;
   private @Nullable Column allNull;
 
   private @Nullable Pages pages;
@@ -39,9 +37,14 @@ public final class ColumnReader {
   private @Nullable HybridDecoder levels;
   private @Nullable HybridDecoder codes;
 
-  public ColumnReader(FileColumn column) {
+  /** A reader of up to so many rows at once. */
+  public ColumnReader(FileColumn column, int batchRows) {
+    numbers = new LongColumn(new long[batchRows], null);
+    scratch = new int[batchRows];
+    presence = new Presence(batchRows);
+    pickedCodes = new int[batchRows];
     this.column = column;
-    this.plain = PlainDecoder.of(column, MAX_ROWS);
+    this.plain = PlainDecoder.of(column, batchRows);
   }
 
   public FileColumn column() {
@@ -78,7 +81,7 @@ public final class ColumnReader {
       loadPage();
     }
     while (skippedInPage > 0) {
-      int step = Math.min(skippedInPage, MAX_ROWS);
+      int step = Math.min(skippedInPage, scratch.length);
       skipValues(readLevels(step));
       skippedInPage -= step;
     }

@@ -1,25 +1,31 @@
 package dev.daybreak.storage.parquet.page;
 
-import static dev.daybreak.engine.column.Batch.MAX_ROWS;
-
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Which rows of a batch have a value, and where each one's lies among the values. */
 final class Presence {
   /** For each wanted row, its value's position. A null row borrows a neighbour's. */
-  final int[] positions = new int[MAX_ROWS];
+  final int[] positions;
 
   /** The first {@link #nullCount} are the wanted rows that are null, by place among the wanted. */
-  final int[] nullRows = new int[MAX_ROWS];
+  final int[] nullRows;
 
   int nullCount;
 
-  private final long[] words = new long[MAX_ROWS / Long.SIZE + 2];
-  private final int[] valuesBefore = new int[words.length];
-  private final boolean[] nulls = new boolean[MAX_ROWS];
+  private final long[] words;
+  private final int[] valuesBefore;
+  private final boolean[] nulls;
   private int rows;
   private int present;
+
+  Presence(int batchRows) {
+    positions = new int[batchRows];
+    nullRows = new int[batchRows];
+    words = new long[batchRows / Long.SIZE + 2];
+    valuesBefore = new int[words.length];
+    nulls = new boolean[batchRows];
+  }
 
   /** Reads the levels of some rows, and returns how many have a value. */
   int read(HybridDecoder levels, int count) {

@@ -1,0 +1,118 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Literal;
+import java.io.StringWriter;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
+
+/** Takes one value out of a JSON text. */
+final class JsonText {
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .enable(JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .build();
+
+  private JsonText() {}
+
+  static Kernel kernel(Call call) {
+    List<Literal> path =
+        IntStream.range(2, call.args().size()).mapToObj(i -> Constants.argument(call, i)).toList();
+    return new RowWise(
+        call,
+        (row, out) -> {
+          String value = extract(row, path);
+          if (value == null) {
+            out.setNull();
+          } else {
+            out.beginText().append(value);
+            out.endText();
+          }
+        });
+  }
+
+  private static @Nullable String extract(Row row, List<Literal> path) {
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), row.text(0).toString())) {
+      boolean empty = parser.nextToken() == null;
+      String value = null;
+      if (!empty
+          && path.stream().allMatch(step -> enter(parser, step))
+          && parser.currentToken() != JsonToken.VALUE_NULL) {
+        value =
+            parser.currentToken().isScalarValue()
+                ? scalar(parser)
+                : row.number(1) != 0 ? compact(parser) : null;
+      }
+      while (!parser.streamReadContext().inRoot()) {
+        parser.nextToken();
+      }
+      if (empty || parser.nextToken() != null) {
+        throw row.invalid("the text must be one JSON value. TRY gives null.");
+      }
+      return value;
+    } catch (JacksonException _) {
+      throw row.invalid("the text is not JSON. TRY gives null.");
+    }
+  }
+
+  /** Moves from the start of an object or array to that of one member, if it has it. */
+  private static boolean enter(JsonParser parser, Literal step) {
+    if (parser.currentToken()
+        != (step instanceof Literal.Text ? JsonToken.START_OBJECT : JsonToken.START_ARRAY)) {
+      return false;
+    }
+    for (long position = 0; !parser.nextValue().isStructEnd(); position++) {
+      if (step instanceof Literal.Text key
+          ? key.value().equals(parser.currentName())
+          : ((Literal.Exact) step).value().longValue() == position) {
+        return true;
+      }
+      parser.skipChildren();
+    }
+    return false;
+  }
+
+  private static String compact(JsonParser parser) {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), text)) {
+      for (int depth = 0; ; parser.nextToken()) {
+        JsonToken token = parser.currentToken();
+        if (token.isNumeric()) {
+          out.writeNumber(scalar(parser));
+        } else {
+          out.copyCurrentEvent(parser);
+        }
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+        if (depth == 0) {
+          break;
+        }
+      }
+    }
+    return text.toString();
+  }
+
+  /** A fraction gets the shortest digits of its double, as in DuckDB. */
+  private static String scalar(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.VALUE_NUMBER_FLOAT
+        || !Double.isFinite(parser.getDoubleValue())) {
+      return parser.getString();
+    }
+    double size = Math.abs(parser.getDoubleValue());
+    if (size < 1e-6 || size >= 1e21) {
+      return Double.toString(parser.getDoubleValue()).replace(".0E", "E").replace('E', 'e');
+    }
+    BigDecimal digits = BigDecimal.valueOf(parser.getDoubleValue()).stripTrailingZeros();
+    return digits.setScale(Math.max(1, digits.scale())).toPlainString();
+  }
+}

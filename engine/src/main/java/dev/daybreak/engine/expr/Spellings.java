@@ -1,0 +1,76 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.plan.Call;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.text.Normalizer;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The functions that write a word or a number for people, through the JDK's strings. */
+final class Spellings {
+  private static final int MAX_FIXED_DIGITS = 100;
+  private static final Pattern MARKS = Pattern.compile("\\p{M}++");
+
+  private Spellings() {}
+
+  static Kernel kernel(Call call) {
+    return new RowWise(
+        call,
+        RowWise.writing(
+            switch (call.function()) {
+              case INITCAP -> Spellings::capitalize;
+              case STRIP_ACCENTS ->
+                  (row, out) -> out.append(withoutAccents(row.text(0).toString()));
+              case TO_BASE -> Spellings::toBase;
+              default -> Spellings::toFixed;
+            }));
+  }
+
+  /** As in Spark, only a space starts a word. */
+  private static void capitalize(Row row, TextWriter out) {
+    Text text = row.text(0);
+    boolean starts = true;
+    for (int at = text.start(); at < text.end(); at = text.next(at)) {
+      int letter = text.codePointAt(at);
+      out.appendCodePoint(starts ? Character.toTitleCase(letter) : Character.toLowerCase(letter));
+      starts = letter == ' ';
+    }
+  }
+
+  private static String withoutAccents(String text) {
+    String bare = MARKS.matcher(Normalizer.normalize(text, Normalizer.Form.NFD)).replaceAll("");
+    return Normalizer.normalize(bare, Normalizer.Form.NFC);
+  }
+
+  private static void toBase(Row row, TextWriter out) {
+    long base = row.number(1);
+    if (base < Character.MIN_RADIX || base > Character.MAX_RADIX) {
+      throw row.invalid("the base must be from 2 to 36.");
+    }
+    out.append(Long.toUnsignedString(row.number(0), (int) base).toUpperCase(Locale.ROOT));
+  }
+
+  /** Rounds the double's exact value, as C does. */
+  private static void toFixed(Row row, TextWriter out) {
+    double value = row.real(0);
+    if (row.number(1) < 0 || row.number(1) > MAX_FIXED_DIGITS) {
+      throw row.invalid("the digits must be from 0 to " + MAX_FIXED_DIGITS + ".");
+    }
+    if (!Double.isFinite(value)) {
+      row.print(0, out);
+      return;
+    }
+    StringBuilder digits =
+        new StringBuilder(
+            new BigDecimal(Math.abs(value))
+                .setScale((int) row.number(1), RoundingMode.HALF_EVEN)
+                .toPlainString());
+    int point = row.number(1) == 0 ? digits.length() : digits.indexOf(".");
+    for (int at = point - 3; row.number(2) != 0 && at > 0; at -= 3) {
+      digits.insert(at, ',');
+    }
+    out.append(value < 0 ? "-" + digits : digits.toString());
+  }
+}
