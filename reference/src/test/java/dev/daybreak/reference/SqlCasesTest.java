@@ -59,6 +59,8 @@ class SqlCasesTest {
             "aggregates",
             "windows",
             "sets",
+            "everyday",
+            "tables",
             "errors")) {
       for (String sql :
           statements(Warehouse.resource("dev/daybreak/reference/cases/" + file + ".sql"))) {

@@ -85,13 +85,19 @@ class SqlCompilerTest {
       SELECT (SELECT 1, 2) | TYPE_MISMATCH | 8 | 1 column
       SELECT 1 FROM shipments WHERE date > 'soon' | BAD_CAST | 31 | soon
       SELECT random() | NOT_SUPPORTED | 8 | same answer
-      SELECT INTERVAL 1 MONTH | NOT_SUPPORTED | 8 | added to a date
+      SELECT INTERVAL 1 MONTH | NOT_SUPPORTED | 8 | Add it to a date
       SELECT 1 /* a /* b */ + 1 | SYNTAX_ERROR | 10 | left open
       SELECT sum(charge) BY shipment_id FROM scans | SYNTAX_ERROR | 23 | near "shipment_id"
       SELECT true IS DISTINCT FROM 2 > 1 | NOT_SUPPORTED | 16 | without parentheses
-      SELECT array_agg(charge ORDER BY 1) FROM scans | UNKNOWN_NAME | 8 | no function "array_agg"
+      SELECT array_agg(charge ORDER BY 1) FROM scans | NOT_SUPPORTED | 8 | array_to_string
       SELECT [1, 2] | NOT_SUPPORTED | 8 | list
-      WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r | NOT_SUPPORTED | 6 | RECURSIVE
+      WITH RECURSIVE r AS (FROM r) SELECT * FROM r | NOT_SUPPORTED | 16 | reads itself
+      SELECT charge FORM scans | SYNTAX_ERROR | 20 | Is "FORM" meant to be FROM?
+      SELECT TOP 3 charge FROM scans | SYNTAX_ERROR | 12 | Write LIMIT
+      SELECT 1 FROM lake.prod.scans | UNKNOWN_NAME | 15 | Did you mean "scans"?
+      SELECT split(service, '-')[0] FROM shipments | INVALID_ARGUMENT | 8 | count from 1
+      SELECT hour(avg(date - now())) FROM shipments | NOT_SUPPORTED | 8 | justify_hours
+      FROM range(1000000000000) | LIMIT_EXCEEDED | 6 | values at most
       SELECT 1 FROM scans POSITIONAL JOIN shipments | NOT_SUPPORTED | 21 | POSITIONAL
       """)
   void refusesWithPositionAndCause(String sql, ErrorCode code, int column, String cause) {

@@ -158,7 +158,9 @@ final class Aggregation {
       }
     }
     groupings.forEach(
-        (result, groupingArgs) -> values.put(result, groupingValue(groupingArgs, input.keys)));
+        (result, groupingArgs) ->
+            values.put(
+                result, groupingValue(groupingArgs.isEmpty() ? keys : groupingArgs, input.keys)));
     return values;
   }
 

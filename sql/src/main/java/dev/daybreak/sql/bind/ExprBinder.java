@@ -2,16 +2,15 @@ package dev.daybreak.sql.bind;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
@@ -21,13 +20,14 @@ import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.TimeFunctions;
+import dev.daybreak.sql.syntax.Advice;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Operators;
 import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.SqlText;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,13 +44,14 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlQuantifyOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the expressions of one SELECT, over the columns of its FROM. An aggregate, a window or a
  * subquery becomes a symbol, whose operator is added later.
  */
 final class ExprBinder {
-  private static final Set<String> TAKE_MONTHS = Set.of("+", "-", "*", "date_add");
+
   private static final Set<String> SPECIAL_FUNCTIONS =
       Set.of("cast", "try_cast", "grouping", "grouping_id");
   private static final Map<SqlKind, Function> COMPARISONS =
@@ -81,6 +82,8 @@ final class ExprBinder {
   /** Where each column was first named outside an aggregate. */
   private final Map<Expr, SqlIdentifier> mentions = new HashMap<>();
 
+  private boolean mayUnnest;
+  private @Nullable Node unnested;
   private boolean afterGrouping;
   private int aggregateDepth;
   private int depth;
@@ -107,6 +110,16 @@ final class ExprBinder {
     aliases.put(Names.fold(name), value);
   }
 
+  /**
+   * Binds a select list, and gives the rows that its one UNNEST makes of each row, if it has one.
+   */
+  @Nullable Node allowingUnnest(Runnable bindList) {
+    mayUnnest = true;
+    bindList.run();
+    mayUnnest = false;
+    return unnested;
+  }
+
   /** From now on an alias also hides a column that is no key, outside aggregates. */
   void endGrouping() {
     afterGrouping = aggregation.isNeeded();
@@ -122,7 +135,7 @@ final class ExprBinder {
       throw text.error(
           ErrorCode.NOT_SUPPORTED,
           node,
-          "An interval with months or years can only be added to a date or a timestamp.");
+          "An interval with months or years cannot be kept. Add it to a date, compare it, take its parts, or cast it to VARCHAR.");
     }
     return expr;
   }
@@ -166,7 +179,8 @@ final class ExprBinder {
     return context.subqueries.inputsOf(expr).stream().anyMatch(windows::isResult);
   }
 
-  private Expr bindOperand(SqlNode node) {
+  /** The result may be an interval with months. */
+  Expr bindOperand(SqlNode node) {
     if (++depth > Limits.EXPRESSION_DEPTH) {
       throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_DEEP);
     }
@@ -181,10 +195,12 @@ final class ExprBinder {
                     case SqlCase choice ->
                         Functions.choose(
                             bindAll(Invocation.items(choice.getWhenOperands())),
-                            bindAll(
-                                Nodes.concat(
+                            Nodes.concat(
                                     Invocation.items(choice.getThenOperands()),
-                                    List.of(Objects.requireNonNull(choice.getElseOperand())))));
+                                    List.of(Objects.requireNonNull(choice.getElseOperand())))
+                                .stream()
+                                .map(this::bindOperand)
+                                .toList());
                     case SqlCall query when query.isA(SqlKind.QUERY) ->
                         context.subqueries.scalar(subquery(query));
                     case SqlCall call -> call(call);
@@ -277,17 +293,43 @@ final class ExprBinder {
               any(
                   call,
                   ((SqlQuantifyOperator) call.getOperator()).comparisonKind.negateNullSafe()));
-      case EQUALS, NOT_EQUALS ->
+      case EQUALS,
+          NOT_EQUALS,
+          LESS_THAN,
+          LESS_THAN_OR_EQUAL,
+          GREATER_THAN,
+          GREATER_THAN_OR_EQUAL,
+          IS_DISTINCT_FROM,
+          IS_NOT_DISTINCT_FROM ->
           call.operand(0).getKind() == SqlKind.ROW
-              ? compareRows(call)
+              ? Comparisons.ofRows(
+                  Invocation.of(call).name(), row(call.operand(0)), row(call.operand(1)))
               : invoke(call, Invocation.of(call));
-      case ROW -> throw text.unsupported(call, "A row of values outside IN, = and COUNT");
+      case LIKE -> like(call);
+      case ROW ->
+          throw text.unsupported(call, "A row of values outside IN, a comparison and COUNT");
 
       default -> invoke(call, Invocation.of(call));
     };
   }
 
-  private Expr invoke(SqlCall call, Invocation invocation) {
+  Expr invoke(SqlCall call, Invocation invocation) {
+    if (invocation.name().equals(Operators.KEPT_GROUP)) {
+      return bindOperand(invocation.args().getFirst());
+    }
+    Optional<Expr> ofList = new Lists(this).bind(call, invocation);
+    if (ofList.isPresent()) {
+      return ofList.get();
+    }
+    if (TableFunctions.unnests(invocation) && mayUnnest) {
+      mayUnnest = false;
+      unnested = new TableFunctions(context).bind(call, scope).node();
+      return unnested.outputs().getFirst();
+    }
+    Optional<String> advice = Advice.forFunction(invocation.name());
+    if (advice.isPresent()) {
+      throw text.error(ErrorCode.NOT_SUPPORTED, call, advice.get());
+    }
     String name = invocation.name();
     List<SqlNode> args = invocation.args();
     if (invocation.ignoreNulls() && invocation.window() == null) {
@@ -313,11 +355,15 @@ final class ExprBinder {
           ErrorCode.SYNTAX_ERROR, call, "DISTINCT, FILTER and ORDER BY are for aggregates only.");
     }
     if (name.equals("cast") || name.equals("try_cast")) {
-      Expr value = bind(args.getFirst());
-      Type type = Coercion.named(Invocation.typeName(args.get(1)));
-      return type.equals(Type.INTERVAL) && value instanceof Literal.Text written
-          ? Intervals.parse(written.value())
-          : Coercion.cast(name.equals("cast") ? Function.CAST : Function.TRY_CAST, value, type);
+      return Coercion.written(
+          name.equals("cast") ? Function.CAST : Function.TRY_CAST,
+          bindOperand(args.getFirst()),
+          Invocation.typeName(args.get(1)));
+    }
+    if (name.equals("age") && args.size() == 1) {
+      return Functions.call(
+          name,
+          List.of(TimeFunctions.clock("today", context.now).orElseThrow(), bind(args.getFirst())));
     }
     if (name.equals("grouping") || name.equals("grouping_id")) {
       return aggregation.grouping(args.stream().map(arg -> bindPerRow(arg, "GROUPING")).toList());
@@ -327,7 +373,9 @@ final class ExprBinder {
     }
     return Functions.callWritten(
         name,
-        TAKE_MONTHS.contains(name) ? args.stream().map(this::bindOperand).toList() : bindAll(args));
+        Functions.takesMonths(name)
+            ? args.stream().map(this::bindOperand).toList()
+            : bindAll(args));
   }
 
   /** Without the operators, whose names are symbols or several words. */
@@ -340,6 +388,13 @@ final class ExprBinder {
   }
 
   private Expr aggregate(Invocation call) {
+    // Spark's way to ask for a value that is not null.
+    if (call.name().equals("first")
+        && call.args().size() == 2
+        && call.args().getLast() instanceof SqlLiteral skip
+        && Boolean.TRUE.equals(skip.getValue())) {
+      return aggregate(call.with("any_value", call.args().subList(0, 1)));
+    }
     aggregateDepth++;
     List<Expr> args =
         call.args().stream().map(arg -> bindPerRow(arg, "another aggregate")).toList();
@@ -387,34 +442,36 @@ final class ExprBinder {
           ? context.subqueries.any(Function.EQUAL, values.getFirst(), subquery(right))
           : context.subqueries.in(values, subquery(right));
     }
+    List<SqlNode> list =
+        Invocation.items(right).size() == 1
+            ? Lists.written(Invocation.items(right).getFirst())
+            : null;
+    if (list != null && values.size() == 1) {
+      return Lists.contain(bindAll(list), values.getFirst());
+    }
     if (values.size() == 1) {
       return Comparisons.in(values.getFirst(), bindAll(Invocation.items(right)));
     }
-    // DuckDB compares written rows as values, in which null equals null.
-    List<Expr> matches = new ArrayList<>();
-    for (SqlNode item : Invocation.items(right)) {
-      List<Expr> other = row(item);
-      if (other.size() != values.size()) {
-        throw text.error(
-            ErrorCode.TYPE_MISMATCH,
-            item,
-            "This row must have %d values.".formatted(values.size()));
-      }
-      matches.add(
-          Exprs.connect(
-              Function.AND,
-              Streams.zip(
-                      values.stream(),
-                      other.stream(),
-                      (a, b) -> Comparisons.compare(Function.NOT_DISTINCT, a, b))
-                  .toList()));
-    }
-    return Exprs.connect(Function.OR, matches);
+    return Exprs.connect(
+        Function.OR,
+        Invocation.items(right).stream()
+            .map(item -> text.at(item, () -> Comparisons.ofRows("=", values, row(item))))
+            .toList());
   }
 
-  private Expr compareRows(SqlCall call) {
-    Expr equal = in(call.operand(0), SqlNodeList.of(call.<SqlNode>operand(1)));
-    return call.getKind() == SqlKind.EQUALS ? equal : Build.not(equal);
+  /** With ANY or ALL, one test for each pattern. */
+  private Expr like(SqlCall call) {
+    Invocation like = Invocation.of(call);
+    Invocation patterns = call.operand(1) instanceof SqlCall list ? Invocation.of(list) : like;
+    if (!Set.of(Operators.ANY_PATTERN, Operators.ALL_PATTERNS).contains(patterns.name())) {
+      return invoke(call, like);
+    }
+    Expr value = bind(call.operand(0));
+    return Exprs.connect(
+        patterns.name().equals(Operators.ANY_PATTERN) ? Function.OR : Function.AND,
+        bindAll(patterns.args()).stream()
+            .map(pattern -> Functions.call(like.name(), List.of(value, pattern)))
+            .toList());
   }
 
   private List<Expr> row(SqlNode node) {
@@ -422,10 +479,19 @@ final class ExprBinder {
   }
 
   private Expr any(SqlCall call, SqlKind comparison) {
-    return context.subqueries.any(
-        Objects.requireNonNull(COMPARISONS.get(comparison)),
-        bind(call.operand(0)),
-        subquery(call.operand(1)));
+    Function function = Objects.requireNonNull(COMPARISONS.get(comparison));
+    Expr value = bind(call.operand(0));
+    List<SqlNode> items =
+        call.operand(1) instanceof SqlNodeList list && list.size() == 1
+            ? Lists.written(list.getFirst())
+            : null;
+    return items == null
+        ? context.subqueries.any(function, value, subquery(call.operand(1)))
+        : Exprs.connect(
+            Function.OR,
+            bindAll(items).stream()
+                .map(item -> Comparisons.compare(function, value, item))
+                .toList());
   }
 
   private Table subquery(SqlNode query) {

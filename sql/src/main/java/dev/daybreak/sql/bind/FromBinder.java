@@ -13,6 +13,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Functions;
+import dev.daybreak.sql.syntax.Dialect;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.SqlText;
@@ -34,6 +35,8 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlPivot;
+import org.apache.calcite.sql.SqlUnpivot;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause: tables, subqueries and joins. */
@@ -88,13 +91,22 @@ final class FromBinder {
     Table done = null;
     Table item = item(first, scope);
     for (SqlJoin join : joins) {
-      if (join.getJoinType() == JoinType.COMMA && !isLateral(join.getRight())) {
-        done = cross(done, item);
-        item = item(join.getRight(), scope);
+      boolean comma = join.getJoinType() == JoinType.COMMA;
+      // A subquery may use the columns before it, with or without LATERAL.
+      Table before = cross(done, item);
+      Table right =
+          item(
+              join.getRight(),
+              join.getRight() instanceof SqlIdentifier ? scope : scope.nested(before.columns()));
+      boolean lateral =
+          !Collections.disjoint(Trees.freeSymbols(right.node()), before.node().outputs());
+      if (comma && !lateral) {
+        done = before;
+        item = right;
       } else {
-        Table left = isLateral(join.getRight()) ? cross(done, item) : item;
-        done = isLateral(join.getRight()) ? null : done;
-        item = text.at(join, () -> join(left, join, scope));
+        Table left = lateral ? before : item;
+        done = lateral ? null : done;
+        item = text.at(join, () -> join(left, right, lateral, join, scope));
       }
     }
     return cross(done, item);
@@ -106,11 +118,6 @@ final class FromBinder {
         : new Table(
             Trees.join(JoinKind.INNER, left.node(), right.node(), List.of()),
             Nodes.concat(left.columns(), right.columns()));
-  }
-
-  private static boolean isLateral(SqlNode item) {
-    return item.getKind() == SqlKind.LATERAL
-        || (item.getKind() == SqlKind.AS && isLateral(((SqlCall) item).operand(0)));
   }
 
   private Table item(SqlNode item, Scope scope) {
@@ -125,7 +132,18 @@ final class FromBinder {
               parts.subList(2, parts.size()),
               text);
       case JOIN -> bind(item, scope);
-      case LATERAL -> item(parts.getFirst(), scope);
+      case LATERAL, COLLECTION_TABLE -> item(parts.getFirst(), scope);
+      case PIVOT ->
+          text.at(
+              item,
+              () ->
+                  new Pivots(context).pivot(item(parts.getFirst(), scope), (SqlPivot) item, scope));
+      case UNPIVOT ->
+          text.at(
+              item,
+              () -> new Pivots(context).unpivot(item(parts.getFirst(), scope), (SqlUnpivot) item));
+      case OTHER_FUNCTION ->
+          text.at(item, () -> new TableFunctions(context).bind((SqlCall) item, scope));
       default -> aliased(new QueryBinder(context).bind(item, scope), "", List.of(), text);
     };
   }
@@ -146,7 +164,7 @@ final class FromBinder {
         fields.stream().map(Field::name).toList());
   }
 
-  private Table join(Table left, SqlJoin join, Scope scope) {
+  private Table join(Table left, Table right, boolean lateral, SqlJoin join, Scope scope) {
     JoinKind kind =
         switch (join.getJoinType()) {
           case INNER, CROSS, COMMA -> JoinKind.INNER;
@@ -157,11 +175,11 @@ final class FromBinder {
           case LEFT_ANTI_JOIN -> JoinKind.ANTI;
           default -> throw text.unsupported(join, "This kind of join");
         };
-    boolean lateral = isLateral(join.getRight());
+
     if (lateral && !kind.mayCopyRight()) {
       throw text.unsupported(join, "LATERAL in a RIGHT or FULL join");
     }
-    Table right = item(join.getRight(), lateral ? scope.nested(left.columns()) : scope);
+
     if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
       return using(
           kind,
@@ -182,12 +200,20 @@ final class FromBinder {
           "This join needs ON or USING. To pair all rows, write CROSS JOIN.");
     }
     ExprBinder exprs = new ExprBinder(context, scope.nested(columns));
+    List<SqlNode> written = on == null ? List.of() : Invocation.chain(on, SqlKind.AND);
     List<Expr> conditions =
-        on == null
-            ? List.of()
-            : Exprs.operands(Function.AND, exprs.requirePerRow(exprs.bindCondition(on), on, "ON"));
+        written.stream()
+            .filter(part -> !Dialect.isAsOf(part))
+            .flatMap(
+                part ->
+                    Exprs.operands(
+                        Function.AND, exprs.requirePerRow(exprs.bindCondition(part), part, "ON"))
+                        .stream())
+            .toList();
     return new Table(
-        joinOn(kind, left.node(), right.node(), conditions),
+        written.stream().anyMatch(Dialect::isAsOf)
+            ? new AsOfJoin(context).join(kind, left.node(), right.node(), conditions)
+            : joinOn(kind, left.node(), right.node(), conditions),
         kind.emitsRight() ? columns : left.columns());
   }
 
@@ -236,7 +262,10 @@ final class FromBinder {
   private Table using(JoinKind kind, Table left, Table right, List<SqlNode> names) {
     Map<Column, Column> pairs = new LinkedHashMap<>();
     names.forEach(
-        name -> pairs.put(column(left, (SqlIdentifier) name), column(right, (SqlIdentifier) name)));
+        name ->
+            pairs.put(
+                column(left, (SqlIdentifier) name, text),
+                column(right, (SqlIdentifier) name, text)));
     List<Expr> conditions =
         pairs.entrySet().stream()
             .map(pair -> Comparisons.equal(pair.getKey().value(), pair.getValue().value()))
@@ -268,7 +297,7 @@ final class FromBinder {
     return new Table(rows.node(), columns);
   }
 
-  private Column column(Table table, SqlIdentifier name) {
+  static Column column(Table table, SqlIdentifier name, SqlText text) {
     return Scope.EMPTY
         .nested(table.columns())
         .findLocal(name, text)

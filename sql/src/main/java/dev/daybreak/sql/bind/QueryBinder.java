@@ -3,6 +3,7 @@ package dev.daybreak.sql.bind;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Select;
@@ -10,6 +11,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.syntax.Dialect;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.SqlText;
@@ -86,13 +88,9 @@ public final class QueryBinder {
                   new SelectBinder(context, bind(query, scope), scope).bindOrder(tail);
               case SqlOrderBy ordered -> bind(ordered.query, ordered, scope);
               case SqlCall call when call.getOperator() instanceof SqlSetOperator operator ->
-                  new SetOperations(context)
-                      .combine(
-                          call.getKind(),
-                          operator.isAll(),
-                          operands(call).stream().map(operand -> bind(operand, scope)).toList());
+                  setOperation(call, operator.isAll(), scope);
               case SqlCall call when call.getKind() == SqlKind.VALUES ->
-                  values(Invocation.items(call), scope);
+                  values(Invocation.items(call).stream().map(Invocation::items).toList(), scope);
               default ->
                   throw text.error(
                       ErrorCode.NOT_SUPPORTED,
@@ -115,6 +113,23 @@ public final class QueryBinder {
     return declared;
   }
 
+  private Table setOperation(SqlCall call, boolean all, Scope scope) {
+    SetOperations sets = new SetOperations(context);
+    List<Table> inputs = new ArrayList<>();
+    boolean byName = false;
+    for (SqlNode operand : operands(call)) {
+      if (byName) {
+        Table left =
+            inputs.size() == 1 ? inputs.getFirst() : sets.combine(SqlKind.UNION, all, inputs);
+        inputs = new ArrayList<>(SetOperations.alignedByName(List.of(left, bind(operand, scope))));
+      } else if (!Dialect.isByName(operand)) {
+        inputs.add(bind(operand, scope));
+      }
+      byName = Dialect.isByName(operand);
+    }
+    return sets.combine(call.getKind(), all, inputs);
+  }
+
   /** A chain of UNIONs of one kind is one operation. */
   private static List<SqlNode> operands(SqlCall operation) {
     Deque<SqlNode> operands = new ArrayDeque<>(Invocation.items(operation));
@@ -127,17 +142,16 @@ public final class QueryBinder {
     return List.copyOf(operands);
   }
 
-  private Table values(List<SqlNode> rowNodes, Scope scope) {
+  Table values(List<List<SqlNode>> rowNodes, Scope scope) {
     ExprBinder exprs = new ExprBinder(context, scope.nested(List.of()));
-    int width = Invocation.items(rowNodes.getFirst()).size();
+    int width = rowNodes.getFirst().size();
     List<List<Expr>> rows = new ArrayList<>();
-    for (SqlNode row : rowNodes) {
-      rows.add(
-          Invocation.items(row).stream().map(value -> exprs.bindPerRow(value, "VALUES")).toList());
+    for (List<SqlNode> row : rowNodes) {
+      rows.add(row.stream().map(value -> exprs.bindPerRow(value, "VALUES")).toList());
       if (rows.getLast().size() != width) {
         throw text.error(
             ErrorCode.TYPE_MISMATCH,
-            row,
+            row.getFirst(),
             "This row must have %d values, as the first has.".formatted(width));
       }
     }
@@ -149,6 +163,12 @@ public final class QueryBinder {
                         "col" + i,
                         Coercion.common(rows.stream().map(row -> row.get(i)).toList(), false)))
             .toList();
+    List<String> names = columns.stream().map(Symbol::name).toList();
+    if (rows.stream().anyMatch(row -> !Exprs.symbols(row).isEmpty())) {
+      return Table.of(
+          new Node.Union(rows.stream().map(row -> computedRow(row, columns)).toList(), columns),
+          names);
+    }
     List<List<Literal>> literals =
         rows.stream()
             .map(
@@ -161,7 +181,14 @@ public final class QueryBinder {
                                     Coercion.to(column.type(), value), "A value in VALUES"))
                         .toList())
             .toList();
-    return Table.of(
-        new Node.Values(columns, literals), columns.stream().map(Symbol::name).toList());
+    return Table.of(new Node.Values(columns, literals), names);
+  }
+
+  private Node computedRow(List<Expr> values, List<Symbol> columns) {
+    List<Expr> typed =
+        Streams.zip(columns.stream().map(Symbol::type), values.stream(), Coercion::to).toList();
+    Relation row = new Relation(context, FromBinder.ONE_ROW);
+    row.joinSubqueries(typed);
+    return new Node.Project(row.node(), context.symbolsLike(typed), typed);
   }
 }

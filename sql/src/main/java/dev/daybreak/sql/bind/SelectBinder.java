@@ -2,6 +2,7 @@ package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -16,6 +17,7 @@ import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.Dialect;
 import dev.daybreak.sql.syntax.Invocation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -78,7 +80,9 @@ final class SelectBinder {
         .forEach(window -> exprs.windowBinder.declare((SqlWindow) window));
     List<SqlNode> items = Invocation.items(select.getSelectList());
     List<SqlNode> distinctOn = Dialect.distinctOnKeys(items.getFirst());
-    items.subList(distinctOn.isEmpty() ? 0 : 1, items.size()).forEach(outputs::add);
+    Node unnested =
+        exprs.allowingUnnest(
+            () -> items.subList(distinctOn.isEmpty() ? 0 : 1, items.size()).forEach(outputs::add));
     SqlNode where = select.getWhere();
     if (where != null) {
       rows.filter(exprs.requirePerRow(exprs.bindCondition(where), where, "WHERE"));
@@ -103,6 +107,17 @@ final class SelectBinder {
 
     List<Expr> distinctKeys = outputs.order(distinctOn).stream().map(Ordering::value).toList();
 
+    if (unnested != null) {
+      if (exprs.aggregation.isNeeded()
+          || !exprs.windows.isEmpty()
+          || !distinctOn.isEmpty()
+          || !Collections.disjoint(Trees.freeSymbols(rows.node()), unnested.outputs())) {
+        throw context.text.unsupported(
+            select,
+            "UNNEST beside a grouping, a window or a filter on its items (put it in a subquery)");
+      }
+      rows.join(JoinKind.INNER, unnested, List.of());
+    }
     UnaryOperator<Expr> perGroup =
         exprs.aggregation.isNeeded() ? group(select) : UnaryOperator.identity();
     if (groupFilter != null) {

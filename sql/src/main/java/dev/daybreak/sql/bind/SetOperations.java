@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
@@ -15,6 +16,8 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.syntax.Names;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -60,6 +63,33 @@ final class SetOperations {
                             ? Literals.NULL
                             : outputs.get(i)))
             .toList());
+  }
+
+  /** The inputs with the same columns in the same order. A column that one lacks is null there. */
+  static List<Table> alignedByName(List<Table> inputs) {
+    Map<String, String> names = new LinkedHashMap<>();
+    for (Table input : inputs) {
+      if (!Names.distinct(input.names()).equals(input.names())) {
+        throw new JobException(
+            ErrorCode.SYNTAX_ERROR, "A side of UNION BY NAME has two columns of one name.");
+      }
+      input.names().forEach(name -> names.putIfAbsent(Names.fold(name), name));
+    }
+    return inputs.stream()
+        .map(
+            input -> {
+              Map<String, Column> own =
+                  Maps.uniqueIndex(input.columns(), column -> Names.fold(column.name()));
+              return new Table(
+                  input.node(),
+                  names.entrySet().stream()
+                      .map(
+                          name ->
+                              own.getOrDefault(
+                                  name.getKey(), Column.of(name.getValue(), Literals.NULL)))
+                      .toList());
+            })
+        .toList();
   }
 
   private Node conform(Table input, List<Type> types) {

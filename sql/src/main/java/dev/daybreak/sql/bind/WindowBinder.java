@@ -34,11 +34,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlWindow;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the calls with OVER of one SELECT. */
@@ -70,6 +73,14 @@ final class WindowBinder {
   }
 
   Expr bind(Invocation call, SqlNode window) {
+    // Spark's form of IGNORE NULLS.
+    if (call.name().matches("(first|last)(_value)?")
+        && call.args().size() == 2
+        && call.args().getLast() instanceof SqlLiteral skip
+        && skip.getTypeName() == SqlTypeName.BOOLEAN) {
+      Invocation plain = call.with(call.name(), call.args().subList(0, 1));
+      return bind(skip.booleanValue() ? plain.ignoringNulls() : plain, window);
+    }
 
     Windows.Spec spec = inRowOrder(spec(window), call.name());
     List<Expr> args = call.args().stream().map(exprs::bindWindowInput).toList();
@@ -207,7 +218,9 @@ final class WindowBinder {
       partition.addAll(inherited.partition());
       order.addAll(inherited.order());
     }
-    Invocation.items(window.getPartitionList())
+    Invocation.items(window.getPartitionList()).stream()
+        .flatMap(
+            key -> key.getKind() == SqlKind.ROW ? Invocation.items(key).stream() : Stream.of(key))
         .forEach(key -> partition.add(exprs.bindWindowInput(key)));
     order.addAll(order(Invocation.items(window.getOrderList())));
     if (window.getLowerBound() == null) {

@@ -103,6 +103,10 @@ final class Windows {
     return result;
   }
 
+  boolean isEmpty() {
+    return calls.isEmpty();
+  }
+
   boolean isResult(Symbol symbol) {
     return levels.containsKey(symbol);
   }

@@ -33,20 +33,20 @@ public final class Aggregates {
       Set.of("string_agg", "group_concat", "listagg", "first", "last", "any_value");
   private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
 
-  private interface Definition {
+  interface Definition {
     Expr apply(Arguments args, Accumulator group);
   }
 
   static {
     define("count", 0, Functions.MANY, Aggregates::countWhereAllKnown);
-    define(String.join(",", ALWAYS_DISTINCT), 1, 1, Aggregates::countWhereAllKnown);
+    define(String.join(",", ALWAYS_DISTINCT), 1, 2, (args, group) -> count(args.get(0), group));
     define(
         Invocation.COUNT_ROWS,
         1,
         Functions.MANY,
         (args, group) -> group.aggregate(AggregateFunction.COUNT, args.all()));
     define(
-        "sum,fsum",
+        "sum,fsum,kahan_sum,sumkahan",
         1,
         1,
         (args, group) ->
@@ -70,7 +70,7 @@ public final class Aggregates {
         1,
         1,
         (args, group) -> Functions.call("exp", average(Functions.call("ln", args.get(0)), group)));
-    defineRegressions();
+    Statistics.define();
     define("min,any_value,arbitrary", 1, 1, (args, group) -> min(args.get(0), group));
     define(
         "first,last,percentile_cont,percentile_disc",
@@ -80,12 +80,12 @@ public final class Aggregates {
           throw new JobException(
               ErrorCode.NOT_SUPPORTED,
               args.function()
-                  + " needs an ORDER BY of its own, because a table's rows have no order.");
+                  + " needs an ORDER BY of its own, because a table's rows have no order. If any row will do, use any_value.");
         });
     define("max", 1, 1, (args, group) -> group.aggregate(AggregateFunction.MAX, args.all()));
     define("bool_and,every", 1, 1, (args, group) -> min(args.condition(0), group));
     define(
-        "bool_or",
+        "bool_or,some,any",
         1,
         1,
         (args, group) -> group.aggregate(AggregateFunction.MAX, List.of(args.condition(0))));
@@ -161,9 +161,15 @@ public final class Aggregates {
                 Quantiles.fraction(args),
                 group));
     define(
-        "quantile_disc,quantile,approx_quantile,approx_percentile,percentile_approx",
+        "quantile_disc,quantile,approx_quantile,approx_percentile",
         2,
         2,
+        (args, group) -> Quantiles.discrete(args.get(0), Quantiles.fraction(args), group));
+    // Spark's third argument is the accuracy.
+    define(
+        "percentile_approx",
+        2,
+        3,
         (args, group) -> Quantiles.discrete(args.get(0), Quantiles.fraction(args), group));
   }
 
@@ -261,7 +267,7 @@ public final class Aggregates {
     };
   }
 
-  private static void define(String names, int minArgs, int maxArgs, Definition definition) {
+  static void define(String names, int minArgs, int maxArgs, Definition definition) {
     for (String name : names.split(",", -1)) {
       DEFINITIONS.put(
           name,
@@ -270,37 +276,6 @@ public final class Aggregates {
             return definition.apply(args, group);
           });
     }
-  }
-
-  /** Each takes (y, x), and skips the rows in which either is null. */
-  private static void defineRegressions() {
-    define("regr_count", 2, 2, (args, group) -> count(paired(args, 0), group));
-    define("regr_avgy", 2, 2, (args, group) -> average(paired(args, 0), group));
-    define("regr_avgx", 2, 2, (args, group) -> average(paired(args, 1), group));
-    define("regr_slope", 2, 2, Aggregates::slope);
-    define(
-        "regr_intercept",
-        2,
-        2,
-        (args, group) ->
-            Build.onlyIf(
-                Comparisons.compare(Function.NOT_EQUAL, variance(args, 1, group), Build.real(0)),
-                Arithmetic.subtract(
-                    average(paired(args, 0), group),
-                    Arithmetic.multiply(slope(args, group), average(paired(args, 1), group)))));
-  }
-
-  private static Expr slope(Arguments args, Accumulator group) {
-    return Arithmetic.divide(
-        statistic(AggregateFunction.COVAR_POP).apply(args, group), variance(args, 1, group));
-  }
-
-  private static Expr variance(Arguments args, int index, Accumulator group) {
-    return group.aggregate(AggregateFunction.VAR_POP, List.of(paired(args, index)));
-  }
-
-  private static Expr paired(Arguments args, int index) {
-    return Build.onlyIf(Build.isNotNull(args.get(1 - index)), args.real(index));
   }
 
   /** The kernel looks for nulls in its first argument only. DISTINCT looks at all of them. */
@@ -327,7 +302,7 @@ public final class Aggregates {
         : args.number(0);
   }
 
-  private static Expr sum(Expr value, Accumulator group) {
+  static Expr sum(Expr value, Accumulator group) {
     return group.aggregate(AggregateFunction.SUM, List.of(value));
   }
 
@@ -339,13 +314,13 @@ public final class Aggregates {
     return group.aggregate(AggregateFunction.MIN, List.of(value));
   }
 
-  private static Expr average(Expr value, Accumulator group) {
+  static Expr average(Expr value, Accumulator group) {
     return value.type().floating()
         ? Arithmetic.divide(sum(value, group), count(value, group))
         : Call.of(Function.MEAN, Type.DOUBLE, sum(value, group), count(value, group));
   }
 
-  private static Definition statistic(AggregateFunction kernel) {
+  static Definition statistic(AggregateFunction kernel) {
     return (args, group) ->
         group.aggregate(kernel, IntStream.range(0, args.size()).mapToObj(args::real).toList());
   }

@@ -30,7 +30,8 @@ public record Arguments(String function, List<Expr> all) {
   }
 
   Expr text(int index) {
-    return as(index, Type.VARCHAR, Type.VARCHAR::equals, "a string");
+    // Spark takes a date where it wants text, and text where it wants a date.
+    return as(index, Type.VARCHAR, type -> type.bytes() || Intervals.isInstant(type), "a string");
   }
 
   Expr textOr(int index, String otherwise) {
@@ -56,7 +57,11 @@ public record Arguments(String function, List<Expr> all) {
   }
 
   Expr timestamp(int index) {
-    return as(index, Type.TIMESTAMP, Intervals::isInstant, "a date or a timestamp");
+    return as(
+        index,
+        Type.TIMESTAMP,
+        type -> type.bytes() || Intervals.isInstant(type),
+        "a date or a timestamp");
   }
 
   Expr interval(int index) {

@@ -27,7 +27,9 @@ public final class Coercion {
 
   private static final Pattern TYPE_NAME =
       Pattern.compile(
-          "([A-Z0-9]+)(?: PRECISION)? *(?:\\( *([0-9]{1,9}) *(?:, *([0-9]{1,9}) *)?\\))?");
+          "([A-Z0-9_]+)(?: PRECISION| VARYING)? *(?:\\( *([0-9]{1,9}) *(?:, *([0-9]{1,9}) *)?\\))?(?: WITHOUT TIME ZONE)?");
+
+  private static final int FLOAT_BITS = 24;
 
   private Coercion() {}
 
@@ -35,7 +37,7 @@ public final class Coercion {
   public static Type named(String written) {
     Matcher parts = TYPE_NAME.matcher(written.strip().toUpperCase(Locale.ROOT));
     String name = parts.matches() ? Objects.requireNonNull(parts.group(1)) : "";
-    if ((name.equals("DECIMAL") || name.equals("NUMERIC")) && parts.group(2) != null) {
+    if (Set.of("DECIMAL", "NUMERIC", "DEC").contains(name) && parts.group(2) != null) {
       int precision = Integer.parseInt(Objects.requireNonNull(parts.group(2)));
       int scale = Integer.parseInt(Objects.requireNonNullElse(parts.group(3), "0"));
       if (precision < 1 || precision > Type.MAX_PRECISION || scale > precision) {
@@ -47,23 +49,65 @@ public final class Coercion {
     }
     return switch (name) {
       case "BOOLEAN", "BOOL" -> Type.BOOLEAN;
-      case "TINYINT", "INT1" -> Type.TINYINT;
-      case "SMALLINT", "INT2", "SHORT" -> Type.SMALLINT;
-      case "INTEGER", "INT", "INT4" -> Type.INTEGER;
-      case "BIGINT", "INT8", "LONG" -> Type.BIGINT;
+      case "TINYINT", "INT1", "BYTE" -> Type.TINYINT;
+      case "SMALLINT", "INT2", "INT16", "SHORT" -> Type.SMALLINT;
+      case "INTEGER", "INT", "INT4", "INT32", "SIGNED" -> Type.INTEGER;
+      case "BIGINT", "INT8", "INT64", "LONG" -> Type.BIGINT;
       case "HUGEINT" -> HUGEINT;
-      case "DECIMAL", "NUMERIC" -> Type.decimal(Type.MAX_LONG_PRECISION, 3);
-      case "FLOAT", "FLOAT4", "REAL" -> Type.FLOAT;
+      case "DECIMAL", "NUMERIC", "DEC" -> Type.decimal(Type.MAX_LONG_PRECISION, 3);
+      case "FLOAT", "FLOAT4", "REAL" -> digitsOf(written) > FLOAT_BITS ? Type.DOUBLE : Type.FLOAT;
       case "DOUBLE", "FLOAT8" -> Type.DOUBLE;
-      case "VARCHAR", "CHAR", "TEXT", "STRING" -> Type.VARCHAR;
+      case "VARCHAR", "NVARCHAR", "CHAR", "CHARACTER", "BPCHAR", "TEXT", "STRING" -> Type.VARCHAR;
       case "DATE" -> Type.DATE;
       case "TIME" -> Type.TIME;
-      case "TIMESTAMP", "DATETIME" -> Type.TIMESTAMP;
+      case "TIMESTAMP", "TIMESTAMP_NTZ", "DATETIME" -> Type.TIMESTAMP;
       case "INTERVAL" -> Type.INTERVAL;
       default ->
           throw new JobException(
-              ErrorCode.NOT_SUPPORTED, "The type %s is not supported.".formatted(written));
+              ErrorCode.NOT_SUPPORTED,
+              "The type %s is not supported.%s"
+                  .formatted(
+                      written,
+                      written.matches(".*(TZ|ZONE)")
+                          ? " Use TIMESTAMP, and from_utc_timestamp for a zone's time."
+                          : written.matches("U.*INT.*") ? " Use a wider signed type." : ""));
     };
+  }
+
+  /** The first number in a type's name, or -1. */
+  private static int digitsOf(String written) {
+    Matcher parts = TYPE_NAME.matcher(written.strip().toUpperCase(Locale.ROOT));
+    return parts.matches() && parts.group(2) != null
+        ? Integer.parseInt(Objects.requireNonNull(parts.group(2)))
+        : -1;
+  }
+
+  /**
+   * CAST or TRY_CAST, to a type as the query names it. The value may be an interval with months.
+   */
+  public static Expr written(Function function, Expr value, String typeName) {
+    Type type = named(typeName);
+    if (type.interval() && value instanceof Literal.Text text) {
+      return Intervals.parse(text.value());
+    }
+    if (value.type().interval() && (type.interval() || Intervals.hasMonths(value))) {
+      return type.interval()
+          ? value
+          : type.bytes()
+              ? Intervals.text(value)
+              : cast(function, Intervals.comparable(value), type);
+    }
+    Expr cast = cast(function, value, type);
+    int digits = type.equals(Type.TIMESTAMP) ? digitsOf(typeName) : -1;
+    // DuckDB's timestamps have seconds, milliseconds or finer parts.
+    return digits < 0 || digits > 3
+        ? cast
+        : Intervals.reinterpret(
+            type,
+            Functions.call(
+                "round",
+                Intervals.reinterpret(Type.BIGINT, cast),
+                Build.bigint(digits == 0 ? -6 : -3)));
   }
 
   public static boolean isNumber(Type type) {

@@ -1,11 +1,14 @@
 package dev.daybreak.sql.scalar;
 
+import com.google.common.collect.Streams;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.util.ArrayList;
@@ -25,10 +28,43 @@ public final class Comparisons {
         comparison == Function.EQUAL
             || comparison == Function.NOT_EQUAL
             || comparison == Function.NOT_DISTINCT;
-    Expr a = asDateBeside(left, right);
-    Expr b = asDateBeside(right, left);
+    Expr a = asDateBeside(Intervals.comparable(left), right);
+    Expr b = asDateBeside(Intervals.comparable(right), left);
     Type type = meet(Coercion.adapted(a, b), Coercion.adapted(b, a), equality);
     return Exprs.test(comparison, comparable(type, a), comparable(type, b));
+  }
+
+  /** Compares rows as DuckDB does, as values in which null equals null and is the greatest. */
+  public static Expr ofRows(String operator, List<Expr> left, List<Expr> right) {
+    if (left.size() != right.size()) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH, "This row must have %d values.".formatted(left.size()));
+    }
+    return switch (operator) {
+      case "=", "is not distinct from" ->
+          Exprs.connect(
+              Function.AND,
+              Streams.zip(
+                      left.stream(), right.stream(), (a, b) -> compare(Function.NOT_DISTINCT, a, b))
+                  .toList());
+      case "<" -> rowIsLess(left, right);
+      case ">" -> rowIsLess(right, left);
+      case "<=" -> Build.not(rowIsLess(right, left));
+      case ">=" -> Build.not(rowIsLess(left, right));
+      default -> Build.not(ofRows("=", left, right));
+    };
+  }
+
+  private static Expr rowIsLess(List<Expr> left, List<Expr> right) {
+    List<Expr> args = new ArrayList<>();
+    for (int i = 0; i < left.size(); i++) {
+      args.add(Build.not(compare(Function.NOT_DISTINCT, left.get(i), right.get(i))));
+      args.add(
+          Build.coalesce(
+              compare(Function.LESS, left.get(i), right.get(i)), Build.isNull(right.get(i))));
+    }
+    args.add(Exprs.FALSE);
+    return new Call(Function.CASE, args, Type.BOOLEAN);
   }
 
   /** IN with a list of values. */

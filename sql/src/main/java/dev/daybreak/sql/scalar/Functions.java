@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The scalar functions and operators, by name. */
 public final class Functions {
@@ -23,6 +24,32 @@ public final class Functions {
 
   private static final Set<String> CHOOSE_AN_ARGUMENT =
       Set.of("if", "iff", "coalesce", "ifnull", "nvl", "nvl2", "nullif", "least", "greatest");
+  private static final Set<String> TAKE_MONTHS =
+      Set.of(
+          "+",
+          "-",
+          "*",
+          "=",
+          "<>",
+          "!=",
+          "<",
+          "<=",
+          ">",
+          ">=",
+          "between",
+          "not between",
+          "if",
+          "date_add",
+          "date_sub",
+          "time_bucket",
+          "date_part",
+          "datepart",
+          "year",
+          "month",
+          "day",
+          "hour",
+          "minute",
+          "second");
   private static final Functions ALL = new Functions();
 
   private final Map<String, Definition> definitions = new HashMap<>();
@@ -38,7 +65,9 @@ public final class Functions {
     NumberFunctions.define(this);
     TextFunctions.define(this);
     TimeFunctions.define(this);
+    Formats.define(this);
     ForeignFunctions.define(this);
+    ForeignTimeFunctions.define(this);
     define(
         "random,rand,uuid,gen_random_uuid",
         0,
@@ -52,6 +81,11 @@ public final class Functions {
 
   public static Set<String> names() {
     return ALL.definitions.keySet();
+  }
+
+  /** Whether a function's arguments may be intervals with months. */
+  public static boolean takesMonths(String name) {
+    return TAKE_MONTHS.contains(name);
   }
 
   /**
@@ -101,8 +135,13 @@ public final class Functions {
 
   /** Gives a function a meaning for a number of arguments that it did not take. */
   void overload(String name, int count, Definition definition) {
+    overload(name, args -> args.size() == count, definition);
+  }
+
+  /** Gives a function a meaning for arguments that it did not take. */
+  void overload(String name, Predicate<Arguments> applies, Definition definition) {
     Definition others = Objects.requireNonNull(definitions.get(name));
-    definitions.put(name, args -> (args.size() == count ? definition : others).apply(args));
+    definitions.put(name, args -> (applies.test(args) ? definition : others).apply(args));
   }
 
   /** Defines a test, and its opposite under another name. */
@@ -115,6 +154,11 @@ public final class Functions {
   public static Expr choose(List<Expr> conditions, List<Expr> results) {
     if (results.stream().allMatch(Literals::isUntypedNull)) {
       return Literals.NULL;
+    }
+    if (results.stream().anyMatch(Intervals::hasMonths)) {
+      return Intervals.withMonths(
+          choose(conditions, results.stream().map(Intervals::withoutMonths).toList()),
+          choose(conditions, results.stream().map(Intervals::monthsOf).toList()));
     }
     // The last resort comes first in DuckDB's choice of type, which matters among literals.
     List<Expr> lastFirst = new ArrayList<>(results);
@@ -152,6 +196,7 @@ public final class Functions {
         1,
         args -> Build.coalesce(Build.not(args.condition(0)), Exprs.FALSE));
     define("if", 3, 3, args -> choose(args.all().subList(0, 1), args.all().subList(1, 3)));
+    define("try", 1, 1, args -> Call.of(Function.TRY, args.get(0).type(), args.get(0)));
     define("coalesce", 1, MANY, args -> overCommonType(Function.COALESCE, args));
     define("ifnull,nvl", 2, 2, args -> overCommonType(Function.COALESCE, args));
     define("least", 1, MANY, args -> overCommonType(Function.LEAST, args));

@@ -84,6 +84,33 @@ public final class Intervals {
     return hasMonths(value) ? reinterpret(Type.INTERVAL, length(value)) : value;
   }
 
+  /** An interval with months, as DuckDB writes it. */
+  static Expr text(Expr interval) {
+    Expr months = monthsOf(interval);
+    Expr rest = withoutMonths(interval);
+    return Build.onlyIf(
+        Build.isNotNull(length(interval)),
+        Functions.call(
+            "concat_ws",
+            Literal.of(" "),
+            counted(Functions.call("//", months, Build.bigint(12)), "year"),
+            counted(Functions.call("%", months, Build.bigint(12)), "month"),
+            Build.onlyIf(
+                Build.or(
+                    Comparisons.equal(months, Build.bigint(0)),
+                    Functions.call("<>", length(rest), Build.bigint(0))),
+                Coercion.to(Type.VARCHAR, rest))));
+  }
+
+  private static Expr counted(Expr count, String unit) {
+    Expr plural =
+        Build.ifElse(
+            Comparisons.equal(Functions.call("abs", count), Build.bigint(1)),
+            Literal.of(" " + unit),
+            Literal.of(" " + unit + "s"));
+    return Functions.call("||", Functions.call("nullif", count, Build.bigint(0)), plural);
+  }
+
   static Expr negate(Expr interval) {
     Expr rest = Call.of(Function.NEGATE, interval.type(), withoutMonths(interval));
     return hasMonths(interval) ? withMonths(rest, Arithmetic.negate(monthsOf(interval))) : rest;

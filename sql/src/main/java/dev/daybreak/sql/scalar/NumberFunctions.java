@@ -4,6 +4,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.syntax.Names;
 import java.util.EnumSet;
@@ -52,6 +53,7 @@ final class NumberFunctions {
     functions.define("sign", 1, 1, args -> Call.of(Function.SIGN, Type.TINYINT, args.number(0)));
     functions.define("round", 1, 2, args -> round(Function.ROUND, args));
     functions.define("trunc", 1, 2, args -> round(Function.TRUNCATE, args));
+    functions.define("round_even,roundbankers,bround", 1, 2, NumberFunctions::roundToEven);
     functions.define("floor", 1, 1, args -> toWhole(Function.FLOOR, args));
     functions.define("ceil,ceiling", 1, 1, args -> toWhole(Function.CEIL, args));
     defineBits(functions);
@@ -60,15 +62,15 @@ final class NumberFunctions {
 
   private static void defineBits(Functions functions) {
     Map.of(
-            "bitwise_and",
+            "&,bitwise_and",
             Function.BIT_AND,
-            "bitwise_or",
+            "|,bitwise_or",
             Function.BIT_OR,
             "xor,bitwise_xor",
             Function.BIT_XOR,
-            "shiftleft",
+            "<<,shiftleft,bitwise_left_shift",
             Function.SHIFT_LEFT,
-            "shiftright",
+            ">>,shiftright",
             Function.SHIFT_RIGHT)
         .forEach(
             (names, kernel) ->
@@ -82,6 +84,12 @@ final class NumberFunctions {
                             Coercion.common(List.of(args.integer(0), args.integer(1)), false),
                             args.integer(0),
                             args.integer(1))));
+    functions.define(
+        "bitwise_not",
+        1,
+        1,
+        args ->
+            Call.of(Function.BIT_XOR, args.integer(0).type(), args.integer(0), Build.bigint(-1)));
     functions.define(
         "gcd", 2, 2, args -> Call.of(Function.GCD, Type.BIGINT, args.integer(0), args.integer(1)));
     functions.define(
@@ -105,6 +113,8 @@ final class NumberFunctions {
                 ? real(Function.LOG10, args.real(0))
                 : Arithmetic.divide(
                     real(Function.LOG10, args.real(1)), real(Function.LOG10, args.real(0))));
+    functions.define(
+        "cot", 1, 1, args -> Arithmetic.divide(Build.real(1), real(Function.TAN, args.real(0))));
     functions.define("pi", 0, 0, _ -> Build.real(Math.PI));
     functions.define(
         "degrees", 1, 1, args -> Arithmetic.multiply(args.real(0), Build.real(180 / Math.PI)));
@@ -131,6 +141,22 @@ final class NumberFunctions {
         Type.decimal(type.precision(), Math.clamp(digits, 0, type.scale())),
         value,
         Build.bigint(digits));
+  }
+
+  /** A value that lies halfway is rounded as half of it would be. */
+  private static Expr roundToEven(Arguments args) {
+    Expr value = args.number(0);
+    Expr digits = args.size() == 1 ? Build.bigint(0) : args.integer(1);
+    Expr scaled =
+        Arithmetic.multiply(
+            Functions.call("abs", value),
+            real(Function.POWER, Build.real(10), Coercion.to(Type.DOUBLE, digits)));
+    Expr two = Literal.of(Type.INTEGER, 2);
+    return Functions.call(
+        "if",
+        Comparisons.equal(Functions.call("%", scaled, Build.real(1)), Build.real(0.5)),
+        Arithmetic.multiply(Functions.call("round", Arithmetic.divide(value, two), digits), two),
+        Functions.call("round", value, digits));
   }
 
   private static Expr toWhole(Function kernel, Arguments args) {

@@ -5,7 +5,9 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.Operators;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,6 +32,17 @@ final class TextFunctions {
     defineOverStrings(functions);
     definePositions(functions);
     definePatterns(functions);
+    functions.define("->>,json_extract_string", 2, 2, args -> jsonText(args, true));
+    functions.define("get_json_object", 2, 2, args -> Functions.call("try", jsonText(args, true)));
+    functions.define(
+        "json_extract_scalar", 2, 2, args -> Functions.call("try", jsonText(args, false)));
+  }
+
+  private static Expr jsonText(Arguments args, boolean nested) {
+    return new Call(
+        Function.JSON_TEXT,
+        Nodes.concat(List.of(args.text(0), Literal.of(nested)), JsonPaths.steps(args)),
+        Type.VARCHAR);
   }
 
   /** The functions whose arguments are all strings. */
@@ -41,6 +54,14 @@ final class TextFunctions {
     functions.define("lower,lcase", 1, 1, strings(Function.LOWER, Type.VARCHAR));
     functions.define("reverse", 1, 1, strings(Function.REVERSE, Type.VARCHAR));
     functions.define("md5", 1, 1, strings(Function.MD5, Type.VARCHAR));
+    functions.define("sha1", 1, 1, strings(Function.SHA1, Type.VARCHAR));
+    functions.define("initcap", 1, 1, strings(Function.INITCAP, Type.VARCHAR));
+    functions.define("strip_accents", 1, 1, strings(Function.STRIP_ACCENTS, Type.VARCHAR));
+    functions.define(
+        "bit_length",
+        1,
+        1,
+        args -> Arithmetic.multiply(Functions.call("strlen", args.text(0)), Build.bigint(8)));
     functions.define("sha256", 1, 1, strings(Function.SHA256, Type.VARCHAR));
     functions.define("trim", 1, 2, strings(Function.TRIM, Type.VARCHAR));
     functions.define("ltrim", 1, 2, strings(Function.LTRIM, Type.VARCHAR));
@@ -73,6 +94,12 @@ final class TextFunctions {
             args.size() == 2
                 ? text(Function.SUBSTRING, args.text(0), args.integer(1))
                 : text(Function.SUBSTRING, args.text(0), args.integer(1), args.integer(2)));
+    functions.define(
+        Operators.SUBSCRIPT,
+        2,
+        2,
+        args -> text(Function.SUBSTRING, args.text(0), args.integer(1), Build.bigint(1)));
+    functions.define(Operators.SLICE, 3, 3, TextFunctions::slice);
     functions.define("left", 2, 2, args -> text(Function.LEFT, args.text(0), args.integer(1)));
     functions.define("right", 2, 2, args -> text(Function.RIGHT, args.text(0), args.integer(1)));
     functions.define("repeat", 2, 2, args -> text(Function.REPEAT, args.text(0), args.integer(1)));
@@ -80,18 +107,52 @@ final class TextFunctions {
         "lpad",
         2,
         3,
-        args -> text(Function.LPAD, args.text(0), args.integer(1), args.textOr(2, " ")));
+        args ->
+            text(
+                Function.LPAD,
+                Coercion.to(Type.VARCHAR, args.get(0)),
+                args.integer(1),
+                args.textOr(2, " ")));
     functions.define(
         "rpad",
         2,
         3,
-        args -> text(Function.RPAD, args.text(0), args.integer(1), args.textOr(2, " ")));
+        args ->
+            text(
+                Function.RPAD,
+                Coercion.to(Type.VARCHAR, args.get(0)),
+                args.integer(1),
+                args.textOr(2, " ")));
     functions.define(
         "split_part",
         3,
         3,
         args -> text(Function.SPLIT_PART, args.text(0), args.text(1), args.integer(2)));
     functions.define("chr", 1, 1, args -> text(Function.CHR, args.integer(0)));
+  }
+
+  /** Both ends are included, and a negative one counts from the end. */
+  private static Expr slice(Arguments args) {
+    Expr afterEnd = Arithmetic.add(Functions.call("length", args.text(0)), Build.bigint(1));
+    List<Expr> ends =
+        Stream.of(args.integer(1), args.integer(2))
+            .map(
+                end ->
+                    Functions.call(
+                        "if",
+                        Functions.call("<", end, Build.bigint(0)),
+                        Arithmetic.add(afterEnd, end),
+                        end))
+            .toList();
+    Expr start = Functions.call("greatest", ends.getFirst(), Build.bigint(1));
+    Expr length = Arithmetic.add(Arithmetic.subtract(ends.getLast(), start), Build.bigint(1));
+    return Build.onlyIf(
+        Build.and(Build.isNotNull(args.get(1)), Build.isNotNull(args.get(2))),
+        text(
+            Function.SUBSTRING,
+            args.text(0),
+            start,
+            Functions.call("greatest", length, Build.bigint(0))));
   }
 
   private static void definePatterns(Functions functions) {

@@ -37,7 +37,7 @@ public final class TimeFunctions {
     return switch (name) {
       case "current_date", "today" -> Optional.of(Literal.of(Type.DATE, day));
       case "current_time", "localtime" -> Optional.of(Literal.of(Type.TIME, micros));
-      case "current_timestamp", "localtimestamp", "now" ->
+      case "current_timestamp", "get_current_timestamp", "localtimestamp", "now" ->
           Optional.of(Literal.of(Type.TIMESTAMP, day * Civil.MICROS_PER_DAY + micros));
       default -> Optional.empty();
     };
@@ -68,7 +68,12 @@ public final class TimeFunctions {
         1,
         1,
         args -> Call.of(Function.LAST_DAY, Type.DATE, Coercion.to(Type.DATE, args.instant(0))));
-    functions.define("time_bucket", 2, 2, TimeFunctions::bucket);
+    functions.define(
+        "days_in_month",
+        1,
+        1,
+        args -> Functions.call("day", Functions.call("last_day", args.get(0))));
+    functions.define("time_bucket", 2, 3, TimeFunctions::bucket);
     functions.define(
         "date_trunc,datetrunc",
         2,
@@ -83,15 +88,16 @@ public final class TimeFunctions {
         2,
         args ->
             args.size() == 1
-                ? Intervals.parse(args.constantText(0))
+                ? Coercion.written(Function.CAST, args.text(0), "INTERVAL")
                 : Intervals.of(args.number(0), DatePart.named(args.constantText(1))));
     functions.define(
-        "to_years,to_months,to_weeks,to_days,to_hours,to_minutes,to_seconds,to_milliseconds,to_microseconds",
+        "to_years,to_quarters,to_months,to_weeks,to_days,to_hours,to_minutes,to_seconds,to_milliseconds,to_microseconds",
         1,
         1,
         args ->
             Intervals.of(
                 args.number(0), DatePart.named(args.function().substring("to_".length()))));
+    functions.define("age", 2, 2, TimeFunctions::age);
     functions.define(
         "justify_hours",
         1,
@@ -161,7 +167,12 @@ public final class TimeFunctions {
     functions.define(
         "to_timestamp", 1, 1, args -> sinceEpoch(args.number(0), Civil.MICROS_PER_SECOND));
     functions.define(
-        "epoch_us", 1, 1, args -> Intervals.reinterpret(Type.BIGINT, args.timestamp(0)));
+        "epoch_us",
+        1,
+        1,
+        args ->
+            Intervals.reinterpret(
+                Type.BIGINT, args.get(0).type().interval() ? args.get(0) : args.timestamp(0)));
     functions.define(
         "epoch_ms",
         1,
@@ -202,18 +213,73 @@ public final class TimeFunctions {
                 Literal.of(args.constantText(1))));
   }
 
-  /** Buckets of a fixed width, of which one starts on Monday, 3 January 2000. */
+  /**
+   * Unless an origin or an offset is given, a bucket starts on Monday, 3 January 2000, or on the
+   * 1st if buckets are months.
+   */
   private static Expr bucket(Arguments args) {
-    Expr width = Intervals.reinterpret(Type.BIGINT, Coercion.to(Type.INTERVAL, args.get(0)));
-    if (Literals.whole(width, args.describe(0)) <= 0) {
-      throw new JobException(ErrorCode.INVALID_ARGUMENT, args.describe(0) + " must be above 0.");
+    if (args.size() == 3 && args.get(2).type().interval()) {
+      Expr shifted =
+          Functions.call(
+              "time_bucket", args.get(0), Arithmetic.subtract(args.instant(1), args.get(2)));
+      return Coercion.to(args.instant(1).type(), Arithmetic.add(shifted, args.get(2)));
     }
-    Expr origin = Build.bigint(LocalDate.of(2000, 1, 3).toEpochDay() * Civil.MICROS_PER_DAY);
-    Expr micros = Functions.call("epoch_us", args.get(1));
-    Expr start =
+    Expr interval = args.interval(0);
+    boolean months = Intervals.hasMonths(interval);
+    Expr width = months ? Intervals.monthsOf(interval) : Intervals.length(interval);
+    if (Literals.whole(width, args.describe(0)) <= 0
+        || (months && !Intervals.isZero(Intervals.withoutMonths(interval)))) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          args.describe(0) + " must be above 0, and have months or days but not both.");
+    }
+    Expr origin =
+        args.size() == 3
+            ? args.timestamp(2)
+            : Literal.of(
+                Type.TIMESTAMP,
+                LocalDate.of(2000, 1, months ? 1 : 3).toEpochDay() * Civil.MICROS_PER_DAY);
+    Expr time =
+        months
+            ? Functions.call("date_trunc", name(DatePart.MONTH), args.timestamp(1))
+            : args.timestamp(1);
+    DatePart unit = months ? DatePart.MONTH : DatePart.MICROSECOND;
+    Expr past =
+        Functions.call("pmod", Functions.call("date_diff", name(unit), origin, time), width);
+    Type type =
+        args.size() == 3 && args.get(2).type().equals(Type.TIMESTAMP)
+            ? Type.TIMESTAMP
+            : args.instant(1).type();
+    return Coercion.to(type, Arithmetic.subtract(time, Intervals.of(past, unit)));
+  }
+
+  /** Whole months and then the rest, which borrows the days of the earlier time's month. */
+  private static Expr age(Arguments args) {
+    Expr late = Functions.call("greatest", args.timestamp(0), args.timestamp(1));
+    Expr early = Functions.call("least", args.timestamp(0), args.timestamp(1));
+    Expr rest = Arithmetic.subtract(sinceMonthBegan(late), sinceMonthBegan(early));
+    Expr borrowed = Coercion.to(Type.BIGINT, Functions.call("<", rest, Build.bigint(0)));
+    Expr sign =
+        Functions.call(
+            "sign", Intervals.length(Arithmetic.subtract(args.timestamp(0), args.timestamp(1))));
+    Expr months =
         Arithmetic.subtract(
-            micros, Functions.call("pmod", Arithmetic.subtract(micros, origin), width));
-    return Coercion.to(args.instant(1).type(), Intervals.reinterpret(Type.TIMESTAMP, start));
+            Functions.call("date_diff", name(DatePart.MONTH), early, late), borrowed);
+    Expr micros =
+        Arithmetic.add(
+            rest,
+            Intervals.scaled(
+                Arithmetic.multiply(borrowed, Functions.call("days_in_month", early)),
+                Civil.MICROS_PER_DAY));
+    return Intervals.withMonths(
+        Intervals.reinterpret(Type.DAY_AND_TIME_INTERVAL, Arithmetic.multiply(micros, sign)),
+        Arithmetic.multiply(months, sign));
+  }
+
+  /** In microseconds. */
+  static Expr sinceMonthBegan(Expr time) {
+    return Intervals.length(
+        Arithmetic.subtract(time, Functions.call("date_trunc", name(DatePart.MONTH), time)));
   }
 
   private static DatePart unit(Arguments args) {
@@ -225,6 +291,17 @@ public final class TimeFunctions {
   }
 
   private static Expr part(DatePart part, Expr value) {
+    if (Intervals.hasMonths(value)) {
+      Expr months = Intervals.monthsOf(value);
+      return switch (part) {
+        case YEAR -> Functions.call("//", months, Build.bigint(12));
+        case MONTH -> Functions.call("%", months, Build.bigint(12));
+        case DAY, HOUR, MINUTE, SECOND -> part(part, Intervals.withoutMonths(value));
+        default ->
+            throw new JobException(
+                ErrorCode.NOT_SUPPORTED, "An interval with months has no %s here.".formatted(part));
+      };
+    }
     boolean ofClock = CLOCK_PARTS.contains(part);
     if ((value.type().equals(Type.TIME) && !ofClock)
         || (value.type().interval() && !ofClock && !CALENDAR_SPANS.contains(part))) {

@@ -54,6 +54,9 @@ public final class ColumnNames {
   private static String printCall(SqlCall call) {
     Invocation invocation = Invocation.of(call);
     List<SqlNode> args = invocation.args();
+    if (invocation.name().equals(Operators.KEPT_GROUP)) {
+      return print(args.getFirst());
+    }
     String word =
         SPELLINGS.getOrDefault(invocation.name(), invocation.name().toUpperCase(Locale.ROOT));
     if (word.equals("CAST") || word.equals("TRY_CAST")) {

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
 import org.apache.calcite.sql.parser.babel.Token;
 
@@ -19,14 +20,6 @@ import org.apache.calcite.sql.parser.babel.Token;
  * meaning. A new token has the position of the one that it stands for.
  */
 public final class Dialect implements SqlBabelParserImplConstants {
-  /** {@code a // b} is parsed as {@code a % marker % b}, which has the same precedence. */
-  static final String INTEGER_DIVISION = "$divide";
-
-  /**
-   * {@code a || b} is parsed as {@code a + marker + b}, because Calcite binds it as tightly as a
-   * product.
-   */
-  static final String CONCATENATION = "$concat";
 
   /** {@code INTERVAL amount [unit]} is parsed as a call of this function. */
   public static final String INTERVAL_FUNCTION = "$interval";
@@ -37,15 +30,23 @@ public final class Dialect implements SqlBabelParserImplConstants {
   /** {@code DISTINCT ON (keys)} is parsed as a first output column that calls this function. */
   private static final String DISTINCT_ON = "$distinct_on";
 
+  private static final Set<String> TABLE_FUNCTIONS =
+      Set.of("range", "generate_series", "unnest", "explode");
+
   private static final Pattern INTERVAL_UNIT =
       Pattern.compile(
           "(millennium|decade|year|quarter|month|week|day|hour|minute|(milli|micro)?second)s?|century|centuries",
           Pattern.CASE_INSENSITIVE);
 
-  private static final Set<Integer> COMPARISONS = Set.of(EQ, NE, NE2, LT, LE, GT, GE);
+  private static final Pattern TYPE_OF_LITERAL =
+      Pattern.compile(
+          "date|time|timestamp|decimal|double|real|(tiny|small|big)int|integer|boolean|varchar",
+          Pattern.CASE_INSENSITIVE);
+  private static final Pattern LATER_WORD_OF_TYPE =
+      Pattern.compile("precision|varying|with|without|time|zone", Pattern.CASE_INSENSITIVE);
   private static final Set<Integer> ENDS_OPERAND =
       Sets.union(
-          COMPARISONS,
+          Keywords.COMPARISONS,
           Set.of(
               AND, OR, COMMA, CASE, WHEN, THEN, ELSE, END, SELECT, FROM, JOIN, WHERE, BY, HAVING,
               QUALIFY));
@@ -58,7 +59,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
   private Dialect(SqlText text, Map<String, String> parameters) {
     this.text = text;
     this.parameters = parameters;
-    this.in = new Cursor(Shorthands.writtenOut(Lexer.tokens(text)));
+    this.in = new Cursor(Shorthands.writtenOut(Operators.rewritten(Lexer.tokens(text))));
   }
 
   static List<Token> tokens(SqlText text, Map<String, String> parameters) {
@@ -72,6 +73,17 @@ public final class Dialect implements SqlBabelParserImplConstants {
   /** Whether this is the ALL of GROUP BY ALL or ORDER BY ALL. */
   public static boolean isEveryColumn(SqlNode node) {
     return isMarker(node, EVERY_COLUMN);
+  }
+
+  /** Whether this is what stands between the sides of a UNION BY NAME. */
+  public static boolean isByName(SqlNode query) {
+    return query instanceof SqlSelect select
+        && isMarker(Parser.children(select.getSelectList()).getFirst(), Shorthands.BY_NAME);
+  }
+
+  /** Whether this is the condition that marks an ASOF join. */
+  public static boolean isAsOf(SqlNode condition) {
+    return isMarker(condition, Shorthands.AS_OF);
   }
 
   /** The keys of DISTINCT ON, if that is what this first item of a select list is. */
@@ -99,10 +111,9 @@ public final class Dialect implements SqlBabelParserImplConstants {
       case LPAREN -> parentheses(token);
       case INFIX_CAST -> infixCast(token);
       case INTERVAL -> interval(token);
-      case LBRACKET ->
-          throw unsupported(token, "A list or subscript (for text, use split_part or substring)");
+      case DECIMAL_NUMERIC_LITERAL -> decimal(token);
       case HOOK -> throw unsupported(token, "A parameter without a name (write $name)");
-      case SEMICOLON -> keepUnless(following == EOF, token);
+      case SEMICOLON -> keepUnless(following == EOF || following == SEMICOLON, token);
       case EXCLUDE -> exclude(token);
       case QUOTED_STRING -> {
         if (in.kind(-3) == EXTRACT && following == FROM) {
@@ -111,10 +122,17 @@ public final class Dialect implements SqlBabelParserImplConstants {
           out.add(token);
         }
       }
-      case PRECISION -> keepUnless(in.kind(-2) == DOUBLE, token);
-      case NOT -> keepUnless(in.kind(-2) == AS && in.isWord(0, "materialized"), token);
+
+      case NOT -> {
+        if (following == NULL
+            && !out.isEmpty()
+            && (in.kind(-2) == RPAREN || out.getLast().kind == IDENTIFIER)) {
+          emit(token, IS);
+        }
+        keepUnless(in.kind(-2) == AS && in.isWord(0, "materialized"), token);
+      }
       case DISTINCT -> {
-        if (following == FROM && COMPARISONS.contains(in.kind(in.seek(1, ENDS_OPERAND)))) {
+        if (following == FROM && Keywords.COMPARISONS.contains(in.kind(in.seek(1, ENDS_OPERAND)))) {
           // Calcite would apply the comparison last, and DuckDB applies it first.
           throw unsupported(token, "A comparison without parentheses after IS DISTINCT FROM");
         }
@@ -123,30 +141,6 @@ public final class Dialect implements SqlBabelParserImplConstants {
           emit(token, IDENTIFIER, DISTINCT_ON);
           rewriteNext();
           emit(token, COMMA);
-        } else {
-          keep(token);
-        }
-      }
-      case CONCAT -> {
-        emit(token, PLUS);
-        emit(token, IDENTIFIER, CONCATENATION);
-        emit(token, PLUS);
-      }
-      case SLASH -> {
-        if (following == PERCENT_REMAINDER) {
-          emit(token, PERCENT_REMAINDER);
-          emit(token, IDENTIFIER, INTEGER_DIVISION);
-        } else {
-          out.add(token);
-        }
-      }
-      case DATE, TIME, TIMESTAMP -> {
-        if (following == QUOTED_STRING || isParameter(in.peek(0))) {
-          emit(token, CAST, LPAREN);
-          rewriteNext();
-          emit(token, AS);
-          emit(token, IDENTIFIER, token.image);
-          emit(token, RPAREN);
         } else {
           keep(token);
         }
@@ -172,6 +166,13 @@ public final class Dialect implements SqlBabelParserImplConstants {
   private void other(Token token) {
     if (isParameter(token)) {
       parameter(token);
+    } else if ((in.kind(0) == QUOTED_STRING || isParameter(in.peek(0)))
+        && TYPE_OF_LITERAL.matcher(token.image).matches()) {
+      emit(token, CAST, LPAREN);
+      rewriteNext();
+      emit(token, AS);
+      emit(token, IDENTIFIER, token.image);
+      emit(token, RPAREN);
     } else if (in.isWord(-1, "regexp") && in.kind(0) == QUOTED_STRING) {
       emit(token, RLIKE);
     } else if (token.kind == SET_MINUS && in.kind(0) == SELECT) {
@@ -194,6 +195,39 @@ public final class Dialect implements SqlBabelParserImplConstants {
     }
   }
 
+  /** To Calcite, {@code 5.} is an integer. */
+  private void decimal(Token token) {
+    if (token.image.endsWith(".")) {
+      emit(token, CAST, LPAREN);
+      out.add(token);
+      emit(token, AS);
+      emit(token, IDENTIFIER, "DECIMAL(%d, 0)".formatted(token.image.length() - 1));
+      emit(token, RPAREN);
+    } else {
+      out.add(token);
+    }
+  }
+
+  /** A type becomes one name, however many words and numbers it has. */
+  private void type() {
+    Token first = in.take();
+    StringBuilder name = new StringBuilder(first.image);
+    while (true) {
+      if (in.kind(0) == LPAREN) {
+        for (int left = in.seek(1, Set.of()); left >= 0; left--) {
+          name.append(in.kind(-1) == COMMA ? " " : "").append(in.take().image);
+        }
+      } else if (LATER_WORD_OF_TYPE.matcher(in.peek(0).image).matches()
+          && (!in.isWord(0, "time") || in.isWord(1, "zone"))
+          && (!in.isWord(0, "zone") || in.isWord(-1, "time"))) {
+        name.append(' ').append(in.take().image);
+      } else {
+        break;
+      }
+    }
+    emit(first, IDENTIFIER, name.toString());
+  }
+
   /** One column may follow {@code * EXCLUDE} without parentheses. */
   private void exclude(Token token) {
     keep(token);
@@ -211,7 +245,17 @@ public final class Dialect implements SqlBabelParserImplConstants {
             && out.getLast().kind == IDENTIFIER
             && in.kind(0) != SELECT
             && in.kind(0) != WITH;
+    boolean isCast = in.kind(-2) == CAST || in.kind(-2) == TRY_CAST;
+    boolean makesTable = isCall && TABLE_FUNCTIONS.contains(Names.fold(out.getLast().image));
     out.add(open);
+    if (makesTable && in.kind(0) != RPAREN) {
+      // Otherwise Calcite may take the first argument for one more column of a table.
+      emit(open, LPAREN);
+      while (in.kind(0) != COMMA && in.kind(0) != RPAREN && in.kind(0) != EOF) {
+        rewriteNext();
+      }
+      emit(open, RPAREN);
+    }
     if (in.kind(0) == LPAREN
         && Set.of(UNION, INTERSECT, EXCEPT).contains(in.kind(in.seek(1, Set.of()) + 1))) {
       // Calcite takes no ORDER BY in parentheses that start with another parenthesis.
@@ -230,6 +274,9 @@ public final class Dialect implements SqlBabelParserImplConstants {
         emit(in.peek(0), RPAREN, WITHIN, GROUP, LPAREN);
       }
       rewriteNext();
+      if (isCast && in.kind(-1) == AS && isWord(in.peek(0))) {
+        type();
+      }
     }
     if (in.kind(0) == RPAREN) {
       out.add(in.take());
@@ -245,10 +292,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
       throw text.error(ErrorCode.SYNTAX_ERROR, Lexer.position(token), "A type must follow \"::\".");
     }
     emit(token, LBRACKET, CAST, LPAREN, NULL, AS);
-    keep(in.take());
-    if (in.kind(0) == LPAREN || in.kind(0) == PRECISION) {
-      rewriteNext();
-    }
+    type();
     emit(token, RPAREN, RBRACKET);
   }
 

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.Nodes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -7,16 +8,16 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelectKeyword;
-import org.apache.calcite.sql.SqlTypeNameSpec;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,8 @@ public record Invocation(
   public static final String COUNT_ROWS = "count of rows";
 
   private static final Set<String> TAKE_BARE_UNITS =
-      Set.of("date_add", "dateadd", "timestampadd", "date_diff", "datediff");
+      Set.of("date_add", "dateadd", "timestampadd", "date_diff", "datediff", "timestampdiff");
+  private static final Set<SqlKind> PRODUCTS = Set.of(SqlKind.TIMES, SqlKind.DIVIDE, SqlKind.MOD);
 
   public static Invocation of(SqlCall call) {
     List<SqlNode> args = Parser.children(call);
@@ -50,7 +52,15 @@ public record Invocation(
       case WITHIN_GROUP -> of(call.<SqlCall>operand(0)).orderedBy(items(args.get(1)));
       case IGNORE_NULLS -> of(call.<SqlCall>operand(0)).ignoringNulls();
       case RESPECT_NULLS -> of(call.<SqlCall>operand(0));
-      case ITEM -> plain("cast", List.of(args.getFirst(), call.<SqlCall>operand(1).operand(1)));
+      case ITEM ->
+          call.operand(1).getKind() == SqlKind.CAST
+              ? plain("cast", List.of(args.getFirst(), call.<SqlCall>operand(1).operand(1)))
+              : of(call.<SqlCall>operand(1)).on(args.getFirst());
+      case DOT ->
+          args.get(1) instanceof SqlCall method
+              ? of(method).on(args.getFirst())
+              : general(call, args);
+      case TIMES, DIVIDE, MOD -> power(call).orElse(general(call, args));
       case EXTRACT -> {
         String unit = Objects.requireNonNull(call.<SqlIntervalQualifier>operand(0).timeFrameName);
         yield plain(
@@ -67,7 +77,7 @@ public record Invocation(
             };
         yield plain(name, args.subList(1, args.size()).reversed());
       }
-      case PLUS, MINUS -> concatenation(call).orElse(general(call, args));
+      case PLUS, MINUS -> looseOperator(call).orElse(general(call, args));
       default -> general(call, args);
     };
   }
@@ -77,22 +87,53 @@ public record Invocation(
     return distinct || filter != null || !order.isEmpty();
   }
 
-  /** The two sides of the last concatenation in a chain of sums, if it has one. */
-  private static Optional<Invocation> concatenation(SqlCall last) {
+  /** The last operator such as {@code ||} in a chain of sums, if it has one. */
+  private static Optional<Invocation> looseOperator(SqlCall last) {
     Deque<SqlCall> after = new ArrayDeque<>();
     for (SqlNode node = last;
         node instanceof SqlCall sum && sum.isA(Set.of(SqlKind.PLUS, SqlKind.MINUS));
         node = sum.operand(0)) {
-      if (Dialect.isMarker(sum.operand(1), Dialect.CONCATENATION)) {
+      Optional<String> operator = Operators.marked(sum.operand(1));
+      if (operator.isPresent()) {
         SqlNode right = after.pop().operand(1);
         for (SqlCall next : after) {
           right = next.getOperator().createCall(right.getParserPosition(), right, next.operand(1));
         }
-        return Optional.of(plain("||", List.of(sum.operand(0), right)));
+        return Optional.of(plain(operator.get(), List.of(sum.operand(0), right)));
       }
       after.push(sum);
     }
     return Optional.empty();
+  }
+
+  /** A chain of products that ends in a power, which binds more tightly than they do. */
+  private static Optional<Invocation> power(SqlCall last) {
+    Deque<SqlNode> exponents = new ArrayDeque<>();
+    SqlNode rest = last;
+    while (rest instanceof SqlCall product
+        && product.isA(PRODUCTS)
+        && product.operand(0) instanceof SqlCall marked
+        && marked.isA(PRODUCTS)
+        && Operators.marked(marked.operand(1)).equals(Optional.of("^"))) {
+      exponents.push(product.operand(1));
+      rest = marked.operand(0);
+    }
+    if (exponents.isEmpty()) {
+      return Optional.empty();
+    }
+    SqlCall outer = rest instanceof SqlCall product && product.isA(PRODUCTS) ? product : null;
+    SqlNode power = outer == null ? rest : outer.operand(1);
+    for (SqlNode exponent : exponents) {
+      power = SqlStdOperatorTable.POWER.createCall(last.getParserPosition(), power, exponent);
+    }
+    return Optional.of(
+        of(
+            (SqlCall)
+                (outer == null
+                    ? power
+                    : outer
+                        .getOperator()
+                        .createCall(last.getParserPosition(), outer.operand(0), power))));
   }
 
   private static Invocation general(SqlCall call, List<SqlNode> args) {
@@ -100,7 +141,7 @@ public record Invocation(
     if (name.equals("%")
         && args.getFirst() instanceof SqlCall left
         && left.getKind() == SqlKind.MOD
-        && Dialect.isMarker(left.operand(1), Dialect.INTEGER_DIVISION)) {
+        && Operators.marked(left.operand(1)).isPresent()) {
       return plain("//", List.of(left.operand(0), args.get(1)));
     }
     if (name.equals("count")
@@ -116,14 +157,30 @@ public record Invocation(
       return new Invocation(
           COUNT_ROWS, items(args.getFirst()), distinct, false, List.of(), null, null);
     }
-    return new Invocation(
-        name.replace(" asymmetric", ""),
-        withUnitQuoted(name, args),
-        distinct,
-        false,
-        List.of(),
-        null,
-        null);
+    Invocation invocation =
+        new Invocation(
+            name.replace(" asymmetric", ""),
+            withUnitQuoted(name, args),
+            distinct,
+            false,
+            List.of(),
+            null,
+            null);
+    // A column before the function's name is its first argument.
+    return call.getOperator() instanceof SqlFunction function
+            && function.getSqlIdentifier() instanceof SqlIdentifier path
+            && !path.isSimple()
+        ? invocation.on(path.skipLast(1))
+        : invocation;
+  }
+
+  private Invocation on(SqlNode first) {
+    return with(name, Nodes.concat(List.of(first), args));
+  }
+
+  /** Another function and arguments, with the same clauses. */
+  public Invocation with(String function, List<SqlNode> arguments) {
+    return new Invocation(function, arguments, distinct, ignoreNulls, order, filter, window);
   }
 
   /** Reads {@code dateadd(day, ...)} as {@code dateadd('day', ...)}. */
@@ -152,11 +209,15 @@ public record Invocation(
     return new Invocation(name, args, distinct, ignoreNulls, order, condition, window);
   }
 
-  private Invocation orderedBy(List<SqlNode> keys) {
+  public Invocation orderedBy(List<SqlNode> keys) {
     return new Invocation(name, args, distinct, ignoreNulls, keys, filter, window);
   }
 
-  private Invocation ignoringNulls() {
+  public Invocation ofDistinctValues() {
+    return new Invocation(name, args, true, ignoreNulls, order, filter, window);
+  }
+
+  public Invocation ignoringNulls() {
     return new Invocation(name, args, distinct, true, order, filter, window);
   }
 
@@ -179,10 +240,6 @@ public record Invocation(
 
   /** A type as it was written, such as {@code DECIMAL(12, 2)}. */
   public static String typeName(SqlNode type) {
-    SqlTypeNameSpec spec = ((SqlDataTypeSpec) type).getTypeNameSpec();
-    String name = String.join(".", spec.getTypeName().names).toUpperCase(Locale.ROOT);
-    return spec instanceof SqlBasicTypeNameSpec basic && name.equals("DECIMAL")
-        ? "DECIMAL(%d, %d)".formatted(basic.getPrecision(), Math.max(0, basic.getScale()))
-        : name;
+    return String.join(".", ((SqlDataTypeSpec) type).getTypeName().names).toUpperCase(Locale.ROOT);
   }
 }

@@ -75,20 +75,23 @@ final class Keywords implements SqlBabelParserImplConstants {
           LEADING,
           TRAILING,
           WITHIN,
-          ASOF,
           TABLESAMPLE,
           PIVOT,
           UNPIVOT);
 
   /** Keywords only before a parenthesis. */
   private static final Set<Integer> CALL_KEYWORDS =
-      Set.of(
-          CAST, TRY_CAST, EXTRACT, SUBSTRING, POSITION, FILTER, ROLLUP, CUBE, DECIMAL, NUMERIC,
-          VARCHAR, CHAR);
+      Set.of(CAST, TRY_CAST, EXTRACT, SUBSTRING, POSITION, FILTER, ROLLUP, CUBE);
+
+  static final Set<Integer> COMPARISONS = Set.of(EQ, NE, NE2, LT, LE, GT, GE);
 
   private static final Set<Integer> FRAME_WORDS = Set.of(PRECEDING, FOLLOWING, CURRENT);
 
   private Keywords() {}
+
+  static boolean shapesQuery(int kind) {
+    return KEYWORDS.contains(kind);
+  }
 
   /** Whether the token that was read last is a keyword where it stands. */
   static boolean isKeyword(Cursor in) {
@@ -108,12 +111,11 @@ final class Keywords implements SqlBabelParserImplConstants {
       case IGNORE, RESPECT -> after == NULLS;
       case FIRST, LAST, NEXT -> before == NULLS || before == FETCH;
       case UNKNOWN -> before == IS || (before == NOT && in.kind(-3) == IS);
+      case INCLUDE -> before == UNPIVOT;
+      case ANY, SOME -> COMPARISONS.contains(before);
       case EXCLUDE, REPLACE ->
-          before == STAR
-              && (in.kind(-3) == SELECT
-                  || in.kind(-3) == DISTINCT
-                  || in.kind(-3) == COMMA
-                  || in.kind(-3) == DOT);
+          before == UNPIVOT
+              || (before == STAR && Set.of(SELECT, DISTINCT, COMMA, DOT).contains(in.kind(-3)));
       case ROW, ROWS, RANGE ->
           before == CURRENT || after == ONLY || in.kind(-3) == OFFSET || startsFrame(in);
       case TRIM -> after == LPAREN && in.kind(in.seek(1, Set.of(FROM))) == FROM;

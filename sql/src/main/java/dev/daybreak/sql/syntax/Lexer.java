@@ -52,7 +52,8 @@ final class Lexer implements SqlBabelParserImplConstants {
       throw text.error(
           ErrorCode.SYNTAX_ERROR,
           new SqlParserPos(characters.getBeginLine(), characters.getBeginColumn()),
-          "This cannot be read as SQL. Is a quote or a comment left open?");
+          Advice.forUnreadable(
+              text.characterAt(characters.getBeginLine(), characters.getBeginColumn())));
     }
     checkNesting(tokens, text);
     return tokens;
@@ -122,11 +123,14 @@ final class Lexer implements SqlBabelParserImplConstants {
     int cases = 0;
     for (Token token : tokens) {
       switch (token.kind) {
-        case LPAREN -> open.push(token);
-        case RPAREN -> {
-          if (open.poll() == null) {
+        case LPAREN, LBRACKET -> open.push(token);
+        case RPAREN, RBRACKET -> {
+          Token opening = open.poll();
+          if (opening == null || (opening.kind == LPAREN) != (token.kind == RPAREN)) {
             throw text.error(
-                ErrorCode.SYNTAX_ERROR, position(token), "This parenthesis closes nothing.");
+                ErrorCode.SYNTAX_ERROR,
+                position(token),
+                "This %s closes nothing.".formatted(nameOf(token)));
           }
         }
         case CASE -> cases++;
@@ -142,7 +146,13 @@ final class Lexer implements SqlBabelParserImplConstants {
     }
     if (!open.isEmpty()) {
       throw text.error(
-          ErrorCode.SYNTAX_ERROR, position(open.pop()), "This parenthesis is never closed.");
+          ErrorCode.SYNTAX_ERROR,
+          position(open.element()),
+          "This %s is never closed.".formatted(nameOf(open.element())));
     }
+  }
+
+  private static String nameOf(Token token) {
+    return token.kind == LPAREN || token.kind == RPAREN ? "parenthesis" : "bracket";
   }
 }

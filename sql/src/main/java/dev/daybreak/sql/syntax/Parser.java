@@ -41,7 +41,9 @@ public final class Parser {
             SqlBabelParserImplConstants.LPAREN)
         .contains(first)) {
       throw text.error(
-          ErrorCode.SYNTAX_ERROR, Lexer.position(tokens.getFirst()), "A job is one SELECT query.");
+          ErrorCode.SYNTAX_ERROR,
+          Lexer.position(tokens.getFirst()),
+          "A job is one SELECT query." + Advice.forSyntaxError(tokens, tokens.getFirst()));
     }
     SqlBabelParserImpl parser = new SqlBabelParserImpl(new Replay(tokens));
     parser.setQuotedCasing(Casing.UNCHANGED);
@@ -52,7 +54,7 @@ public final class Parser {
     try {
       query = parser.SqlStmtEof();
     } catch (ParseException e) {
-      throw unexpected(text, e.currentToken == null ? parser.token : e.currentToken.next);
+      throw unexpected(text, tokens, e.currentToken == null ? parser.token : e.currentToken.next);
     } catch (CalciteContextException e) {
       throw text.error(
           ErrorCode.SYNTAX_ERROR,
@@ -60,7 +62,7 @@ public final class Parser {
           Throwables.getRootCause(e).getMessage() + ".");
     } catch (RuntimeException | AssertionError e) {
       // Calcite builds its tree as it reads, and its constructors check their operands.
-      throw unexpected(text, parser.token);
+      throw unexpected(text, tokens, parser.token);
     } catch (StackOverflowError e) {
       throw tooDeep(text, Lexer.position(parser.token));
     }
@@ -110,13 +112,15 @@ public final class Parser {
         "More than %d operators are chained or nested here.".formatted(Limits.SYNTAX_DEPTH));
   }
 
-  private static SqlException unexpected(SqlText text, Token token) {
+  private static SqlException unexpected(SqlText text, List<Token> tokens, Token token) {
     return text.error(
         ErrorCode.SYNTAX_ERROR,
         Lexer.position(token),
         token.kind == SqlBabelParserImplConstants.EOF
             ? "The query ends too early."
-            : "Syntax error at or near \"%s\".".formatted(token.image));
+            : "Syntax error at or near \"%s\".%s"
+                .formatted(
+                    token.image.replaceFirst("^#", ""), Advice.forSyntaxError(tokens, token)));
   }
 
   /** Hands the parser tokens that are already made. */

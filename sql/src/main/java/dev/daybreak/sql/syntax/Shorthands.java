@@ -16,6 +16,12 @@ final class Shorthands implements SqlBabelParserImplConstants {
       Sets.union(
           SET_OPERATORS, Set.of(WHERE, GROUP, HAVING, WINDOW, QUALIFY, ORDER, LIMIT, SEMICOLON));
 
+  /** Stands as a query of its own between the sides of a UNION BY NAME. */
+  static final String BY_NAME = "#by name";
+
+  /** Stands as the first condition of an ASOF join. */
+  static final String AS_OF = "#asof";
+
   private final Cursor in;
   private final List<Token> out = new ArrayList<>();
 
@@ -37,6 +43,7 @@ final class Shorthands implements SqlBabelParserImplConstants {
     boolean awaitsSelect = true;
     boolean awaitsFrom = false;
     int firstKey = -1;
+    boolean awaitsOn = false;
     while (in.kind(0) != RPAREN && in.kind(0) != EOF) {
       int before = in.kind(-1);
       // After a dot or AS, a keyword is a name.
@@ -46,7 +53,19 @@ final class Shorthands implements SqlBabelParserImplConstants {
         awaitsSelect = false;
         continue;
       }
+      if (kind == BY && in.isWord(1, "name") && (before == UNION || before == ALL)) {
+        byName();
+        continue;
+      }
+      if (kind == VALUES && (before == FROM || before == JOIN) && in.kind(1) == LPAREN) {
+        valuesInParentheses();
+        continue;
+      }
       Token token = in.take();
+      if (kind == ASOF && Set.of(JOIN, LEFT, INNER).contains(in.kind(0))) {
+        awaitsOn = true;
+        continue;
+      }
       if (kind == WHERE && awaitsFrom) {
         add(token, FROM, LPAREN, VALUES, TRUE, RPAREN);
       }
@@ -55,6 +74,12 @@ final class Shorthands implements SqlBabelParserImplConstants {
         add(token, RPAREN);
       } else if (kind != COMMA || !endsList()) {
         out.add(token);
+      }
+      if (awaitsOn && (kind == ON || kind == USING)) {
+        // After USING, this is a syntax error.
+        out.add(Lexer.token(token, IDENTIFIER, AS_OF));
+        add(token, AND);
+        awaitsOn = false;
       }
       if (before == FETCH && (in.kind(0) == ROW || in.kind(0) == ROWS)) {
         out.add(Lexer.token(token, UNSIGNED_INTEGER_LITERAL, "1"));
@@ -76,6 +101,29 @@ final class Shorthands implements SqlBabelParserImplConstants {
     }
   }
 
+  private void byName() {
+    boolean all = in.kind(-1) == ALL;
+    Token by = in.take();
+    in.take();
+    add(by, SELECT);
+    out.add(Lexer.token(by, IDENTIFIER, BY_NAME));
+    add(by, UNION, all ? ALL : DISTINCT);
+  }
+
+  private void valuesInParentheses() {
+    Token values = in.take();
+    add(values, LPAREN, VALUES);
+    do {
+      if (in.kind(0) == COMMA) {
+        out.add(in.take());
+      }
+      out.add(in.take());
+      copyLevel();
+      out.add(in.take());
+    } while (in.kind(0) == COMMA && in.kind(1) == LPAREN);
+    add(values, RPAREN);
+  }
+
   /** Before a FROM that starts its query. */
   private void putSelectFirst() {
     int select = in.seek(0, Sets.union(SET_OPERATORS, Set.of(SELECT)));
@@ -88,7 +136,10 @@ final class Shorthands implements SqlBabelParserImplConstants {
 
   /** Whether the comma that was read last has no item after it. */
   private boolean endsList() {
-    return in.kind(0) == FROM || in.kind(0) == EOF || AFTER_LIST.contains(in.kind(0));
+    return in.kind(0) == FROM
+        || in.kind(0) == RPAREN
+        || in.kind(0) == EOF
+        || AFTER_LIST.contains(in.kind(0));
   }
 
   private void add(Token at, int... kinds) {

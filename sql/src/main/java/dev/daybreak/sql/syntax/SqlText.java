@@ -51,7 +51,10 @@ public record SqlText(String sql) {
     List<String> near =
         known.stream()
             .distinct()
-            .filter(other -> toName.applyAsInt(other) >= 0)
+            .filter(
+                other ->
+                    toName.applyAsInt(other) >= 0
+                        || Names.fold(name).endsWith("." + Names.fold(other)))
             .sorted(Comparator.comparingInt(toName).thenComparing(Comparator.naturalOrder()))
             .limit(MAX_SUGGESTIONS)
             .toList();
@@ -75,6 +78,12 @@ public record SqlText(String sql) {
     } catch (JobException e) {
       throw error(e.code(), node, e.getMessage());
     }
+  }
+
+  /** Or a space, if the line is shorter. */
+  char characterAt(int line, int column) {
+    String text = sql.lines().skip(Math.max(0, line - 1)).findFirst().orElse("");
+    return column >= 1 && column <= text.length() ? text.charAt(column - 1) : ' ';
   }
 
   private String excerpt(int line, int column) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -56,9 +57,9 @@ public final class TableNames {
       visit(with.body, visible);
       return;
     }
-    if (node instanceof SqlSelect select && select.getFrom() != null) {
-      visitFrom(select.getFrom(), withNames);
-    }
+    tablesOf(node)
+        .filter(name -> !withNames.contains(Names.fold(String.join(".", name.names))))
+        .forEach(name -> used.add(resolve(name, known, withNames, text)));
     Parser.children(node).forEach(child -> visit(child, withNames));
   }
 
@@ -66,11 +67,13 @@ public final class TableNames {
   public static List<SqlWithItem> items(SqlWith with, SqlText text) {
     List<SqlWithItem> items =
         Parser.children(with.withList).stream().map(SqlWithItem.class::cast).toList();
-    if (items.getFirst().recursive.booleanValue()) {
-      throw text.unsupported(with, "WITH RECURSIVE");
-    }
+
     Set<String> names = new HashSet<>();
     for (SqlWithItem item : items) {
+      if (item.recursive.booleanValue() && reads(item.query, item.name.getSimple())) {
+        throw text.unsupported(
+            item.name, "A query that reads itself (for numbers or dates, use generate_series)");
+      }
       if (!names.add(Names.fold(item.name.getSimple()))) {
         throw text.error(
             ErrorCode.SYNTAX_ERROR, item.name, "This WITH already has a query of that name.");
@@ -79,15 +82,26 @@ public final class TableNames {
     return items;
   }
 
-  private void visitFrom(SqlNode from, Set<String> withNames) {
-    if (from instanceof SqlJoin join) {
-      visitFrom(join.getLeft(), withNames);
-      visitFrom(join.getRight(), withNames);
-    } else if (from instanceof SqlCall alias && alias.getKind() == SqlKind.AS) {
-      visitFrom(alias.operand(0), withNames);
-    } else if (from instanceof SqlIdentifier name
-        && !withNames.contains(Names.fold(String.join(".", name.names)))) {
-      used.add(resolve(name, known, withNames, text));
-    }
+  private static boolean reads(SqlNode node, String table) {
+    return tablesOf(node).anyMatch(name -> name.toString().equalsIgnoreCase(table))
+        || Parser.children(node).stream().anyMatch(child -> reads(child, table));
+  }
+
+  /** The names in the FROM of a SELECT. */
+  private static Stream<SqlIdentifier> tablesOf(SqlNode node) {
+    return node instanceof SqlSelect select && select.getFrom() != null
+        ? tablesIn(select.getFrom())
+        : Stream.empty();
+  }
+
+  private static Stream<SqlIdentifier> tablesIn(SqlNode from) {
+    return switch (from) {
+      case SqlIdentifier name -> Stream.of(name);
+      case SqlJoin join ->
+          Stream.concat(tablesIn(join.getLeft()).toList().stream(), tablesIn(join.getRight()));
+      case SqlCall call when call.isA(Set.of(SqlKind.AS, SqlKind.PIVOT, SqlKind.UNPIVOT)) ->
+          tablesIn(call.operand(0));
+      default -> Stream.empty();
+    };
   }
 }

@@ -1,0 +1,204 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Arguments;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Functions;
+import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.Parts;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Operators;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * There is no type of lists. But where a list is used as soon as it is made, as in {@code
+ * string_split(s, ',')[2]}, the two calls together are one that needs none.
+ */
+final class Lists {
+  private static final Set<String> WRITERS = Set.of(Operators.LIST, "array");
+  private static final Set<String> SPLITTERS =
+      Set.of("string_split", "str_split", "split", "string_to_array");
+  private static final Set<String> COLLECTORS =
+      Set.of("list", "array_agg", "collect_list", "collect_set");
+  private static final Set<String> SORTERS = Set.of("list_sort", "array_sort", "sort_array");
+  private static final Set<String> DEDUPLICATORS = Set.of("list_distinct", "array_distinct");
+
+  private enum Use {
+    PICK,
+    COUNT,
+    SEARCH,
+    JOIN,
+    OTHER
+  }
+
+  private final ExprBinder exprs;
+
+  Lists(ExprBinder exprs) {
+    this.exprs = exprs;
+  }
+
+  /** The items of a list that is written out, or null for any other node. */
+  static @Nullable List<SqlNode> written(SqlNode node) {
+    return node instanceof SqlCall call && WRITERS.contains(Invocation.of(call).name())
+        ? Invocation.of(call).args()
+        : null;
+  }
+
+  /** The call's value, if it uses a list in one of the ways that work. */
+  Optional<Expr> bind(SqlCall node, Invocation call) {
+    // Spark's concat_ws joins a list too.
+    List<SqlNode> args = call.name().equals("concat_ws") ? call.args().reversed() : call.args();
+    Use use = useOf(call.name(), args.size());
+    if (use == Use.OTHER || !(args.getFirst() instanceof SqlCall maker)) {
+      return Optional.empty();
+    }
+    Invocation list = Invocation.of(maker);
+    if (WRITERS.contains(list.name()) && use != Use.JOIN) {
+      return Optional.of(
+          ofWritten(use, list.args().stream().map(exprs::bind).toList(), args.getLast()));
+    }
+    if (SPLITTERS.contains(list.name()) && use != Use.JOIN) {
+      return parts(maker).map(parts -> ofParts(use, parts, args.getLast()));
+    }
+    Optional<Invocation> collector = collector(list);
+    Optional<Expr> value =
+        collector
+            .flatMap(made -> ofGroup(use, made, args.getLast()))
+            .map(aggregate -> exprs.invoke(node, aggregate));
+    if (value.isEmpty() || use != Use.COUNT || call.name().equals("size")) {
+      return value;
+    }
+    // No rows make a null list, but in Spark an empty one.
+    Expr rows =
+        exprs.invoke(
+            node,
+            new Invocation(
+                "count",
+                List.of(),
+                false,
+                false,
+                List.of(),
+                collector.orElseThrow().filter(),
+                collector.orElseThrow().window()));
+    return Optional.of(
+        Build.onlyIf(Comparisons.compare(Function.GREATER, rows, Build.bigint(0)), value.get()));
+  }
+
+  /** The parts that a node makes, if it splits a text. */
+  Optional<Parts> parts(SqlNode node) {
+    return Optional.of(node)
+        .filter(SqlCall.class::isInstance)
+        .map(call -> Invocation.of((SqlCall) call))
+        .filter(call -> SPLITTERS.contains(call.name()) && call.args().size() == 2)
+        .map(
+            call ->
+                new Parts(
+                    new Arguments(call.name(), call.args().stream().map(exprs::bind).toList())));
+  }
+
+  /** Unlike IN with parentheses, it takes no notice of null items. */
+  static Expr contain(List<Expr> items, Expr value) {
+    return Build.onlyIf(
+        Build.isNotNull(value), Build.coalesce(Comparisons.in(value, items), Exprs.FALSE));
+  }
+
+  private static Use useOf(String function, int arguments) {
+    return switch (function + "/" + arguments) {
+      case Operators.SUBSCRIPT + "/2", "element_at/2" -> Use.PICK;
+      case "len/1", "length/1", "array_length/1", "size/1", "cardinality/1" -> Use.COUNT;
+      case "list_contains/2", "array_contains/2", "contains/2" -> Use.SEARCH;
+      case "array_to_string/2", "array_join/2", "concat_ws/2" -> Use.JOIN;
+      default -> Use.OTHER;
+    };
+  }
+
+  private Expr ofWritten(Use use, List<Expr> items, SqlNode argument) {
+    if (use == Use.COUNT) {
+      return Coercion.explicit(Build.bigint(items.size()), Type.BIGINT);
+    }
+    Expr value = exprs.bind(argument);
+    if (use == Use.SEARCH) {
+      return contain(items, value);
+    }
+    List<Expr> conditions =
+        IntStream.range(0, items.size())
+            .mapToObj(
+                i ->
+                    Comparisons.in(
+                        position(value),
+                        List.of(Build.bigint(i + 1L), Build.bigint((long) i - items.size()))))
+            .toList();
+    return Functions.choose(conditions, Nodes.concat(items, List.of(Literals.NULL)));
+  }
+
+  private Expr ofParts(Use use, Parts parts, SqlNode argument) {
+    return switch (use) {
+      case COUNT -> parts.count();
+      case SEARCH -> parts.contain(exprs.bind(argument));
+      default -> parts.at(position(exprs.bind(argument)));
+    };
+  }
+
+  /** An aggregate that collects a list, with any sorting of that list as its own clause. */
+  private static Optional<Invocation> collector(Invocation list) {
+    if (list.args().size() != 1) {
+      return Optional.empty();
+    }
+    if (COLLECTORS.contains(list.name())) {
+      return Optional.of(list.name().equals("collect_set") ? list.ofDistinctValues() : list);
+    }
+    boolean sorts = SORTERS.contains(list.name());
+    return (sorts || DEDUPLICATORS.contains(list.name()))
+            && list.args().getFirst() instanceof SqlCall inner
+        ? collector(Invocation.of(inner))
+            .map(
+                made ->
+                    sorts
+                        ? made.orderedBy(made.args())
+                        : made.with("collect_set", made.args())
+                            .ofDistinctValues()
+                            .orderedBy(List.of()))
+        : Optional.empty();
+  }
+
+  private Optional<Invocation> ofGroup(Use use, Invocation list, SqlNode argument) {
+    boolean skipsNulls = list.name().startsWith("collect_");
+    if (use == Use.JOIN) {
+      return Optional.of(list.with("string_agg", List.of(list.args().getFirst(), argument)));
+    }
+    if (use == Use.COUNT) {
+      return Optional.of(list.with(skipsNulls ? "count" : Invocation.COUNT_ROWS, list.args()));
+    }
+    long index =
+        use == Use.PICK && !skipsNulls && !list.distinct()
+            ? Literals.whole(position(exprs.bind(argument)), "This position")
+            : 0;
+    return Math.abs(index) == 1
+        ? Optional.of(list.with(index == 1 ? "first" : "last", list.args()))
+        : Optional.empty();
+  }
+
+  private static Expr position(Expr value) {
+    if (value instanceof Literal.Exact exact && exact.value().signum() == 0) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Positions count from 1, as in DuckDB and Trino. Spark's [0] is [1] here.");
+    }
+    return value;
+  }
+}

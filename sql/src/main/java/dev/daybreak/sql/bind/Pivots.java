@@ -1,0 +1,172 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.collect.Streams;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.syntax.ColumnNames;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Names;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlPivot;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUnpivot;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeName;
+
+/** PIVOT, which is a grouping with a filter for each new column, and UNPIVOT. */
+final class Pivots {
+  private final Context context;
+
+  Pivots(Context context) {
+    this.context = context;
+  }
+
+  /** Groups by the columns that the clause does not name. */
+  Table pivot(Table source, SqlPivot pivot, Scope scope) {
+    SqlParserPos at = pivot.getParserPosition();
+    Set<String> used =
+        pivot.usedColumnNames().stream().map(Names::fold).collect(Collectors.toSet());
+    List<SqlNode> keys =
+        source.names().stream()
+            .filter(name -> !used.contains(Names.fold(name)))
+            .<SqlNode>map(name -> new SqlIdentifier(name, at))
+            .toList();
+    List<SqlNode> axes = Invocation.items(pivot.axisList);
+    List<SqlNode> items = new ArrayList<>(keys);
+    for (SqlNode entry : Invocation.items(pivot.inList)) {
+      List<SqlNode> values = valuesOf(entry, axes.size());
+      SqlNode matches =
+          IntStream.range(0, axes.size())
+              .<SqlNode>mapToObj(
+                  i ->
+                      SqlStdOperatorTable.IS_NOT_DISTINCT_FROM.createCall(
+                          at, axes.get(i), values.get(i)))
+              .reduce((a, b) -> SqlStdOperatorTable.AND.createCall(at, a, b))
+              .orElseThrow();
+      for (SqlNode aggregate : Invocation.items(pivot.aggList)) {
+        String name = nameOf(entry, values);
+        if (aggregate.getKind() == SqlKind.AS || pivot.aggList.size() > 1) {
+          name += "_" + nameOf(aggregate, List.of(aggregate));
+        }
+        items.add(
+            SqlStdOperatorTable.AS.createCall(
+                at,
+                SqlStdOperatorTable.FILTER.createCall(at, unnamed(aggregate), matches),
+                new SqlIdentifier(name, at)));
+      }
+    }
+    SqlSelect select =
+        new SqlSelect(
+            at,
+            null,
+            new SqlNodeList(items, at),
+            null,
+            null,
+            new SqlNodeList(keys, at),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
+    return new SelectBinder(context, source, scope).bind(select, null);
+  }
+
+  /** Gives each row once for every column in the list. */
+  Table unpivot(Table source, SqlUnpivot unpivot) {
+    if (unpivot.measureList.size() != 1 || unpivot.axisList.size() != 1) {
+      throw context.text.unsupported(unpivot, "UNPIVOT into several columns of values");
+    }
+    Map<Column, String> turned = new LinkedHashMap<>();
+    for (SqlNode entry : Invocation.items(unpivot.inList)) {
+      Column column =
+          FromBinder.column(source, (SqlIdentifier) valuesOf(entry, 1).getFirst(), context.text);
+      turned.put(column, entry.getKind() == SqlKind.AS ? nameOf(entry, List.of()) : column.name());
+    }
+    List<Column> kept =
+        source.columns().stream()
+            .filter(column -> !column.qualifiedOnly() && !turned.containsKey(column))
+            .toList();
+    Relation rows = new Relation(context, source.node());
+    List<Symbol> values =
+        rows.compute(Coercion.unify(turned.keySet().stream().map(Column::value).toList()));
+    List<List<Expr>> projections =
+        Streams.zip(
+                turned.values().stream(),
+                values.stream(),
+                (name, value) ->
+                    Nodes.concat(
+                        kept.stream().map(Column::value).toList(),
+                        List.of(Literal.of(name), value)))
+            .toList();
+    context.count((long) projections.size() * (kept.size() + 2));
+    Node node =
+        new Node.Expand(rows.node(), context.symbolsLike(projections.getFirst()), projections);
+    return Table.of(
+        unpivot.includeNulls
+            ? node
+            : Nodes.filter(node, List.of(Build.isNotNull(node.outputs().getLast()))),
+        Nodes.concat(
+            kept.stream().map(Column::name).toList(),
+            Stream.of(unpivot.axisList, unpivot.measureList)
+                .map(names -> names.getFirst().toString())
+                .toList()));
+  }
+
+  private List<SqlNode> valuesOf(SqlNode entry, int count) {
+    List<SqlNode> values =
+        unnamed(entry) instanceof SqlNodeList list
+            ? Invocation.items(list)
+            : List.of(unnamed(entry));
+    if (values.size() != count) {
+      throw context.text.error(
+          ErrorCode.SYNTAX_ERROR, entry, "This entry must have %d value(s).".formatted(count));
+    }
+    return values;
+  }
+
+  private static SqlNode unnamed(SqlNode entry) {
+    return entry.getKind() == SqlKind.AS ? ((SqlCall) entry).operand(0) : entry;
+  }
+
+  private static String nameOf(SqlNode entry, List<SqlNode> values) {
+    List<SqlNode> parts =
+        entry.getKind() == SqlKind.AS ? Invocation.items(entry).subList(1, 2) : values;
+    return parts.stream()
+        .flatMap(
+            part ->
+                part instanceof SqlNodeList list
+                    ? Invocation.items(list).stream()
+                    : Stream.of(part))
+        .map(
+            part ->
+                part instanceof SqlCharStringLiteral text
+                    ? text.getValueAs(String.class)
+                    : part instanceof SqlLiteral truth && truth.getTypeName() == SqlTypeName.BOOLEAN
+                        ? Names.fold(truth.toString())
+                        : ColumnNames.of(part))
+        .collect(Collectors.joining("_"));
+  }
+}

@@ -1,0 +1,168 @@
+package dev.daybreak.sql.scalar;
+
+import static dev.daybreak.sql.scalar.Functions.call;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The functions that write values into text. A constant format becomes a concatenation. */
+final class Formats {
+  private static final String FIELD =
+      "(?<flags>[-0,<>]{0,3}+)(?<width>[0-9]{0,4}+)(?<commas>,?+)(?:\\.(?<digits>[0-9]{1,2}))?+(?<kind>[dsf]?+)";
+  private static final Pattern PRINTF = Pattern.compile("%(?:%|" + FIELD + ")");
+  private static final Pattern BRACES = Pattern.compile("\\{\\{|}}|\\{(?::?+" + FIELD + "})?+");
+  private static final int DEFAULT_DIGITS = 6;
+  private static final int DOUBLE_DIGITS = 15;
+
+  private Formats() {}
+
+  static void define(Functions functions) {
+    functions.define("printf,format_string", 1, Functions.MANY, args -> write(args, PRINTF));
+    // Trino's format is printf. DuckDB would give such a format back as it is.
+    functions.define(
+        "format",
+        1,
+        Functions.MANY,
+        args ->
+            write(args, args.size() > 1 && !args.constantText(0).contains("{") ? PRINTF : BRACES));
+    functions.define("format_number", 2, 2, args -> fixed(args.real(0), args.integer(1), true));
+    functions.define(
+        "to_base",
+        2,
+        2,
+        args ->
+            Build.ifElse(
+                call("<", args.integer(0), Build.bigint(0)),
+                Call.of(
+                    Function.ERROR, Type.VARCHAR, Literal.of("to_base takes no negative number.")),
+                inBase(args.integer(0), args.integer(1))));
+    functions.define("hex,to_hex", 1, 1, args -> inBase(whole(args), Build.bigint(16)));
+    functions.define("bin", 1, 1, args -> inBase(whole(args), Build.bigint(2)));
+  }
+
+  private static Expr whole(Arguments args) {
+    if (args.get(0).type().bytes()) {
+      throw new JobException(ErrorCode.TYPE_MISMATCH, args.describe(0) + " must be an integer.");
+    }
+    return args.integer(0);
+  }
+
+  private static Expr inBase(Expr value, Expr base) {
+    return Call.of(Function.TO_BASE, Type.VARCHAR, value, base);
+  }
+
+  private static Expr fixed(Expr value, Expr digits, boolean commas) {
+    return Call.of(Function.TO_FIXED, Type.VARCHAR, value, digits, Literal.of(commas));
+  }
+
+  private static Expr write(Arguments args, Pattern fields) {
+    String format = args.constantText(0);
+    List<Expr> parts = new ArrayList<>(List.of(Literal.of("")));
+    Matcher field = fields.matcher(format);
+    int copied = 0;
+    int next = 1;
+    for (; field.find(); copied = field.end()) {
+      parts.add(Literal.of(format.substring(copied, field.start())));
+      String written = format.substring(field.start(), field.end());
+      if (Set.of("%%", "{{", "}}").contains(written)) {
+        parts.add(Literal.of(written.substring(1)));
+      } else {
+        args.expect(next + 1, Functions.MANY);
+        parts.add(write(args, next++, field, written));
+      }
+    }
+    parts.add(Literal.of(format.substring(copied)));
+    return call("||", parts);
+  }
+
+  private static Expr write(Arguments args, int index, Matcher field, String written) {
+    boolean braces = written.startsWith("{");
+    String kind = field.group("kind");
+    if (kind == null
+        || (kind.isEmpty() && !braces)
+        || (!part(field, "digits").isEmpty() && !kind.equals("f"))
+        || written.matches("\\{[^:}].*")) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "A field of this format is not supported. It may have a width, commas, and the type s, d or f, as in %05d or {:,.2f}.");
+    }
+    String flags = part(field, "flags") + part(field, "commas");
+    boolean commas = flags.contains(",");
+    Expr text;
+    if (kind.equals("f")) {
+      text =
+          fixed(
+              nearestDouble(args.number(index)),
+              Build.bigint(
+                  part(field, "digits").isEmpty()
+                      ? DEFAULT_DIGITS
+                      : Integer.parseInt(part(field, "digits"))),
+              commas);
+    } else if (commas) {
+      Expr backwards = call("reverse", Coercion.to(Type.VARCHAR, args.integer(index)));
+      Expr grouped =
+          call(
+              "regexp_replace",
+              backwards,
+              Literal.of("(\\d{3})\\B"),
+              Literal.of("\\1,"),
+              Literal.of("g"));
+      text = call("reverse", grouped);
+    } else {
+      Expr value = kind.equals("d") ? args.integer(index) : args.get(index);
+      // DuckDB writes a decimal here as a double.
+      boolean asDouble =
+          braces && Coercion.isNumber(value.type()) && !Coercion.isWhole(value.type());
+      text = Coercion.to(Type.VARCHAR, asDouble ? nearestDouble(value) : value);
+    }
+    boolean leftAligned =
+        braces
+            ? flags.contains("<")
+                || !(flags.contains(">") || Coercion.isNumber(args.get(index).type()))
+            : flags.contains("-");
+    return part(field, "width").isEmpty()
+        ? text
+        : padded(text, Long.parseLong(part(field, "width")), leftAligned, flags.contains("0"));
+  }
+
+  /** A cast rounds a long decimal twice. */
+  private static Expr nearestDouble(Expr number) {
+    return Coercion.to(
+        Type.DOUBLE,
+        number.type().precision() > DOUBLE_DIGITS ? Coercion.to(Type.VARCHAR, number) : number);
+  }
+
+  /** Zeros go after the sign. */
+  private static Expr padded(Expr text, long width, boolean leftAligned, boolean zeros) {
+    Expr padding =
+        call(
+            "repeat",
+            Literal.of(zeros && !leftAligned ? "0" : " "),
+            Arithmetic.subtract(Build.bigint(width), call("length", text)));
+    if (leftAligned) {
+      return call("||", text, padding);
+    }
+    Expr minus = Literal.of("-");
+    return zeros
+        ? Build.ifElse(
+            call("starts_with", text, minus),
+            call("||", minus, padding, call("ltrim", text, minus)),
+            call("||", padding, text))
+        : call("||", padding, text);
+  }
+
+  private static String part(Matcher field, String name) {
+    return Objects.requireNonNullElse(field.group(name), "");
+  }
+}

@@ -1,0 +1,165 @@
+package dev.daybreak.sql.syntax;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
+import org.apache.calcite.sql.parser.babel.Token;
+import org.apache.commons.text.similarity.LevenshteinDistance;
+
+/** What to tell someone whose query uses what other engines have. */
+public final class Advice {
+  private record Rule(Pattern words, String message) {}
+
+  /** How many tokens before the one that stopped the parser may belong to the construct. */
+  private static final int REACH = 4;
+
+  private static final List<String> CLAUSES =
+      List.of(
+          "SELECT",
+          "FROM",
+          "WHERE",
+          "GROUP",
+          "HAVING",
+          "ORDER",
+          "LIMIT",
+          "JOIN",
+          "UNION",
+          "PARTITION",
+          "BETWEEN",
+          "DISTINCT");
+
+  private static final List<Rule> CONSTRUCTS =
+      List.of(
+          rule(
+              "tablesample|using sample",
+              "Sampling is refused: a job must give the same answer on every run. Filter on the key, as in id % 100 = 0"),
+          rule(
+              "at time zone|with time zone|timestamptz",
+              "There is no type with a time zone. Use from_utc_timestamp(value, 'Europe/Oslo') or to_utc_timestamp"),
+          rule("lateral view", "Write CROSS JOIN explode(list) t(item) in place of LATERAL VIEW"),
+          rule("select top", "Write LIMIT after the query, in place of TOP"),
+          rule(
+              "with ties",
+              "WITH TIES is not supported. Use QUALIFY rank() OVER (ORDER BY ...) <= n"),
+          rule(
+              "(sort|distribute|cluster) by",
+              "The pool places rows by itself. Leave this out, or use ORDER BY"),
+          rule("(cross|outer) apply", "Write JOIN LATERAL in place of APPLY"),
+          rule(
+              "groups between|groups \\w+ preceding",
+              "A GROUPS frame is not supported. Use RANGE over a dense_rank"),
+          rule("exclude (current|group|ties|no)", "EXCLUDE is not supported in a frame"),
+          rule("collate", "Collations are not supported. Compare lower() of each side"),
+          rule(
+              "rename \\(|\\) replace \\(",
+              "A star takes one EXCLUDE or one REPLACE. Name the other columns after it"),
+          rule(
+              "pivot \\S+ on|unpivot \\S+ on",
+              "Write FROM t PIVOT (sum(x) FOR c IN (...)), or UNPIVOT (v FOR name IN (...))"),
+          rule("using #asof", "An ASOF join needs ON, in place of USING"),
+          rule(
+              "(year|day|hour|minute) to \\w+|\\) to (month|hour|minute|second)",
+              "Write such an interval in words, as in INTERVAL '1 day 2 hours'"),
+          rule("glob", "GLOB is not supported. Use LIKE or regexp_full_match"),
+          rule("separator", "Give the separator as the second argument of string_agg"),
+          rule(
+              "(limit|offset) (\\(|null|\\d+ [-+*/%])",
+              "LIMIT and OFFSET take a plain number, or a $parameter"),
+          rule(
+              "\\{ \\{|\\$ \\{",
+              "A template was not filled in. Write $name, and give --param name=VALUE"),
+          rule("\\{|: =", "Structs and maps are not supported"),
+          rule("; \\S+", "A job is one query. Remove what follows the semicolon"));
+
+  private static final String LISTS =
+      "A list can only be subscripted, counted, searched or joined where it is made, as in array_to_string(list(x ORDER BY y), ',')";
+
+  private Advice() {}
+
+  /** For the token at which the parser stopped. */
+  static String forSyntaxError(List<Token> tokens, Token at) {
+    int index = Math.max(0, tokens.indexOf(at));
+    int from = Math.max(0, index - REACH);
+    String near =
+        tokens.subList(from, Math.min(tokens.size(), index + REACH)).stream()
+            .map(token -> token.image)
+            .collect(Collectors.joining(" ", " ", " "));
+    for (Rule rule : CONSTRUCTS) {
+      if (rule.words.matcher(near).find()) {
+        return " " + rule.message + ".";
+      }
+    }
+    return tokens.subList(Math.max(0, index - 1), index + 1).stream()
+        .filter(
+            token ->
+                token.kind == SqlBabelParserImplConstants.IDENTIFIER && token.image.length() > 3)
+        .flatMap(
+            token ->
+                CLAUSES.stream()
+                    .filter(clause -> isMistyped(token.image.toUpperCase(Locale.ROOT), clause))
+                    .map(clause -> " Is \"%s\" meant to be %s?".formatted(token.image, clause)))
+        .findFirst()
+        .orElse("");
+  }
+
+  static String forUnreadable(char character) {
+    return switch (character) {
+      case '\u2018', '\u2019', '\u201C', '\u201D' ->
+          "This is a curly quote. SQL takes ' around text, and \" around a name.";
+      case '@', '\\' -> "The sign %s has no meaning here.".formatted(character);
+      default -> "This cannot be read as SQL. Is a quote or a comment left open?";
+    };
+  }
+
+  /** Why a function that other engines have is refused, and what to use. */
+  public static Optional<String> forFunction(String name) {
+    return Optional.ofNullable(
+        switch (name) {
+          case "list_value",
+              "array",
+              "list",
+              "array_agg",
+              "collect_list",
+              "collect_set",
+              "string_split",
+              "str_split",
+              "split",
+              "string_to_array",
+              "regexp_extract_all",
+              "regexp_split_to_array",
+              "sequence" ->
+              LISTS + ".";
+          case "unnest", "explode" ->
+              name + " of one list may stand in FROM, or once among a SELECT's columns.";
+          case "generate_series", "range" ->
+              name + " stands in FROM, as in FROM " + name + "(1, 10) numbers(n).";
+          case "struct_pack", "struct", "named_struct", "map", "histogram" ->
+              "Structs and maps are not supported.";
+          case "hash", "xxhash64" ->
+              "Each engine has its own " + name + ", so it is refused. Use md5 or sha256.";
+          case "columns" -> "COLUMNS is not supported. Name the columns, or use * EXCLUDE (...).";
+          case "timezone" ->
+              "There is no type with a time zone. Use from_utc_timestamp or to_utc_timestamp.";
+          case "json_extract", "json_value", "from_json", "json_parse" ->
+              "There is no JSON type. Use json_extract_string(text, path), and cast its result.";
+          case "to_char" -> "Use strftime for a date, or printf for a number.";
+          default -> null;
+        });
+  }
+
+  /** One letter is missing, extra or wrong, or two have changed places. */
+  private static boolean isMistyped(String word, String keyword) {
+    int distance = LevenshteinDistance.getDefaultInstance().apply(word, keyword);
+    return distance == 1
+        || (distance == 2
+            && Arrays.equals(word.chars().sorted().toArray(), keyword.chars().sorted().toArray()));
+  }
+
+  private static Rule rule(String words, String message) {
+    return new Rule(Pattern.compile(" (" + words + ") ", Pattern.CASE_INSENSITIVE), message);
+  }
+}
