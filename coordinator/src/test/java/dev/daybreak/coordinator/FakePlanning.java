@@ -1,25 +1,20 @@
 package dev.daybreak.coordinator;
 
 import dev.daybreak.api.Submission;
-import dev.daybreak.coordinator.leader.Planning;
-import dev.daybreak.plan.Node;
+import dev.daybreak.coordinator.leader.StandInPlanning;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.stage.PoolShape;
-import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.StageSummary;
-import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
-import dev.daybreak.sql.Environment;
-import dev.daybreak.sql.SqlCompiler;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +23,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Plans every job as one stage of two splits, and then the upload of one part. */
-public final class FakePlanning implements Planning, Stager {
-  private static final Node ROOT = new Node.Values(List.of(), List.of());
-  private static final Sink.Layout LAYOUT = new Sink.Layout(OutputFormat.CSV, List.of(), List.of());
-
+public final class FakePlanning extends StandInPlanning {
   @Override
   public Query compile(Submission submission, Instant at) {
-    Select select = SqlCompiler.compile("SELECT 1", Map.of(), Environment.at(at));
+    Select select = super.compile(submission, at).select();
     Map<String, PinnedTable> tables = new TreeMap<>();
     String files = submission.parameters().get("files");
     if (files != null) {
@@ -49,42 +41,20 @@ public final class FakePlanning implements Planning, Stager {
   }
 
   @Override
-  public Remainder start(Query query) {
-    return new Remainder(ROOT, List.of(), 1000, 0, 0);
-  }
-
-  @Override
   public Step advance(
       Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool) {
     if (remainder.inputs().isEmpty()) {
       var sink = new Sink.Single(List.of(), 0);
       var split = new Split(List.of(), List.of(), 1, 1000, null);
-      var scan =
-          new Stage(0, "scan", new Program(ROOT, sink, Map.of()), List.of(split, split), 1, 2);
+      var scan = new Stage(0, "scan", programOf(sink), List.of(split, split), 1, 2);
       var input = new Remainder.Input(0, List.of(), sink, 2, 1, 2, List.of(), false);
-      return new Step(List.of(scan), new Remainder(ROOT, List.of(input), 1000, 1, 0));
+      return new Step(List.of(scan), new Remainder(NOTHING, List.of(input), 1000, 1, 0));
     }
     if (complete.isEmpty()) {
       return new Step(List.of(), remainder);
     }
     var all = new Slice(0, 0, 0, 1, 0, 2, false, 2);
-    var program = new Program(ROOT, new Sink.Upload(LAYOUT, false, null), Map.of());
     var split = new Split(List.of(), List.of(all), 1, 1000, null);
-    return new Step(List.of(new Stage(1, "upload", program, List.of(split), 1, 0)), null);
-  }
-
-  @Override
-  public Stager stager() {
-    return this;
-  }
-
-  @Override
-  public String explain(Query query) {
-    return "the query";
-  }
-
-  @Override
-  public String explain(Stage stage) {
-    return stage.label();
+    return new Step(List.of(new Stage(1, "upload", programOf(UPLOAD), List.of(split), 1, 0)), null);
   }
 }

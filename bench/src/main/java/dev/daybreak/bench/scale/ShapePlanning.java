@@ -1,58 +1,24 @@
 package dev.daybreak.bench.scale;
 
-import dev.daybreak.api.Submission;
-import dev.daybreak.coordinator.leader.Planning;
-import dev.daybreak.plan.Node;
-import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.coordinator.leader.StandInPlanning;
 import dev.daybreak.plan.Query;
-import dev.daybreak.plan.Select;
 import dev.daybreak.plan.stage.PoolShape;
-import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.StageSummary;
-import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Plans a {@link JobShape} in place of SQL. It is all that differs from a real coordinator. */
-final class ShapePlanning implements Planning, Stager {
-  private static final Node NOTHING = new Node.Values(List.of(), List.of());
+final class ShapePlanning extends StandInPlanning {
   private static final long FILE_BYTES = 128 << 20;
-
-  @Override
-  public Query compile(Submission submission, Instant now) {
-    Select select = new Select(NOTHING, List.of(), List.of(submission.sql()), List.of(), 0);
-    return new Query(select, Map.of(), OutputFormat.CSV);
-  }
-
-  @Override
-  public Stager stager() {
-    return this;
-  }
-
-  @Override
-  public String explain(Query query) {
-    return shapeOf(query).toString();
-  }
-
-  @Override
-  public String explain(Stage stage) {
-    return stage.label();
-  }
-
-  @Override
-  public Remainder start(Query query) {
-    return new Remainder(NOTHING, List.of(), 0, 0, 0);
-  }
 
   @Override
   public Step advance(
@@ -71,8 +37,7 @@ final class ShapePlanning implements Planning, Stager {
       }
     }
     if (id > shape.redistributions()) {
-      Sink.Layout layout = new Sink.Layout(OutputFormat.CSV, List.of(), List.of());
-      return new Step(List.of(stage(shape, id, 1, new Sink.Upload(layout, false, null))), null);
+      return new Step(List.of(stage(shape, id, 1, UPLOAD)), null);
     }
     Sink sink = new Sink.Hash(List.of(), shape.bucketsOf(id));
     int splits = shape.splitsOf(id);
@@ -88,8 +53,7 @@ final class ShapePlanning implements Planning, Stager {
 
   private static Stage stage(JobShape shape, int id, int count, Sink sink) {
     List<Split> splits = IntStream.range(0, count).mapToObj(i -> split(shape, id, i)).toList();
-    Program program = new Program(NOTHING, sink, Map.of());
-    return new Stage(id, "empty work", program, splits, shape.maxRange(), count);
+    return new Stage(id, "empty work", programOf(sink), splits, shape.maxRange(), count);
   }
 
   private static Split split(JobShape shape, int stage, int number) {
@@ -112,6 +76,6 @@ final class ShapePlanning implements Planning, Stager {
   }
 
   private static JobShape shapeOf(Query query) {
-    return JobShape.parse(query.select().names().getFirst());
+    return JobShape.parse(textOf(query));
   }
 }

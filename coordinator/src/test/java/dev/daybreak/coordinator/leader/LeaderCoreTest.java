@@ -157,7 +157,7 @@ class LeaderCoreTest {
     world.settle();
     world.crash(false);
     JobProfile profile = world.detail("a").profile();
-    assertThat(profile.plan()).isEqualTo("the query");
+    assertThat(profile.plan()).isEqualTo("SELECT 1");
     assertThat(profile.stages()).extracting(StageProfile::label).containsExactly("scan", "upload");
     assertThat(profile.stages()).extracting(StageProfile::rows).containsExactly(2L, 1L);
     assertThat(profile.stages().getFirst().slotS()).isPositive();

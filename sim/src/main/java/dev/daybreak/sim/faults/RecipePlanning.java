@@ -3,24 +3,17 @@ package dev.daybreak.sim.faults;
 import static dev.daybreak.sim.Timeline.MILLI;
 import static java.util.Objects.requireNonNull;
 
-import dev.daybreak.api.Submission;
-import dev.daybreak.coordinator.leader.Planning;
-import dev.daybreak.plan.Node;
-import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.coordinator.leader.StandInPlanning;
 import dev.daybreak.plan.Query;
-import dev.daybreak.plan.Select;
 import dev.daybreak.plan.stage.PoolShape;
-import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.StageSummary;
-import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.sim.faults.Recipe.Operator;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Cuts recipes into stages, one for each operator. It cuts differently each time that it is asked,
  * as a real stager may, so a decision that is used before it is logged shows as a wrong answer.
  */
-final class RecipePlanning implements Planning, Stager {
-  private static final Node NOTHING = new Node.Values(List.of(), List.of());
+final class RecipePlanning extends StandInPlanning {
   private static final Sink BY_KEY = new Sink.Hash(List.of(), Recipe.KEYS);
 
   private final World world;
@@ -43,37 +35,11 @@ final class RecipePlanning implements Planning, Stager {
     this.world = world;
   }
 
-  @Override
-  public Query compile(Submission submission, Instant submittedAt) {
-    var select = new Select(NOTHING, List.of(), List.of(submission.sql()), List.of(), 0);
-    return new Query(select, Map.of(), OutputFormat.CSV);
-  }
-
-  @Override
-  public Stager stager() {
-    return this;
-  }
-
-  @Override
-  public String explain(Query query) {
-    return "";
-  }
-
-  @Override
-  public String explain(Stage stage) {
-    return "";
-  }
-
   /** The remainder's {@code nextId} has a bit for each operator that has been cut. */
-  @Override
-  public Remainder start(Query query) {
-    return new Remainder(NOTHING, List.of(), 0, 0, 0);
-  }
-
   @Override
   public Step advance(
       Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool) {
-    Recipe recipe = world.recipe(query.select().names().getFirst());
+    Recipe recipe = world.recipe(textOf(query));
     complete.forEach((stage, summary) -> world.promises.summarized(recipe, stage, summary));
     List<Operator> operators = recipe.operators();
     Map<Integer, Remainder.Input> inputs = new TreeMap<>();
@@ -136,8 +102,8 @@ final class RecipePlanning implements Planning, Stager {
       long micros = operator.micros() / slices.size() * (world.chance(0.05) ? 6 : 1);
       splits.add(new Split(List.of(), slices.get(split), 1, micros, rows.get(split)));
     }
-    Program program = new Program(NOTHING, BY_KEY, Map.of());
-    return new Stage(index, "", program, splits, 1 << world.random.nextInt(5), operator.bytes());
+    return new Stage(
+        index, "", programOf(BY_KEY), splits, 1 << world.random.nextInt(5), operator.bytes());
   }
 
   /** Ranges of buckets, of which some are read by producer range, as a hot bucket is. */
@@ -172,8 +138,6 @@ final class RecipePlanning implements Planning, Stager {
       Slice slice = new Slice(0, rows.stage(), from, from + keys, 0, rows.splits(), false, 1 << 16);
       splits.add(new Split(List.of(), List.of(slice), 1, 30 * MILLI, null));
     }
-    var layout = new Sink.Layout(OutputFormat.CSV, List.of(), List.of());
-    Program program = new Program(NOTHING, new Sink.Upload(layout, false, null), Map.of());
-    return new Stage(rows.stage() + 1, "", program, splits, 2, 0);
+    return new Stage(rows.stage() + 1, "", programOf(UPLOAD), splits, 2, 0);
   }
 }
