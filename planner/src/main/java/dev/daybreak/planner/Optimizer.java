@@ -11,12 +11,14 @@ import dev.daybreak.planner.cost.Estimator;
 import dev.daybreak.planner.rewrite.ColumnPruning;
 import dev.daybreak.planner.rewrite.DistinctAggregates;
 import dev.daybreak.planner.rewrite.EarlyAggregates;
+import dev.daybreak.planner.rewrite.FilterOrder;
 import dev.daybreak.planner.rewrite.GroupedWindows;
 import dev.daybreak.planner.rewrite.JoinOrder;
 import dev.daybreak.planner.rewrite.Pushdown;
 import dev.daybreak.planner.rewrite.RankFilters;
 import dev.daybreak.planner.rewrite.RollUps;
 import dev.daybreak.planner.rewrite.SharedQueries;
+import dev.daybreak.planner.rewrite.TopKeys;
 import dev.daybreak.planner.rewrite.WindowMerging;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +51,8 @@ public final class Optimizer {
     node = ColumnPruning.apply(node, needed);
     Estimator estimator = new Estimator(tables, node);
     node = Nodes.rewrite(node, each -> EarlyAggregates.rewrite(each, estimator, ids));
+    node = Nodes.rewrite(node, each -> FilterOrder.rewrite(each, estimator));
+    node = Nodes.rewrite(node, each -> TopKeys.rewrite(each, estimator, ids));
     node = ColumnPruning.apply(node, needed);
     return new Select(node, select.columns(), select.names(), select.order(), ids.next());
   }

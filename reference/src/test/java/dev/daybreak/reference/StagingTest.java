@@ -134,6 +134,19 @@ class StagingTest {
         "SELECT name, max(tag * 2000000000) AS a FROM facts JOIN owners ON tag = region WHERE name LIKE '%01' GROUP BY name");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM facts ORDER BY v DESC, id LIMIT 5 OFFSET 2",
+        "SELECT * FROM facts ORDER BY k NULLS FIRST, id LIMIT 5",
+        "SELECT * FROM facts ORDER BY k DESC NULLS FIRST, id LIMIT 5",
+        "SELECT id, name FROM facts LEFT JOIN owners USING (k) WHERE tag < 9 ORDER BY id DESC LIMIT 7"
+      })
+  void theBestKeysOfALimitFilterItsScan(String sql) {
+    assertThat(run(sql))
+        .anyMatch(stage -> !Nodes.find(stage.program().root(), Node.KeyFilter.class).isEmpty());
+  }
+
   @Test
   void groupingSetsRepeatGroupsAndNotRows() {
     List<Stage> stages =

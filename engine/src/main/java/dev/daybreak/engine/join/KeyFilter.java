@@ -205,7 +205,7 @@ public final class KeyFilter {
       return null;
     }
 
-    /** A row outside the range has a null key, and matches nothing. */
+    /** A row outside the range is one that an earlier filter let by, and matches nothing. */
     private void addNumbers(long first) {
       long last = (long) totalWords * Long.SIZE - 1;
       for (Batch batch = input.next(); batch != null; batch = input.next()) {

@@ -80,6 +80,10 @@ public final class Contenders {
     }
     long[] words = abbreviator.abbreviate(batch.columns(), batch.rows());
     int kept = pickWithinBars(rows, count, groups, words);
+    if (groupCount == 1 && kept > 2L * limit) {
+      lowerOnlyBar(kept, words);
+      kept = pickWithinBars(picked, kept, groups, words);
+    }
     kept = lastRows.length == 0 ? kept : dropLosersOfTies(batch, kept, groups, words);
     if (kept == 0) {
       return;
@@ -131,6 +135,15 @@ public final class Contenders {
     return new SortedRows.InMemory(
             Columns.pick(held.columns(), IntStream.range(0, width).toArray()), rows)
         .stream();
+  }
+
+  /** Rows that come in the opposite order all beat the bar, so the batch itself must set it. */
+  private void lowerOnlyBar(int count, long[] words) {
+    for (int i = 0; i < count; i++) {
+      pickedWords[i] = words[picked[i]];
+    }
+    Arrays.sort(pickedWords, 0, count);
+    bars[0] = pickedWords[limit - 1];
   }
 
   private int pickWithinBars(int[] rows, int count, int[] groups, long[] words) {

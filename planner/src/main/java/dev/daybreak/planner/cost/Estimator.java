@@ -164,6 +164,12 @@ public final class Estimator {
   }
 
   private Estimate scan(Node.Scan scan) {
+    Estimate filtered = Selectivity.filter(unfiltered(scan), scan.filters());
+    return filtered.withRows(Math.min(filtered.rows(), rowsRead(scan)));
+  }
+
+  /** The scan's columns in the whole table. */
+  public Estimate unfiltered(Node.Scan scan) {
     PinnedTable table = table(scan);
     double rows = Math.max(1, table.rows());
     Map<Symbol, Spread> columns = new HashMap<>();
@@ -175,8 +181,7 @@ public final class Estimator {
               ? Spread.unknown(column.type(), rows)
               : Spread.of(column.type(), stats, rows));
     }
-    Estimate filtered = Selectivity.filter(new Estimate(rows, columns), scan.filters());
-    return filtered.withRows(Math.min(filtered.rows(), rowsRead(scan)));
+    return new Estimate(rows, columns);
   }
 
   private static Estimate project(

@@ -2,14 +2,16 @@ package dev.daybreak.planner.cost;
 
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Estimates what conditions leave of their input, taking columns as independent and even. */
-final class Selectivity {
+public final class Selectivity {
   private static final double UNKNOWN = 0.3;
   private static final double EQUAL_TO_UNCOUNTED = 0.02;
   private static final double NULL_OR_PATTERN = 0.1;
@@ -50,9 +52,16 @@ final class Selectivity {
         default -> {}
       }
     }
-    return call.function() == Function.AND
-        ? filter(input, args)
-        : input.withRows(input.rows() * share(input, call));
+    if (call.function() == Function.AND) {
+      return filter(input, args);
+    }
+    Set<Symbol> columns = Exprs.symbols(call);
+    if (call.function() == Function.OR && columns.size() == 1) {
+      Symbol column = columns.iterator().next();
+      Spread spread = input.column(column);
+      return keep(input, column, spread.min(), spread.max(), share(input, call));
+    }
+    return input.withRows(input.rows() * share(input, call));
   }
 
   private static double share(Estimate input, Call call) {
@@ -67,7 +76,7 @@ final class Selectivity {
     };
   }
 
-  private static double shareOf(Estimate input, Expr condition) {
+  public static double shareOf(Estimate input, Expr condition) {
     return Math.min(1, filter(input, condition).rows() / input.rows());
   }
 

@@ -6,6 +6,7 @@ import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.planner.cost.Estimator;
 import dev.daybreak.planner.rewrite.Joins;
 import java.util.List;
@@ -26,6 +27,11 @@ final class JoinStaging {
 
   /** Probing a table that outgrows the cache costs about what moving the row would. */
   private static final double MOVES_PER_UNCACHED_ROW = 32;
+
+  /** Numbers in a narrow range index an array, so a probe misses the cache once at most. */
+  private static final double MOVES_PER_INDEXED_ROW = 4;
+
+  private static final double MAX_INDEXED_RANGE_PER_ROW = 8;
 
   /** A worker joins a crew for about this many lanes of rows. */
   private static final int LANES_PER_WORKER = 64;
@@ -172,9 +178,23 @@ final class JoinStaging {
     boolean outOfCache =
         copied > (double) sizing.cachedCopyRows() && probing < (double) sizing.cheapMoveRows();
     double movesPerRow = outOfCache ? MOVES_PER_UNCACHED_ROW : MOVES_PER_COPIED_ROW;
+    if (outOfCache && isIndexed(join, right)) {
+      movesPerRow = MOVES_PER_INDEXED_ROW;
+      probing = Math.min(probing, estimator.rows(join)); // A key filter drops the others.
+    }
     return estimator.bytes(right.node())
             <= COPY_MEMORY_SHARE * (double) cutter.pool().slotMemoryBytes()
         && (copied <= (double) sizing.alwaysCopiedRows() || copied * crew * movesPerRow <= probing);
+  }
+
+  private boolean isIndexed(Node.Join join, Flow right) {
+    Node.Read stored = right.stored();
+    if (stored == null) {
+      return false;
+    }
+    StageSummary.Bounds range = KeyRanges.ofOnlyKey(cutter, join, stored);
+    return (double) range.max() - (double) range.min()
+        <= MAX_INDEXED_RANGE_PER_ROW * estimator.rows(stored);
   }
 
   private Flow byCopy(Node.Join join, Flow large) {

@@ -21,6 +21,10 @@ final class KeyFilters {
   private static final double MAX_SHARE = 0.5;
 
   private static final double MIN_SCANNED_PER_ROW = 2;
+
+  /** No statistic counts the combinations of several keys, so a cheap filter of them is tried. */
+  private static final double MIN_SCANNED_PER_GUESS = 8;
+
   private static final int BITS_PER_KEY = 12;
 
   /** A bit for each number of a range is quicker to test, so it may take this many times more. */
@@ -41,9 +45,7 @@ final class KeyFilters {
   KeyFilters(Cutter cutter, Node.Join join) {
     this.cutter = cutter;
     this.join = join;
-    if (!join.keys().isEmpty()
-        && !join.kind().keepsUnmatchedLeft()
-        && join.keys().stream().noneMatch(Node.Join.Key::nullsMatch)) {
+    if (!join.keys().isEmpty() && !join.kind().keepsUnmatchedLeft()) {
       find(join.left(), join.leftKeys());
     }
   }
@@ -51,10 +53,11 @@ final class KeyFilters {
   /** How many scanned rows the filters would drop, or zero if they are not worth making. */
   double rowsDropped() {
     double share = keyCount() / cutter.estimator().keyDomain(join);
-    return share > MAX_SHARE || keyCount() * BITS_PER_KEY > MAX_BITS
-        ? 0
-        : (1 - share)
-            * targets.stream().map(Target::scan).mapToDouble(cutter.estimator()::rows).sum();
+    double scanned = targets.stream().map(Target::scan).mapToDouble(cutter.estimator()::rows).sum();
+    if (join.keys().size() > 1 && scanned > MIN_SCANNED_PER_GUESS * keyCount()) {
+      share = Math.min(share, MAX_SHARE);
+    }
+    return share > MAX_SHARE || keyCount() * BITS_PER_KEY > MAX_BITS ? 0 : (1 - share) * scanned;
   }
 
   private double keyCount() {
@@ -81,7 +84,7 @@ final class KeyFilters {
   private Node build(Flow right, Node.Read stored) {
     double rows = cutter.estimator().rows(right.node());
     int bits = Integer.highestOneBit((int) Math.clamp(2 * rows * BITS_PER_KEY, MIN_BITS, MAX_BITS));
-    StageSummary.Bounds range = rangeOfOnlyKey(stored);
+    StageSummary.Bounds range = KeyRanges.ofOnlyKey(cutter, join, stored);
     // Two more: the range includes both ends, and the last bit stays clear.
     double span = (double) range.max() - (double) range.min() + 2;
     boolean narrow =
@@ -107,23 +110,6 @@ final class KeyFilters {
         : cutter.cut(Flow.single(filter), cutter.sinkBy(List.of(), 0)).withWhole(true);
   }
 
-  private StageSummary.Bounds rangeOfOnlyKey(Node.Read stored) {
-    Node.Join.Key key = join.keys().getFirst();
-    return join.keys().size() > 1 || key.left().type().wide() || key.right().type().wide()
-        ? StageSummary.Bounds.UNKNOWN
-        : range(stored, key.right());
-  }
-
-  private StageSummary.Bounds range(Node.Read stored, Symbol key) {
-    List<StageSummary.Bounds> bounds = cutter.summary(stored).bounds();
-    int column = stored.outputs().indexOf(key);
-    return column >= 0
-            && column < bounds.size()
-            && bounds.get(column).min() <= bounds.get(column).max()
-        ? bounds.get(column)
-        : StageSummary.Bounds.UNKNOWN;
-  }
-
   /**
    * The scan, told the range of the right side's keys where that lets it skip parts of the table.
    */
@@ -131,8 +117,10 @@ final class KeyFilters {
     Set<Expr> filters = new LinkedHashSet<>(scan.filters());
     for (int i = 0; i < keys.size(); i++) {
       Symbol key = keys.get(i);
-      StageSummary.Bounds range = range(stored, join.rightKeys().get(i));
+      StageSummary.Bounds range = KeyRanges.of(cutter, stored, join.rightKeys().get(i));
+      boolean needsNulls = join.keys().get(i).nullsMatch() && range.min() <= 0 && range.max() >= 0;
       if (!range.equals(StageSummary.Bounds.UNKNOWN)
+          && !needsNulls
           && key.type().equals(join.rightKeys().get(i).type())) {
         filters.add(Exprs.test(Function.GREATER_EQUAL, key, Literal.of(key.type(), range.min())));
         filters.add(Exprs.test(Function.LESS_EQUAL, key, Literal.of(key.type(), range.max())));
@@ -169,7 +157,7 @@ final class KeyFilters {
       case Node.Aggregate n when n.keys().containsAll(keys) -> find(n.input(), keys);
       case Node.Window n when n.partition().containsAll(keys) -> find(n.input(), keys);
       case Node.TopPerGroup n when n.partition().containsAll(keys) -> find(n.input(), keys);
-      case Node.Join n -> {
+      case Node.Join n when join.keys().stream().noneMatch(Node.Join.Key::nullsMatch) -> {
         findInLeft(n, keys);
         findInLeft(Joins.flipped(n), keys);
       }
