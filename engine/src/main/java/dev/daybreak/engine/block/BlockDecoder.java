@@ -70,6 +70,14 @@ public final class BlockDecoder {
   /** Loads cells as words. Their upper bytes are those of the next cell, which no field reads. */
   static void loadWords(
       byte[] source, int start, int width, int count, long[] words, int firstRow) {
+    if (width == Long.BYTES) {
+      // With a constant step the compiler checks the bounds once, and moves several words at a
+      // time.
+      for (int row = 0; row < count; row++) {
+        words[firstRow + row] = Bytes.getLong(source, start + row * Long.BYTES);
+      }
+      return;
+    }
     for (int row = 0; width > 0 && row < count; row++) {
       words[firstRow + row] = Bytes.getLong(source, start + row * width);
     }

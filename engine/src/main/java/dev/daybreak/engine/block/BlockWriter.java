@@ -28,10 +28,18 @@ public final class BlockWriter implements AutoCloseable {
   private static final int FIRST_ROWS_IN_ALL = 1 << 15;
   private static final int GROWTH = 8;
 
-  /** Blocks are as long as this many waiting rows allow, but no shorter than the next figure. */
-  private static final int WANTED_ROWS_IN_ALL = 1 << 16;
+  /** Blocks are as long as this many waiting rows allow, within the next two figures. */
+  private static final int WANTED_ROWS_IN_ALL = 1 << 19;
 
-  private static final int WANTED_BLOCK_ROWS = 512;
+  private static final int LEAST_WANTED_BLOCK_ROWS = 512;
+  private static final int MOST_WANTED_BLOCK_ROWS = 1024;
+
+  /** So few buckets stay in the cache even with blocks as long as a batch. */
+  private static final int FEW_BUCKETS = 32;
+
+  /** Ending blocks at this length costs less than packing their rows again, and wider. */
+  private static final int FAIR_BLOCK_ROWS = 48;
+
   private static final int MAX_TEXT_BYTES_PER_BUCKET = 1 << 18;
 
   private final List<Type> types;
@@ -67,9 +75,12 @@ public final class BlockWriter implements AutoCloseable {
     fields = new Fields(types.size());
     slicer = new BatchGatherer(types.size());
     chooser = new PackingChooser(types.size(), buckets);
-    maxBlockRows =
-        Math.min(
-            Math.max(WANTED_ROWS_IN_ALL / buckets, WANTED_BLOCK_ROWS), Batch.rowsFor(types.size()));
+    int wantedRows =
+        buckets <= FEW_BUCKETS
+            ? Batch.MAX_ROWS
+            : Math.clamp(
+                WANTED_ROWS_IN_ALL / buckets, LEAST_WANTED_BLOCK_ROWS, MOST_WANTED_BLOCK_ROWS);
+    maxBlockRows = Math.min(wantedRows, Batch.rowsFor(types.size()));
     int firstRows = FIRST_ROWS_IN_ALL / Batch.MAX_ROWS * Batch.rowsFor(types.size());
     int blockRows = Math.clamp(firstRows / buckets, MIN_BLOCK_ROWS, maxBlockRows);
     waiting = new WaitingRows(Packing.exact(chooser.overall), buckets, blockRows);
@@ -92,7 +103,7 @@ public final class BlockWriter implements AutoCloseable {
     loadFields(batch);
     Packing packing = chooser.choose(fields, rows);
     if (packing != waiting.packing) {
-      if (chooser.narrowed()) {
+      if (chooser.narrowed() || waiting.rows() >= (long) buckets * FAIR_BLOCK_ROWS) {
         flush();
       }
       waiting = waiting.repacked(packing, types.size());

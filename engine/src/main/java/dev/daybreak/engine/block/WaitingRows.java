@@ -85,6 +85,10 @@ final class WaitingRows {
     return moved;
   }
 
+  long rows() {
+    return Arrays.stream(fills).asLongStream().sum();
+  }
+
   int rows(int bucket) {
     return fills[bucket];
   }

@@ -96,6 +96,13 @@ public final class LongTextSplitter implements BatchStream {
       return longest(coded.dictionary().values(), coded.dictionary().size());
     }
     int longest = 0;
+    if (column instanceof StringColumn flat) {
+      int[] lengths = flat.lengths();
+      for (int row = 0; row < rows; row++) {
+        longest = Math.max(longest, lengths[row]);
+      }
+      return longest;
+    }
     for (int row = 0; row < rows; row++) {
       longest = Math.max(longest, length(column, row));
     }

@@ -26,8 +26,6 @@ final class PackedKeyIndex {
   /** A table that fits a core's cache can afford to be emptier. */
   private static final int MAX_SPARSE_SLOTS = 1 << 16;
 
-  private static final int MAX_CACHED_SLOTS = 1 << 18;
-
   private final int words;
   private final long possibleKeys;
 
@@ -39,7 +37,6 @@ final class PackedKeyIndex {
   private int capacity;
   private int placeBits;
   private boolean direct;
-  private boolean skipsFirstProbe;
 
   /** One thread's arrays for a batch. */
   static final class Scratch {
@@ -93,17 +90,12 @@ final class PackedKeyIndex {
       insertDirect(packed[0], count, ids);
       return;
     }
-    int before = size;
-    hashAll(packed, count, scratch.hashes);
-    int left = skipsFirstProbe ? count : firstProbe(packed, count, ids, scratch, 1);
-    int[] rows = skipsFirstProbe ? Batch.ALL_ROWS : scratch.rows;
+    int left = firstProbe(packed, count, ids, scratch, 1);
     if (words == 1) {
-      insertWords(packed[0], rows, left, ids, scratch.hashes);
+      insertWords(packed[0], scratch.rows, left, ids, scratch.hashes);
     } else {
-      insertKeys(packed, rows, left, ids, scratch.hashes);
+      insertKeys(packed, scratch.rows, left, ids, scratch.hashes);
     }
-    // For new keys the first probe only fetches their slots, which a small table does not need.
-    skipsFirstProbe = 4 * (size - before) > 3 * count && slots.length <= MAX_CACHED_SLOTS;
   }
 
   /** Gives each row's id, or -1. It changes nothing, so many threads may call it. */
@@ -111,7 +103,6 @@ final class PackedKeyIndex {
     if (direct) {
       findDirect(packed[0], count, ids);
     } else {
-      hashAll(packed, count, scratch.hashes);
       findLeft(packed, firstProbe(packed, count, ids, scratch, 0), ids, scratch);
     }
   }
@@ -170,6 +161,7 @@ final class PackedKeyIndex {
    * @param whenEmpty 1 if an empty slot leaves a row unsettled, or else 0
    */
   private int firstProbe(long[][] packed, int count, int[] ids, Scratch scratch, int whenEmpty) {
+    hashAll(packed, count, scratch.hashes);
     loadSlots(scratch.hashes, count, scratch.rows);
     idsOfSlots(scratch.rows, scratch.hashes, count, placeBits, ids);
     for (int word = 0; word < words; word++) {

@@ -116,6 +116,21 @@ class ExchangeTest {
   }
 
   @Test
+  void aLateOutlierDoesNotWidenTheRowsBeforeIt() {
+    RandomRows data = new RandomRows(3);
+    List<Type> types = List.of(Type.BIGINT);
+    List<List<Object>> rows =
+        IntStream.rangeClosed(1, 10_241)
+            .mapToObj(i -> List.<Object>of(BigInteger.valueOf(i < 10_241 ? i % 256 : 1L << 60)))
+            .toList();
+    List<Symbol> layout = data.symbols(types);
+    StageSummary summary = write(data.stream(types, rows), layout, new Sink.Hash(layout, 16));
+
+    assertEquals(rows.size(), summary.rows());
+    assertTrue(summary.bytes() < 3L * rows.size(), summary.bytes() + " bytes");
+  }
+
+  @Test
   void namesTheHotKeyAndSpreadsTheRest() {
     RandomRows data = new RandomRows(1);
     List<Type> types = List.of(Type.DATE, Type.VARCHAR);
