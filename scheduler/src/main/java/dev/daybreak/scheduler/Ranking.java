@@ -96,7 +96,7 @@ final class Ranking {
     boolean mayGoAhead = job.small && shares.hasCreditForShortJobs(job.team, backlogMicros);
     if (atRisk) {
       // A team's one large job must not cost it the deadline of a small one.
-      boolean credit = mayGoAhead || Shares.hasCreditForDeadlines(job.team, backlogMicros);
+      boolean credit = mayGoAhead || shares.hasCreditForDeadlines(job.team, backlogMicros);
       return credit ? Tier.DEADLINE : Tier.LATE;
     }
     if (mayGoAhead) {

@@ -19,6 +19,9 @@ final class Shares {
   private final Jobs jobs;
   private double usedMicros;
 
+  /** What the teams that have jobs are behind their shares by, if all are taken together. */
+  private double owedMicros;
+
   Shares(Jobs jobs) {
     this.jobs = jobs;
   }
@@ -45,6 +48,7 @@ final class Shares {
       }
       judge(team);
     }
+    owedMicros = jobs.teams().stream().filter(team -> team.jobs > 0).mapToDouble(team -> team.lagMicros).sum();
   }
 
   private static boolean competing(Team team) {
@@ -71,7 +75,9 @@ final class Shares {
   }
 
   /** A deadline may borrow for as long as the others' work that is left can repay them. */
-  static boolean hasCreditForDeadlines(Team team, double backlogMicros) {
-    return -team.lagMicros <= OWED_FRACTION * (backlogMicros - team.remainingMicros) + 1;
+  boolean hasCreditForDeadlines(Team team, double backlogMicros) {
+    // What it took from teams that have finished since can harm nobody any more.
+    double borrowed = Math.min(-team.lagMicros, owedMicros - team.lagMicros);
+    return borrowed <= OWED_FRACTION * (backlogMicros - team.remainingMicros) + 1;
   }
 }
