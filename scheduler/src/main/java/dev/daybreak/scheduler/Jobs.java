@@ -94,10 +94,7 @@ final class Jobs {
     touch(job);
   }
 
-  /**
-   * Brings the indexes up to date with the job's stages. Returns whether it has work that may pass
-   * what workers have queued: new work, or any if its tier goes ahead.
-   */
+  /** Brings the indexes up to date with the job's stages. Returns whether it has new work. */
   boolean index(Job job) {
     List<StageState> before = List.copyOf(job.runnable);
     job.runnable.clear();
@@ -118,6 +115,6 @@ final class Jobs {
     } else {
       runnable.add(job);
     }
-    return !before.containsAll(job.runnable) || (job.tier.goesAhead() && !job.runnable.isEmpty());
+    return !before.containsAll(job.runnable);
   }
 }

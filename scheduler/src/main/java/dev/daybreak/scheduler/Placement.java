@@ -17,6 +17,13 @@ import java.util.function.Predicate;
  * filled, a little ahead of need.
  */
 final class Placement {
+  /**
+   * Each costs a look at its whole crew in every step. Those behind them would seldom find room.
+   */
+  private static final int URGENT_JOBS = 4;
+
+  /** An urgent split waits no longer than this for the worker that has its input. */
+  private static final long URGENT_WAIT_MICROS = 10 * Micros.MILLI;
 
   private final State state;
   private final Attempts attempts;
@@ -28,10 +35,16 @@ final class Placement {
     this.widths = widths;
   }
 
-  /** Places what it can. Jobs that have just become runnable may overtake what is queued. */
+  /** Places what it can. Urgent jobs, and those that have just become runnable, pass the queues. */
   void place(Collection<Job> newlyRunnable) {
     Pool pool = state.pool;
-    if (state.jobs.runnable.isEmpty() || (pool.roomy.isEmpty() && newlyRunnable.isEmpty())) {
+    List<Job> urgent =
+        state.jobs.runnable.stream()
+            .takeWhile(job -> job.tier.goesAhead())
+            .limit(URGENT_JOBS)
+            .toList();
+    if (state.jobs.runnable.isEmpty()
+        || (pool.roomy.isEmpty() && newlyRunnable.isEmpty() && urgent.isEmpty())) {
       return;
     }
     widths.survey();
@@ -41,9 +54,8 @@ final class Placement {
     byRank(pool.idle, job -> fillCrew(job, pool.idle));
     byRank(pool.idle, this::borrow);
     byRank(pool.roomy, job -> fillCrew(job, pool.roomy));
-    for (Job job : newlyRunnable) {
-      overtake(job);
-    }
+    urgent.forEach(this::overtake);
+    newlyRunnable.forEach(this::overtake);
     reindex();
   }
 
@@ -249,7 +261,9 @@ final class Placement {
             : stage.inputs.getFirst().pulledBy.isEmpty()
                 ? stage.job.crew.members()
                 : stage.inputs.getFirst().pulledBy;
-    boolean idle = worker.idleSlots() > 0 || stage.behindTheFront();
+    boolean overdue =
+        stage.job.tier.goesAhead() && state.now - stage.lastHandedMicros > URGENT_WAIT_MICROS;
+    boolean idle = worker.idleSlots() > 0 || stage.behindTheFront() || overdue;
     int split = stage.lanes.next(worker, owners, idle);
     return split != Lanes.NONE && suits(stage, split, worker) ? split : Lanes.NONE;
   }

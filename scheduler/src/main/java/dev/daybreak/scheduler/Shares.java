@@ -48,7 +48,11 @@ final class Shares {
       }
       judge(team);
     }
-    owedMicros = jobs.teams().stream().filter(team -> team.jobs > 0).mapToDouble(team -> team.lagMicros).sum();
+    owedMicros =
+        jobs.teams().stream()
+            .filter(team -> team.jobs > 0)
+            .mapToDouble(team -> team.lagMicros)
+            .sum();
   }
 
   private static boolean competing(Team team) {

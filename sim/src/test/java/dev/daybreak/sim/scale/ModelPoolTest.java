@@ -30,6 +30,8 @@ class ModelPoolTest {
   @Test
   void deadlinesThatCanBeMetAre() {
     assertThat(Night.run(Sharing.deadlines(1)).deadlinesMissed()).isZero();
+    // In this one a split waits for one worker, which a later deadline keeps full.
+    assertThat(Night.run(Sharing.deadlines(6)).deadlinesMissed()).isZero();
   }
 
   @Test
