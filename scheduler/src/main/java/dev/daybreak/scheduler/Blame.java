@@ -34,7 +34,10 @@ final class Blame {
   void succeeded(Attempt attempt) {
     attempt.stage.suspects.succeeded(attempt.range);
     attempt.worker.failuresInRow = 0;
-    attempt.job().failuresInRow = 0;
+    // A repair that works says nothing of the stage that keeps failing.
+    if (!attempt.stage.behindTheFront()) {
+      attempt.job().failuresInRow = 0;
+    }
   }
 
   void failed(Attempt attempt, ToLeader.TaskFailed failure) {
