@@ -30,6 +30,7 @@ final class RandomQueries {
       ImmutableMap.of("big", 3000 * Warehouse.SCALE, "mid", 120, "few", 9, "zero", 1);
   private static final int MAX_ROWS = 40_000 * Warehouse.SCALE;
   private static final Pattern HOLE = Pattern.compile("<([a-z]+)>");
+  private static final Pattern LINK = Pattern.compile("\\{link}");
   private static final List<String> KINDS =
       List.of("int", "int", "int", "dec", "dec", "real", "text", "text", "date", "stamp", "bool");
 
@@ -154,10 +155,12 @@ final class RandomQueries {
     // Under DISTINCT, DuckDB 1.5 loses the row of a correlated aggregate over no rows.
     boolean distinct =
         chance(10) && !list.contains("/* rounded */") && (outer.isEmpty() || shape >= 35);
+    String on = columns.getFirst().name;
+    boolean firstOfEach = !distinct && !last && outer.isEmpty() && chance(6);
     String sql =
-        "SELECT %s%s\nFROM %s%s%s"
+        (firstOfEach ? "FROM (SELECT %s%s\nFROM %s%s%s ORDER BY ALL)" : "SELECT %s%s\nFROM %s%s%s")
             .formatted(
-                distinct ? "DISTINCT " : "",
+                distinct ? "DISTINCT " : firstOfEach ? "DISTINCT ON (" + on + ") " : "",
                 list,
                 from.sql,
                 conditions.isEmpty() ? "" : "\nWHERE " + String.join(" AND ", conditions),
@@ -168,6 +171,7 @@ final class RandomQueries {
   /** Fills in the select list, and gives the clauses after WHERE. */
   private String grouped(List<String> kinds, Scope scope, List<String> values, boolean last) {
     Set<String> keys = new LinkedHashSet<>();
+    boolean hasWindow = false;
     for (String kind : kinds) {
       Optional<Column> column = column(scope.columns, kind);
       if (column.isPresent() && chance(40)) {
@@ -180,6 +184,9 @@ final class RandomQueries {
         keys.add(values.getLast());
       } else if (kind.equals("int") && !keys.isEmpty() && chance(15)) {
         values.add("grouping(" + String.join(", ", keys) + ")");
+      } else if (kind.equals("int") && !keys.isEmpty() && chance(15)) {
+        values.add("sum(count(*)) OVER (ORDER BY " + pick(List.copyOf(keys)) + ")");
+        hasWindow = true;
       } else {
         values.add(
             last && kind.equals("real") && chance(70)
@@ -191,7 +198,7 @@ final class RandomQueries {
         keys.isEmpty()
             ? ""
             : "\nGROUP BY "
-                + pick(GRAMMAR.get("grouping"))
+                + (hasWindow ? "{keys}" : pick(GRAMMAR.get("grouping")))
                     .replace("{keys}", String.join(", ", keys))
                     .replace("{key}", pick(List.copyOf(keys)));
     return groupBy
@@ -205,13 +212,28 @@ final class RandomQueries {
   }
 
   private String aggregate(String kind, Scope scope) {
+    String value =
+        column(scope.columns, kind)
+            .map(Column::name)
+            .orElse(
+                "("
+                    + pick(GRAMMAR.get("literal " + (kind.equals("rounded") ? "real" : kind)))
+                    + ")::"
+                    + kind);
     return expand(pick(GRAMMAR.get("aggregate " + kind)), scope, 1)
+            .replace("{" + kind + "}", value)
+            .replace("{all}", everyColumn(scope))
         + (chance(15) ? " FILTER (WHERE " + expression("bool", scope, 1) + ")" : "");
   }
 
   /** A window in which only equal rows tie. */
   private String window(Scope scope) {
-    return peers(scope)
+    return peers(scope) + ", " + everyColumn(scope);
+  }
+
+  private String everyColumn(Scope scope) {
+    return pick(scope.columns).name
+        + pick(GRAMMAR.get("direction"))
         + ", "
         + scope.columns.stream().map(Column::name).collect(Collectors.joining(", "));
   }
@@ -226,11 +248,15 @@ final class RandomQueries {
   private Rows from(int depth, int maxRows) {
     Rows left = source(depth, maxRows);
     for (int joins = 0; joins < 3 && chance(depth == 0 ? 15 : 40); joins++) {
+      if (depth > 0 && chance(8)) {
+        left = lateral(left, depth, maxRows);
+        continue;
+      }
       Rows right = source(depth, Math.max(1, maxRows / left.count));
       List<Column> both = Stream.concat(left.columns.stream(), right.columns.stream()).toList();
       String kind = pick(GRAMMAR.get("join"));
       String on =
-          link(left.columns, right.columns)
+          condition(left.columns, right.columns)
               + (chance(35) ? " AND " + expression("bool", new Scope(both, 1, 0), 1) : "");
       left =
           new Rows(
@@ -239,6 +265,29 @@ final class RandomQueries {
               left.count * right.count);
     }
     return left;
+  }
+
+  private Rows lateral(Rows left, int depth, int maxRows) {
+    Rows inner = select(depth - 1, Math.max(1, maxRows / left.count), kinds(), left.columns, false);
+    Rows right =
+        aliased(
+            new Rows(
+                "(" + inner.sql + (chance(40) ? " ORDER BY ALL LIMIT 2)" : ")"),
+                inner.columns,
+                inner.count));
+    return new Rows(
+        "%s\n%s JOIN LATERAL %s ON true"
+            .formatted(left.sql, pick(List.of("INNER", "LEFT")), right.sql),
+        Stream.concat(left.columns.stream(), right.columns.stream()).toList(),
+        left.count * right.count);
+  }
+
+  private String condition(List<Column> left, List<Column> right) {
+    String template = expand(pick(GRAMMAR.get("condition")), new Scope(left, 1, 0), 0);
+    return LINK.matcher(template)
+        .replaceAll(_ -> link(left, right))
+        .replace("{left}", column(left, "int").map(Column::name).orElse("1"))
+        .replace("{right}", column(right, "int").map(Column::name).orElse("1"));
   }
 
   private Rows source(int depth, int maxRows) {
@@ -258,6 +307,20 @@ final class RandomQueries {
               ? " ORDER BY ALL LIMIT %d OFFSET %d".formatted(random.nextInt(50), random.nextInt(3))
               : "";
       rows = new Rows("(" + inner.sql + limit + ")", inner.columns, inner.count);
+    } else if (chance(6)) {
+      String name = "c" + names++;
+      rows =
+          chance(50)
+              ? new Rows(
+                  "(FROM %s t(%s))".formatted(pick(GRAMMAR.get("table int")), name),
+                  List.of(new Column(name, "int")),
+                  12)
+              : new Rows(
+                  "(FROM (SELECT s, k, g, i FROM few) UNPIVOT (%s FOR n IN (k, g, i)))"
+                      .formatted(name),
+                  List.of(
+                      new Column(name, "int"), new Column("s", "text"), new Column("n", "text")),
+                  27);
     } else {
       String table =
           chance(3)
@@ -268,6 +331,10 @@ final class RandomQueries {
                       .toList());
       rows = new Rows(table, tableColumns(), TABLE_ROWS.get(table));
     }
+    return aliased(rows);
+  }
+
+  private Rows aliased(Rows rows) {
     String alias = "t" + names++;
     return new Rows(
         rows.sql + " " + alias,
@@ -344,7 +411,7 @@ final class RandomQueries {
               return Matcher.quoteReplacement(
                   KINDS.contains(symbol)
                       ? expression(symbol, scope, depth)
-                      : pick(GRAMMAR.get(symbol)));
+                      : expand(pick(GRAMMAR.get(symbol)), scope, 0));
             });
   }
 

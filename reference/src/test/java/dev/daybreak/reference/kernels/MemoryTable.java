@@ -17,6 +17,7 @@ import dev.daybreak.engine.column.WideColumn;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.engine.expr.FilterOperator;
 import dev.daybreak.engine.expr.ProjectOperator;
+import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.sort.SortOperator;
 import dev.daybreak.engine.sort.TopPerGroupOperator;
@@ -35,6 +36,7 @@ import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -92,6 +94,13 @@ record MemoryTable(List<Field> fields, List<List<Literal>> rows, boolean diction
   }
 
   /** A query's rows as text, in the order of its ORDER BY. */
+  /** For a query that does not spill. */
+  List<List<String>> run(Select select) {
+    try (TaskContext task = new MemoryPool(1 << 30, 1).openTask(Path.of("unused"))) {
+      return run(select, task);
+    }
+  }
+
   List<List<String>> run(Select select, TaskContext task) {
     Node root = select.root();
     if (!select.order().isEmpty()) {

@@ -60,7 +60,7 @@ class ScalarKernelsTest {
       List<Literal> row = table.rows().get(id);
       String actual = null;
       try {
-        actual = table.withRows(List.of(row)).run(select, null).getFirst().getFirst();
+        actual = table.withRows(List.of(row)).run(select).getFirst().getFirst();
         passing.add(row);
         values.add(Collections.singletonList(actual));
         ids.add(String.valueOf(id));
@@ -78,10 +78,10 @@ class ScalarKernelsTest {
 
     // Whole batches take the vectorised paths, and several of them reuse their arrays.
     MemoryTable many = table.withRows(repeated(passing));
-    assertThat(many.run(select, null)).as(expr).isEqualTo(repeated(values));
-    assertThat(many.withDictionaries().run(select, null)).as(expr).isEqualTo(repeated(values));
+    assertThat(many.run(select)).as(expr).isEqualTo(repeated(values));
+    assertThat(many.withDictionaries().run(select)).as(expr).isEqualTo(repeated(values));
     if (select.columns().getFirst().type().equals(Type.BOOLEAN)) {
-      assertThat(many.run(table.compile("SELECT id FROM t WHERE " + expr), null))
+      assertThat(many.run(table.compile("SELECT id FROM t WHERE " + expr)))
           .isEqualTo(
               repeated(db.rows("SELECT id FROM ok WHERE (" + expr + ") IS TRUE ORDER BY id")));
     }
@@ -162,7 +162,7 @@ class ScalarKernelsTest {
       MemoryTable patterns = MemoryTable.copyOf(duck);
       String sql =
           "SELECT s, p, regexp_matches(s, p), regexp_full_match(s, p), regexp_replace(s, p, '<\\0>', 'g') FROM t";
-      List<List<String>> actual = new ArrayList<>(patterns.run(patterns.compile(sql), null));
+      List<List<String>> actual = new ArrayList<>(patterns.run(patterns.compile(sql)));
       actual.removeAll(duck.rows(sql));
       assertThat(actual).isEmpty();
     }
@@ -175,13 +175,13 @@ class ScalarKernelsTest {
   @Test
   void errorsNameTheValue() {
     Select sum = table.compile("SELECT id + 9223372036854775807 FROM t");
-    assertThatThrownBy(() -> table.run(sum, null))
+    assertThatThrownBy(() -> table.run(sum))
         .hasMessageContaining("ADD(1, 9223372036854775807) overflows BIGINT");
     Select cast = table.compile("SELECT CAST('x' || id AS DATE) FROM t");
-    assertThatThrownBy(() -> table.run(cast, null))
+    assertThatThrownBy(() -> table.run(cast))
         .hasMessageContaining("Cannot cast the VARCHAR 'x0' to DATE");
     Select huge = table.compile("SELECT repeat('x', 2000000000 + id) FROM t");
-    assertThatThrownBy(() -> table.run(huge, null)).hasMessageContaining("limit of 64 MiB");
+    assertThatThrownBy(() -> table.run(huge)).hasMessageContaining("limit of 64 MiB");
   }
 
   private static <T> List<T> repeated(List<T> rows) {
