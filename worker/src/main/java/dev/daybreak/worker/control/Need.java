@@ -1,5 +1,6 @@
 package dev.daybreak.worker.control;
 
+import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,6 +34,8 @@ final class Need {
   final BitSet usedBuckets = new BitSet();
 
   int tasks;
+  boolean shelters;
+  List<Peer> onlyFrom = List.of();
 
   /** For a broadcast: the leader's pings since a task last ended with it. */
   int idlePings;
@@ -67,7 +70,8 @@ final class Need {
 
   /** Whether its gaps should be filled now. */
   boolean isHungry() {
-    return hasGaps() && (isEarly() ? !stage.consumed && blobs.hasSpareRoom() : tasks > 0);
+    return hasGaps()
+        && (isEarly() ? (shelters || !stage.consumed) && blobs.hasSpareRoom() : tasks > 0);
   }
 
   boolean isLocal() {
