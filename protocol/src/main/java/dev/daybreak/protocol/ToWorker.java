@@ -93,18 +93,6 @@ public sealed interface ToWorker {
   record PullEarly(StageId stage, int fromBucket, int toBucket, List<Peer> holders)
       implements ToWorker {}
 
-  /**
-   * Like {@link PullEarly}, but it goes on when tasks have begun, as the buckets are a second copy.
-   *
-   * @param onlyTheirs whether the runs of other holders are left alone
-   */
-  record Shelter(
-      StageId stage, int fromBucket, int toBucket, List<Peer> holders, boolean onlyTheirs)
-      implements ToWorker {}
-
-  /** This many slots are now held by consumers that wait for a barrier. */
-  record Park(int slots) implements ToWorker {}
-
   /** Delete these runs. Has no answer. */
   record DropRuns(List<RunId> runs) implements ToWorker {}
 

@@ -3,8 +3,6 @@ package dev.daybreak.scheduler;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.ToWorker;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Has a crew fetch the buckets of its lanes while their producers are still at work. */
@@ -24,73 +22,15 @@ final class EarlyPull {
   private static boolean worthIt(State state, StageState stage, double backlogMicros) {
     return switch (state.policy.pull()) {
       case NEVER -> false;
-      case ALWAYS, IN_SLOTS, WITH_BUDDY -> true;
+      case ALWAYS -> true;
       case WHEN_ALONE ->
           stage.job.remainingMicros > 0.9 * backlogMicros
               && stage.micros(stage.splits.totalCost()) / state.pool.slots() >= MIN_STAGE_MICROS;
     };
   }
 
-  static int firstBucket(StageState stage, int lane) {
-    return (int) ((long) stage.plan.program().sink().buckets() * lane / stage.pulledBy.size());
-  }
-
-  /** There is one more round, when the stage is complete. */
-  private static void shelterIfDue(State state, StageState stage) {
-    Job job = stage.job;
-    double done = (double) stage.splits.coveredCount() / stage.splits.count();
-    int due = (int) Arrays.stream(ROUNDS).filter(part -> part <= done).count() + (int) done;
-    if (stage.behindTheFront()
-        || due <= stage.earlyPulls
-        || !(stage.plan.program().sink() instanceof Sink.Hash)) {
-      return;
-    }
-    if (job.homes.size() < 2 || !job.homes.stream().allMatch(Worker::usable)) {
-      job.homes = List.copyOf(job.crew.members());
-    }
-    if (job.homes.size() < 2) {
-      return;
-    }
-    if (stage.pulledBy.isEmpty()) {
-      stage.pulledBy = job.homes;
-    }
-    // A lane whose home has gone is handed to a worker that has none, if there is one.
-    List<Worker> homes = new ArrayList<>(stage.pulledBy);
-    for (int lane = 0; lane < homes.size(); lane++) {
-      if (!homes.get(lane).usable()) {
-        homes.set(
-            lane,
-            state.pool.usable.stream()
-                .filter(w -> !homes.contains(w))
-                .findFirst()
-                .orElse(homes.get(lane)));
-      }
-    }
-    stage.pulledBy = homes;
-    stage.earlyPulls = due;
-    stage.sheltered = done == 1;
-    for (int lane = 0; lane < homes.size(); lane++) {
-      if (firstBucket(stage, lane) < firstBucket(stage, lane + 1)) {
-        Buddies.pull(state, stage, lane, firstBucket(stage, lane), firstBucket(stage, lane + 1));
-      }
-    }
-  }
-
   static void pullIfDue(State state, StageState stage, double backlogMicros) {
     List<Worker> crew = stage.job.crew.members();
-    // Consumers give their slots up while other jobs keep their producers from running.
-    Parking.set(
-        state,
-        stage,
-        state.policy.pull() == Policy.Pull.IN_SLOTS
-            && stage.earlyPulls > 0
-            && !stage.satisfied()
-            && !stage.behindTheFront()
-            && (stage.splits.pendingCost() == 0 || 2 * stage.running >= crew.size()));
-    if (state.policy.pull() == Policy.Pull.WITH_BUDDY) {
-      shelterIfDue(state, stage);
-      return;
-    }
     if (stage.behindTheFront()
         || stage.satisfied()
         || stage.earlyPulls == ROUNDS.length
@@ -104,7 +44,6 @@ final class EarlyPull {
     if (stage.earlyPulls++ == 0) {
       stage.pulledBy = List.copyOf(crew);
     }
-
     crew = stage.pulledBy;
     List<Peer> holders = stage.holders.keySet().stream().map(holder -> holder.peer).toList();
     for (int lane = 0; lane < crew.size(); lane++) {

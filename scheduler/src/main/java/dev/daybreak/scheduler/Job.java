@@ -32,9 +32,6 @@ final class Job {
   long laterCostMicros;
   boolean ended;
 
-  /** Where the buckets of its stages are sheltered. */
-  List<Worker> homes = List.of();
-
   /** The workers that may keep something of it. */
   final Set<Worker> workers = new LinkedHashSet<>();
 

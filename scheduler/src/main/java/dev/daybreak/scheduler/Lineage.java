@@ -68,7 +68,7 @@ final class Lineage {
 
   private static void addReads(StageState stage, int split, Map<Integer, Set<Range>> read) {
     for (Slice slice : stage.plan.splits().get(split).slices()) {
-      if (slice.fromSplit() < slice.toSplit() && !stage.job.stage(slice.stage()).sheltered) {
+      if (slice.fromSplit() < slice.toSplit()) {
         read.computeIfAbsent(slice.stage(), _ -> new HashSet<>())
             .add(new Range(slice.fromSplit(), slice.toSplit()));
       }

@@ -57,14 +57,6 @@ final class MissingInputs {
     if (stage == null || attempt.cancelled) {
       return;
     }
-    if (stage.sheltered && Buddies.of(attempt.stage) instanceof Buddies buddies) {
-      if (!buddies.keeps(attempt.worker, attempt.range)) {
-        attempts.cancel(attempt);
-        return;
-      }
-      stage.sheltered = false;
-      state.jobs.touchLineage(stage.job);
-    }
     if (stage.complaints.open.isEmpty()) {
       stage.complaints.versionRead = -1;
     }
@@ -85,14 +77,6 @@ final class MissingInputs {
         || stage.job.lineageStale
         || (complaints.versionRead == stage.version
             && state.now - complaints.readAt < REREAD_MICROS)) {
-      return;
-    }
-    if (stage.sheltered && stage.splits.coveredCount() < stage.splits.count()) {
-      // These came before the leader knew of the loss.
-      List.copyOf(complaints.open.keySet()).stream()
-          .filter(a -> a.stage.attempts.contains(a) && !a.started)
-          .forEach(attempts::cancel);
-      complaints.open.clear();
       return;
     }
     complaints.versionRead = stage.version;

@@ -252,9 +252,6 @@ final class Placement {
         return suspect;
       }
     }
-    if (Buddies.of(stage) instanceof Buddies buddies) {
-      return buddies.next(stage, worker);
-    }
     if (stage.lanes == null) {
       stage.lanes = new Lanes(stage);
     }

@@ -10,7 +10,6 @@ package dev.daybreak.scheduler;
  * @param pull when buckets are fetched to their consumers' homes before a stage is complete
  * @param lossesPerWorkerHour what is assumed until more losses than that have been seen
  * @param networkBytesPerSecond what moving data is assumed to achieve for one slot's time
- * @param sealMicros if above zero, the work in a run, unless that leaves a slot of its crew none
  */
 public record Policy(
     double crewSpread,
@@ -18,10 +17,9 @@ public record Policy(
     Protection protection,
     Pull pull,
     double lossesPerWorkerHour,
-    double networkBytesPerSecond,
-    long sealMicros) {
+    double networkBytesPerSecond) {
   public static final Policy DEFAULT =
-      new Policy(2, 60_000_000, Protection.BY_EXPECTED_COST, Pull.WHEN_ALONE, 0.01, 400e6, 0);
+      new Policy(2, 60_000_000, Protection.BY_EXPECTED_COST, Pull.WHEN_ALONE, 0.01, 400e6);
 
   /** Which runs get a second copy. */
   public enum Protection {
@@ -34,70 +32,22 @@ public record Policy(
   public enum Pull {
     NEVER,
     WHEN_ALONE,
-    ALWAYS,
-    IN_SLOTS,
-    WITH_BUDDY
+    ALWAYS
   }
 
   public Policy withCrewSpread(double spread) {
     return new Policy(
-        spread,
-        maxTaskMicros,
-        protection,
-        pull,
-        lossesPerWorkerHour,
-        networkBytesPerSecond,
-        sealMicros);
+        spread, maxTaskMicros, protection, pull, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
   public Policy withProtection(Protection runs) {
     return new Policy(
-        crewSpread,
-        maxTaskMicros,
-        runs,
-        pull,
-        lossesPerWorkerHour,
-        networkBytesPerSecond,
-        sealMicros);
+        crewSpread, maxTaskMicros, runs, pull, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
   public Policy withPull(Pull when) {
     return new Policy(
-        crewSpread,
-        maxTaskMicros,
-        protection,
-        when,
-        lossesPerWorkerHour,
-        networkBytesPerSecond,
-        sealMicros);
-  }
-
-  public Policy withSeal(long micros) {
-    return new Policy(
-        crewSpread,
-        maxTaskMicros,
-        protection,
-        pull,
-        lossesPerWorkerHour,
-        networkBytesPerSecond,
-        micros);
-  }
-
-  /** A design that a contest sets against the default. */
-  public static Policy rival(String name) {
-    Policy plain = DEFAULT.withProtection(Protection.NONE).withPull(Pull.NEVER);
-    return switch (name) {
-      case "default" -> DEFAULT;
-      case "strict" -> plain;
-      case "copy" -> plain.withProtection(Protection.ALL);
-      case "buddy" -> plain.withPull(Pull.WITH_BUDDY);
-      case "parked" -> plain.withPull(Pull.IN_SLOTS);
-      case "pull" -> plain.withPull(Pull.ALWAYS);
-      case "split" -> DEFAULT.withSeal(1);
-      case "second" -> DEFAULT.withSeal(Micros.SECOND);
-      case "once" -> DEFAULT.withSeal(Micros.HOUR);
-      default -> throw new IllegalArgumentException("No rival is named " + name);
-    };
+        crewSpread, maxTaskMicros, protection, when, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
   double moveMicros(double bytes) {

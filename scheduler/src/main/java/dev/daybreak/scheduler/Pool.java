@@ -72,7 +72,7 @@ final class Pool {
   void loadChanged(Worker worker) {
     include(idle, worker, worker.idleSlots() > 0);
     include(roomy, worker, worker.hasRoom());
-    include(backlogged, worker, worker.live && worker.active > worker.slots - worker.parkedSlots());
+    include(backlogged, worker, worker.live && worker.active > worker.slots);
   }
 
   /** At least one, so that it can be divided by. */

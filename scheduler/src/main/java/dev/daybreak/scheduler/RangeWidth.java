@@ -57,8 +57,7 @@ final class RangeWidth {
       Range wider = Range.aligned(split, width, splits.count());
       if (stage.micros(splits.cost(wider)) > limit
           || !splits.allPending(wider)
-          || stage.suspects.anyIsolated(wider)
-          || (Buddies.of(stage) instanceof Buddies buddies && !buddies.keeps(worker, wider))) {
+          || stage.suspects.anyIsolated(wider)) {
         break;
       }
       range = wider;
@@ -77,9 +76,6 @@ final class RangeWidth {
             ? stage.micros(stage.splits.missingCost()) / pool.slots()
             : stage.micros(stage.splits.totalCost())
                 / (stage.job.crew.width() * pool.slotsPerWorker());
-    if (state.policy.sealMicros() > 0) {
-      return Math.min(state.policy.sealMicros(), evenPart);
-    }
     // Half of what each slot has left to do: tasks shrink as the work runs out, and end together.
     double beforeIdle = readyMicros / pool.slots() / 2;
     double atRisk =

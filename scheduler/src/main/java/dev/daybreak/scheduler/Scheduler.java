@@ -178,7 +178,6 @@ public final class Scheduler {
         stage.lastHandedMicros = state.now;
         job.stages.put(logged.stage().id(), stage);
         crashes.stageAdded(stage);
-        Buddies.coverEdges(state, stage);
       }
     }
     job.stages.forEach((id, stage) -> stage.wanted = !stage.failed && added.wanted().contains(id));
@@ -190,7 +189,6 @@ public final class Scheduler {
   private void end(Job job) {
     state.jobs.remove(job);
     for (StageState stage : job.stages.values()) {
-      Parking.set(state, stage, false);
       for (Attempt attempt : List.copyOf(stage.attempts)) {
         accounts.abandoned(attempt);
         attempts.remove(attempt);

@@ -72,12 +72,6 @@ final class StageState {
   @Nullable Lanes lanes;
   long lastHandedMicros;
   int earlyPulls;
-  boolean parked;
-
-  /** Whether pulled buckets stand in for its lost runs. */
-  boolean sheltered;
-
-  @Nullable Buddies buddies;
   List<Worker> pulledBy = List.of();
 
   StageState(Job job, Stage plan, String digest) {

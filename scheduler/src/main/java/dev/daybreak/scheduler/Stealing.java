@@ -56,7 +56,6 @@ final class Stealing {
     return attempt.queued()
         && !soon
         && !attempt.alone
-        && Buddies.of(stage) == null
         && stage.splits.pendingCost() == 0
         && stage.inputsReady()
         && stage.job.pausedUntil <= state.now

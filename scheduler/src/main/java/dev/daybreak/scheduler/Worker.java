@@ -38,7 +38,6 @@ final class Worker {
   final Deque<Run> toCopy = new ArrayDeque<>();
 
   int copiesInFlight;
-  int parkedStages;
   int failuresInRow;
 
   /** How much longer than other workers it has lately taken over the same work. */
@@ -69,12 +68,8 @@ final class Worker {
     return live && !member.draining && !member.benched;
   }
 
-  int parkedSlots() {
-    return parkedStages > 0 ? slots / 2 : 0;
-  }
-
   int idleSlots() {
-    return usable() && alone == 0 ? Math.max(0, slots - parkedSlots() - active) : 0;
+    return usable() && alone == 0 ? Math.max(0, slots - active) : 0;
   }
 
   /** Whether one more task should wait here, so that no slot has to wait for the leader. */

@@ -68,12 +68,7 @@ public final class Supervisor implements AutoCloseable {
     this.witness = witness;
     this.tools =
         new Leadership.Tools(
-            self.name(),
-            witness,
-            errands,
-            links,
-            Policy.rival(System.getProperty("daybreak.rival", "default")),
-            changed::release);
+            self.name(), witness, errands, links, Policy.DEFAULT, changed::release);
   }
 
   /** Joins, unless the store is out of reach for now. A fault that will not pass is thrown. */

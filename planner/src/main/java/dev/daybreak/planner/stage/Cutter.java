@@ -242,10 +242,6 @@ public final class Cutter {
   }
 
   private int maxRange(int splits, double micros) {
-    if (List.of("second", "once").contains(System.getProperty("daybreak.rival", ""))) {
-      // Eight ranges at least, so that a hot bucket can still be shared.
-      return Integer.highestOneBit(Math.max(1, splits / 8));
-    }
     double rangeMicros =
         Math.clamp(micros / MIN_RANGES, sizing.minRangeMicros(), sizing.maxRangeMicros());
     return Integer.highestOneBit(

@@ -33,8 +33,6 @@ public final class Contests {
       case "night" -> fullNight(seeds, List.of(WORKERS));
       case "sizes" -> fullNight(seeds, List.of(1000, 10_000));
       case "rate" -> rate(seeds);
-      case "rivals" ->
-          Rivals.run(seeds, arguments[2], List.of(arguments).subList(3, arguments.length));
       case "predict" ->
           predict(
               seeds,

@@ -84,12 +84,6 @@ record JobSpec(
     }
     int buckets = number + 1 < stages.size() ? stages.get(number + 1).splits : 1;
     Program program = new Program(NOTHING, new Sink.Hash(List.of(), buckets), Map.of());
-    return new Stage(
-        number,
-        "",
-        program,
-        splits,
-        Integer.getInteger("daybreak.maxRange", MAX_RANGE),
-        spec.outputBytes());
+    return new Stage(number, "", program, splits, MAX_RANGE, spec.outputBytes());
   }
 }

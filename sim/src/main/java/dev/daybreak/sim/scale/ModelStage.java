@@ -21,12 +21,6 @@ final class ModelStage {
   final List<String> deadHolders = new ArrayList<>();
 
   private @Nullable List<Range> gaps;
-  private long splitsMade;
-  private long bytesMade;
-
-  /** If above zero, a scan's keys are even, and as many as this many splits have rows. */
-  private final double keySplits = Integer.getInteger("daybreak.keySplits", 0);
-
   private final int[] copies;
   private final BitSet absent = new BitSet();
 
@@ -40,33 +34,11 @@ final class ModelStage {
   }
 
   long bytes(Range range) {
-    double splits = range.size();
-    if (number == 0 && keySplits > 0) {
-      splits =
-          keySplits
-              * -StrictMath.expm1(-splits / keySplits)
-              / (keySplits * -StrictMath.expm1(-1 / keySplits));
-    }
-    return (long) (splits * spec.splitOutputBytes());
-  }
-
-  /** What its runs will take, if those to come are as wide as those so far. */
-  long totalBytes() {
-    return splitsMade == 0 ? 0 : (long) ((double) bytesMade / splitsMade * spec.splits());
-  }
-
-  BitSet present() {
-    BitSet present = (BitSet) absent.clone();
-    present.flip(0, copies.length);
-    return present;
+    return range.size() * spec.splitOutputBytes();
   }
 
   void count(ModelWorker holder, Range range, int change) {
     gaps = null;
-    if (change > 0) {
-      splitsMade += range.size();
-      bytesMade += bytes(range);
-    }
     for (int split = range.start(); split < range.end(); split++) {
       copies[split] += change;
       absent.set(split, copies[split] == 0);

@@ -15,7 +15,6 @@ import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.sim.Timeline;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -71,10 +70,6 @@ final class ModelWorker {
   private final Map<StageId, Set<Range>> runs = new LinkedHashMap<>();
   private final Map<ModelStage, Pulled> pulled = new HashMap<>();
   private final Set<Task> inSlots = new LinkedHashSet<>();
-  private final Map<ModelStage, Map<Range, BitSet>> sheltered = new HashMap<>();
-  private BitSet lastHeld = new BitSet();
-  private int parked;
-  private long parkedAt;
   private int poolSize;
   private long receivingUntil;
   private long sendingUntil;
@@ -108,13 +103,6 @@ final class ModelWorker {
           tell(new ToLeader.Summarized(order.request(), StageSummary.of(new long[0], new long[0])));
       case ToWorker.CopyRuns order -> copy(order);
       case ToWorker.PullEarly order -> pull(order);
-      case ToWorker.Shelter order -> shelter(order);
-      case ToWorker.Park(int slots) -> {
-        pool.tally.parkedMicros += parked * (time.now() - parkedAt);
-        parked = slots;
-        parkedAt = time.now();
-        startWhatFits();
-      }
       case ToWorker.DropRuns(List<RunId> dropped) -> dropped.forEach(this::drop);
       case ToWorker.DropJob(String job) -> dropJob(job);
       case ToWorker.DefineStage _, ToWorker.PeersLost _ -> {}
@@ -194,8 +182,7 @@ final class ModelWorker {
           if (!tasks.containsKey(task.order.task())) {
             return;
           }
-          List<Range> gaps =
-              input.gaps().stream().filter(gap -> !shelters(input, task, gap)).toList();
+          List<Range> gaps = input.gaps();
           task.gathered = gaps.isEmpty();
           task.lacking = !gaps.isEmpty();
           if (task.lacking) {
@@ -216,7 +203,7 @@ final class ModelWorker {
 
   /** Books the network for a part of every run of a stage, and returns how long that takes. */
   private long fetch(ModelStage input, double part) {
-    long total = input.totalBytes();
+    long total = input.spec.outputBytes();
     double remote = part * Math.max(0, total - input.bytesHeld.getOrDefault(this, 0L));
     long micros = receive(remote);
     if (remote > 0 && input.bytesHeld.size() <= FEW_HOLDERS) {
@@ -256,7 +243,7 @@ final class ModelWorker {
           best = task;
         }
       }
-      if (best == null || (inSlots.size() >= scenario.slots() - parked && !pauseOneFor(best))) {
+      if (best == null || (inSlots.size() == scenario.slots() && !pauseOneFor(best))) {
         return;
       }
       takeSlot(best);
@@ -322,7 +309,6 @@ final class ModelWorker {
     tasks.remove(task.order.task());
     RunId run = task.order.run();
     hold(run);
-    pool.tally.writtenBytes += task.stage.bytes(run.range());
     pool.tally.tasks++;
     pool.tally.splits += run.range().size();
     tell(
@@ -366,46 +352,6 @@ final class ModelWorker {
     pulled.put(stage, new Pulled(order.fromBucket(), order.toBucket(), done));
   }
 
-  /** Sheltered buckets are kept until their job ends. */
-  private void shelter(ToWorker.Shelter order) {
-    ModelStage stage = pool.stage(order.stage());
-    Range buckets = new Range(order.fromBucket(), order.toBucket());
-    Map<Range, BitSet> all = sheltered.computeIfAbsent(stage, _ -> new HashMap<>());
-    BitSet have = all.computeIfAbsent(buckets, _ -> new BitSet());
-    if (order.onlyTheirs()) {
-      ModelWorker home = pool.worker(order.holders().getFirst().name());
-      BitSet theirs = home.alive ? home.splitsHeld(order.stage()) : have;
-      all.put(buckets, theirs);
-      double splits = Math.max(0, theirs.cardinality() - have.cardinality());
-      receive(
-          splits
-              * stage.spec.splitOutputBytes()
-              * buckets.size()
-              / stage.plan.program().sink().buckets());
-    } else {
-      have.or(stage.present());
-      pull(
-          new ToWorker.PullEarly(
-              order.stage(), order.fromBucket(), order.toBucket(), order.holders()));
-    }
-  }
-
-  /** All of its buddies share one copy. */
-  private BitSet splitsHeld(StageId stage) {
-    BitSet held = new BitSet();
-    runs.getOrDefault(stage, Set.of()).forEach(run -> held.set(run.start(), run.end()));
-    lastHeld = held.equals(lastHeld) ? lastHeld : held;
-    return lastHeld;
-  }
-
-  private boolean shelters(ModelStage input, Task task, Range gap) {
-    return sheltered.getOrDefault(input, Map.of()).entrySet().stream()
-        .anyMatch(
-            kept ->
-                kept.getKey().contains(task.order.run().range())
-                    && kept.getValue().nextClearBit(gap.start()) >= gap.end());
-  }
-
   private boolean holds(RunId run) {
     return alive && runs.getOrDefault(run.stage(), Set.of()).contains(run.range());
   }
@@ -424,7 +370,6 @@ final class ModelWorker {
   }
 
   private void dropJob(String job) {
-    sheltered.keySet().removeIf(stage -> stage.job.id().equals(job));
     runs.keySet().removeIf(stage -> stage.job().equals(job));
     tasks.values().stream()
         .filter(task -> task.stage.job.id().equals(job))

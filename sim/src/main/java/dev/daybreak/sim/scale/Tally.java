@@ -16,8 +16,6 @@ final class Tally {
   long makespanMicros;
   long networkBytes;
   long copiedBytes;
-  long writtenBytes;
-  long parkedMicros;
   long tasks;
   long splits;
   long messages;

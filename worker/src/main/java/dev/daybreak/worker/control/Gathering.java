@@ -49,15 +49,7 @@ final class Gathering {
         && holder.equals(stage.holders.get(holder.peer.name()))) {
       holder.state = Holder.State.ANSWERED;
       holder.runs = ranges.stream().sorted().toList();
-      stage.needs.stream()
-          .filter(Need::isHungry)
-          .forEach(
-              need -> {
-                if (!need.isEarly() && stage.needs.stream().anyMatch(other -> other.shelters)) {
-                  takeWhatIsHere(need);
-                }
-                fetch(need, holder);
-              });
+      stage.needs.stream().filter(Need::isHungry).forEach(need -> fetch(need, holder));
       if (stage.allHoldersHeard()) {
         fill(stage);
       }
@@ -158,9 +150,6 @@ final class Gathering {
 
   /** Asks one holder, in one request, for all that it has of the gaps. */
   private void fetch(Need need, Holder holder) {
-    if (!need.onlyFrom.isEmpty() && !need.onlyFrom.contains(holder.peer)) {
-      return;
-    }
     Blob blob = null;
     List<Range> wanted = new ArrayList<>();
     for (Range run : holder.runs) {

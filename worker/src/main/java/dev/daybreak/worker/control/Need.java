@@ -1,6 +1,5 @@
 package dev.daybreak.worker.control;
 
-import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,8 +33,6 @@ final class Need {
   final BitSet usedBuckets = new BitSet();
 
   int tasks;
-  boolean shelters;
-  List<Peer> onlyFrom = List.of();
 
   /** For a broadcast: the leader's pings since a task last ended with it. */
   int idlePings;
@@ -70,8 +67,7 @@ final class Need {
 
   /** Whether its gaps should be filled now. */
   boolean isHungry() {
-    return hasGaps()
-        && (isEarly() ? (shelters || !stage.consumed) && blobs.hasSpareRoom() : tasks > 0);
+    return hasGaps() && (isEarly() ? !stage.consumed && blobs.hasSpareRoom() : tasks > 0);
   }
 
   boolean isLocal() {

@@ -4,7 +4,6 @@ import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.StageId;
-import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.worker.control.Command.Purpose;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -86,15 +85,6 @@ final class Needs {
     if (!stage.consumed && fromBucket < toBucket) {
       find(stage, fromBucket, toBucket, ALL_SPLITS, Purpose.EARLY);
     }
-  }
-
-  void shelter(StageState stage, ToWorker.Shelter pull) {
-    Need need = find(stage, pull.fromBucket(), pull.toBucket(), ALL_SPLITS, Purpose.EARLY);
-    need.onlyFrom =
-        pull.onlyTheirs() && (!need.shelters || !need.onlyFrom.isEmpty())
-            ? pull.holders()
-            : List.of();
-    need.shelters = true;
   }
 
   /** A task is done with its needs. A broadcast is kept for the next task. */

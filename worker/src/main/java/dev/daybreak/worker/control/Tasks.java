@@ -64,7 +64,7 @@ final class Tasks {
     }
   }
 
-  private int slots;
+  private final int slots;
   private final Outbox out;
   private final Blobs blobs;
   private final Needs needs;
@@ -100,10 +100,6 @@ final class Tasks {
       run.task.priority = priority;
       out.add(new Command.SetPriority(id, priority));
     }
-  }
-
-  void leaveSlots(int unparked) {
-    slots = unparked;
   }
 
   void takeBack(long id) {

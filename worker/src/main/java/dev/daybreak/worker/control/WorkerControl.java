@@ -130,12 +130,6 @@ public final class WorkerControl {
         needs.pullEarly(stage, pull.fromBucket(), pull.toBucket());
         gathering.addHolders(stage, pull.holders());
       }
-      case ToWorker.Shelter pull -> {
-        StageState stage = holdings.stage(pull.stage());
-        needs.shelter(stage, pull);
-        gathering.addHolders(stage, pull.holders());
-      }
-      case ToWorker.Park(int slots) -> tasks.leaveSlots(self.slots - slots);
       case ToWorker.DropRuns(List<RunId> runs) -> runs.forEach(holdings::drop);
       case ToWorker.DropJob(String name) -> {
         if (holdings.job(name) instanceof JobState job) {
