@@ -117,13 +117,18 @@ public final class Transport implements AutoCloseable {
    * trusted. Every failure closes the returned channel.
    */
   public Channel connect(String host, int port, Consumer<Channel> whenTrusted) {
+    return connect(host, port, 0, whenTrusted);
+  }
+
+  /** The same, with this much more time for the other end to accept. */
+  public Channel connect(String host, int port, int graceMillis, Consumer<Channel> whenTrusted) {
     InetSocketAddress address = new InetSocketAddress(host, port);
     credentials.requireTlsOffLoopback(address);
     return new Bootstrap()
         .group(threads)
         .channel(NioSocketChannel.class)
         .disableResolver()
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_LIMIT_MILLIS)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_LIMIT_MILLIS + graceMillis)
         .handler(initializer(false, whenTrusted))
         .connect(address)
         .channel();

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ final class Connection extends ByteToMessageDecoder {
 
   private final Transport transport;
   private final FileStore store;
+  private final IntSupplier graceMillis;
   private final Consumer<Connection> whenIdleOrClosed;
   private final Deque<Call> unsent = new ArrayDeque<>();
   private final Deque<Call> sent = new ArrayDeque<>();
@@ -39,7 +41,12 @@ final class Connection extends ByteToMessageDecoder {
   private boolean closed;
 
   Connection(
-      Peer peer, Transport transport, FileStore store, Consumer<Connection> whenIdleOrClosed) {
+      Peer peer,
+      Transport transport,
+      FileStore store,
+      IntSupplier graceMillis,
+      Consumer<Connection> whenIdleOrClosed) {
+    this.graceMillis = graceMillis;
     this.peer = peer;
     this.transport = transport;
     this.store = store;
@@ -98,7 +105,8 @@ final class Connection extends ByteToMessageDecoder {
 
   private void connect() {
     try {
-      channel = transport.connect(peer.host(), peer.port(), this::nowTrusted);
+      channel =
+          transport.connect(peer.host(), peer.port(), graceMillis.getAsInt(), this::nowTrusted);
       var _ = channel.closeFuture().addListener(_ -> transport.executor().execute(this::close));
     } catch (JobException refused) {
       LOG.warn(refused.getMessage());

@@ -25,6 +25,8 @@ final class Connections {
   // A whole pool may greet one peer at once, and a handshake that is given up has to be repeated.
   private static final int HANDSHAKE_TICKS = 48;
   private static final int IDLE_TICKS = 2400;
+  private static final int GRACE_MILLIS_PER_PEER = 30;
+  private static final int MOST_GRACE_MILLIS = 8000;
 
   private final Transport transport;
   private final FileStore store;
@@ -48,7 +50,8 @@ final class Connections {
   void call(Peer peer, Call call) {
     Connection connection =
         byPeer.computeIfAbsent(
-            peer, _ -> new Connection(peer, transport, store, this::idleOrClosed));
+            peer,
+            _ -> new Connection(peer, transport, store, this::graceMillis, this::idleOrClosed));
     connection.add(call);
     if (busy.contains(connection)) {
       connection.send();
@@ -84,10 +87,19 @@ final class Connections {
     }
   }
 
+  /**
+   * A holder serves about as many peers as this worker has, in turn, so a busy one is silent for
+   * longer in a large pool. The leader reports dead ones sooner in any case.
+   */
+  private int graceMillis() {
+    return Math.min(MOST_GRACE_MILLIS, GRACE_MILLIS_PER_PEER * byPeer.size());
+  }
+
   private void tick() {
     for (Connection connection : List.copyOf(byPeer.values())) {
       connection.quietTicks++;
-      int limit = connection.isTrusted() ? SILENCE_TICKS : HANDSHAKE_TICKS;
+      int limit =
+          connection.isTrusted() ? SILENCE_TICKS + graceMillis() / TICK_MILLIS : HANDSHAKE_TICKS;
       if (busy.contains(connection) && connection.quietTicks > limit) {
         LOG.warn("{} has sent nothing for {} ms", connection.peer.name(), limit * TICK_MILLIS);
         connection.close();
