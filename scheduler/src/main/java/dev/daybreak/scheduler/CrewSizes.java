@@ -16,6 +16,7 @@ final class CrewSizes {
     int workers = Math.max(1, pool.usable.size());
     double shortMicros = remainingIn(Tier.SHORT, smallestFirst);
     double owedMicros = remainingIn(Tier.OWED, smallestFirst);
+    double allMicros = smallestFirst.stream().mapToDouble(job -> job.remainingMicros).sum();
     double similarMicros = 0;
     int similar = 0;
     for (Job job : smallestFirst) {
@@ -25,10 +26,10 @@ final class CrewSizes {
       }
       double rivalsMicros =
           switch (job.tier) {
-            case DEADLINE, LATE, PACING -> job.remainingMicros;
+            case DEADLINE, LATE -> job.remainingMicros;
             case SHORT -> Math.min(similarMicros, shortMicros);
             case OWED -> Math.min(similarMicros, owedMicros);
-            case ORDINARY -> similarMicros;
+            case PACING, ORDINARY -> 2 * allMicros;
           };
       double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
       double useful = job.remainingMicros / (MIN_SLOT_MICROS * pool.slotsPerWorker());
