@@ -5,7 +5,6 @@ import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -76,13 +75,7 @@ final class Attempts {
     if (told != null && told == stage.version) {
       return;
     }
-    List<Peer> news = new ArrayList<>();
-    stage.holders.forEach(
-        (holder, holding) -> {
-          if (told == null || holding.version > told) {
-            news.add(holder.peer);
-          }
-        });
+    List<Peer> news = stage.holdersSince(told == null ? 0 : told);
     if (!news.isEmpty()) {
       state.outbox.send(worker, new ToWorker.Holders(stage.id, news));
     }

@@ -2,6 +2,7 @@ package dev.daybreak.scheduler;
 
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.StageId;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ final class StageState {
     /** The stage's {@link #version} when the worker last gained a run. */
     int version;
   }
+
+  private record News(int from, int to, List<Peer> peers) {}
 
   final Job job;
   final StageId id;
@@ -61,6 +64,8 @@ final class StageState {
 
   /** The {@link #version} up to which each worker knows its holders. */
   final Map<Worker, Integer> told = new HashMap<>();
+
+  private News lastNews = new News(0, 0, List.of());
 
   /** Consumers that lack some of it. */
   final MissingInputs.Complaints complaints = new MissingInputs.Complaints();
@@ -135,6 +140,22 @@ final class StageState {
       }
     }
     return found;
+  }
+
+  /**
+   * The workers that have gained a run since that version. Every consumer is sent this, and most of
+   * them the same, so they share one list.
+   */
+  List<Peer> holdersSince(int known) {
+    if (lastNews.from != known || lastNews.to != version) {
+      List<Peer> peers =
+          holders.entrySet().stream()
+              .filter(holder -> holder.getValue().version > known)
+              .map(holder -> holder.getKey().peer)
+              .toList();
+      lastNews = new News(known, version, peers);
+    }
+    return lastNews.peers;
   }
 
   /** Whether a task could have had this range. */
