@@ -38,7 +38,7 @@ public final class Contests {
               seeds,
               Integer.parseInt(arguments[2]),
               Integer.parseInt(arguments[3]),
-              Long.parseLong(arguments[4]));
+              Double.parseDouble(arguments[4]));
       default ->
           throw new IllegalArgumentException(
               "The contests are losses, crews, barriers, lone, small, sharing, night, sizes, rate and predict.");
@@ -229,21 +229,13 @@ public final class Contests {
                 Scenario.of(seed, 1000, SLOTS, Workloads.equalJobs(seed, 5000, 3, 20 * MILLI))));
   }
 
-  /**
-   * For calibration: the makespan of a night of the benchmark's shape that takes this slot time.
-   */
-  private static void predict(int seeds, int workers, int slots, long slotSeconds) {
-    new Table<Night>("The benchmark night's shape", seeds)
-        .column("Makespan, s", "%.1f", n -> n.overPacked() * slotSeconds / (workers * slots))
+  private static void predict(int seeds, int workers, int stores, double scale) {
+    new Table<Night>("The benchmark night on one-core machines", seeds)
+        .column("Makespan, s", "%.1f", Night::seconds)
+        .column("Moved between workers, GB", "%.0f", n -> n.tally().networkBytes / 1e9)
         .row(
-            workers + " workers of " + slots + " slots",
-            seed ->
-                Night.run(
-                    Scenario.of(
-                        seed,
-                        workers,
-                        slots,
-                        Workloads.benchmarkNight(seed, slotSeconds * SECOND, 4 * SECOND))));
+            "%d workers, %d stores, scale %s".formatted(workers, stores, scale),
+            seed -> Night.run(MachinesNight.of(seed, workers, stores, scale)));
   }
 
   private static void fullNight(int seeds, List<Integer> pools) {

@@ -30,8 +30,14 @@ record JobSpec(
    * Equal splits, but for one.
    *
    * @param hotFactor how many times the others' work the middle split has
+   * @param splitStoreBytes read from the store by a job's first stage, and written by its last
    */
-  record StageSpec(int splits, long splitMicros, long splitOutputBytes, double hotFactor) {
+  record StageSpec(
+      int splits, long splitMicros, long splitOutputBytes, double hotFactor, long splitStoreBytes) {
+    StageSpec(int splits, long splitMicros, long splitOutputBytes, double hotFactor) {
+      this(splits, splitMicros, splitOutputBytes, hotFactor, 0);
+    }
+
     long micros(int split) {
       return split == splits / 2 ? (long) (splitMicros * hotFactor) : splitMicros;
     }

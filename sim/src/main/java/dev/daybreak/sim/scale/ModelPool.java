@@ -28,8 +28,11 @@ final class ModelPool {
   private final List<ModelWorker> places = new ArrayList<>();
   private final Map<String, List<ModelStage>> stages = new HashMap<>();
 
+  private final long[] storesBusyUntil;
+
   private ModelPool(Scenario scenario) {
     this.scenario = scenario;
+    storesBusyUntil = new long[scenario.hardware().stores()];
     leader = new ModelLeader(this);
   }
 
@@ -80,6 +83,15 @@ final class ModelPool {
           places.set(loss.place(), fresh);
           leader.hear(new Event.WorkerConnected(fresh.peer.name()));
         });
+  }
+
+  /** Books the store that holds this object, and returns how long the bytes take. */
+  long storeMicros(int object, double bytes) {
+    int store = Math.floorMod(object, storesBusyUntil.length);
+    storesBusyUntil[store] =
+        Math.max(storesBusyUntil[store], time.now())
+            + (long) (bytes / scenario.hardware().storeBytesPerSecond() * Timeline.SECOND);
+    return storesBusyUntil[store] - time.now();
   }
 
   List<ModelWorker> workers() {

@@ -18,15 +18,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A worker reduced to its queues: slots, a network card each way, and the runs that it holds. It
- * speaks the real protocol, but a task's fetches are one transfer instead of one for each holder.
+ * A worker reduced to its queues: slots, cores, a network card each way, and the runs that it
+ * holds. It speaks the real protocol, but a task's fetches are one transfer instead of one for each
+ * holder.
  */
 final class ModelWorker {
   private static final long TASK_OVERHEAD = MILLI;
@@ -43,9 +46,10 @@ final class ModelWorker {
     boolean started;
     long waitMicros;
 
-    /** The slot time that it needs in all, and what it had had when it last took a slot. */
-    long neededMicros;
+    /** The time of a core that it still needed when it last took a slot. */
+    double neededMicros;
 
+    ModelCores.@Nullable Work work;
     long heldMicros;
     long tookSlotAt;
 
@@ -66,6 +70,9 @@ final class ModelWorker {
   private final ModelPool pool;
   private final Timeline time;
   private final Scenario scenario;
+  private final Hardware hardware;
+  private final ModelCores cores;
+  private final Set<ModelWorker> peers = new HashSet<>();
   private final Map<Long, Task> tasks = new LinkedHashMap<>();
   private final Map<StageId, Set<Range>> runs = new LinkedHashMap<>();
   private final Map<ModelStage, Pulled> pulled = new HashMap<>();
@@ -78,6 +85,8 @@ final class ModelWorker {
     this.pool = pool;
     time = pool.time;
     scenario = pool.scenario;
+    hardware = scenario.hardware();
+    cores = new ModelCores(time, hardware.cores());
     peer = new Peer(name, name, 1);
   }
 
@@ -114,13 +123,15 @@ final class ModelWorker {
   }
 
   private void after(long micros, Runnable action) {
-    time.after(
-        micros,
-        () -> {
-          if (alive) {
-            action.run();
-          }
-        });
+    time.after(micros, ifAlive(action));
+  }
+
+  private Runnable ifAlive(Runnable action) {
+    return () -> {
+      if (alive) {
+        action.run();
+      }
+    };
   }
 
   private void register() {
@@ -156,8 +167,13 @@ final class ModelWorker {
     Task task = new Task(order, pool.stage(order.run().stage()));
     tasks.put(order.task(), task);
     if (task.stage.number == 0) {
-      task.gathered = true;
-      startWhatFits();
+      useStore(
+          task,
+          Long.hashCode(order.task()),
+          () -> {
+            task.gathered = true;
+            startWhatFits();
+          });
       return;
     }
     Pulled early = pulled.get(inputOf(task));
@@ -176,8 +192,9 @@ final class ModelWorker {
   private void gather(Task task) {
     task.lacking = false;
     ModelStage input = inputOf(task);
-    after(
+    transfer(
         scenario.fetchHoldsSlot() ? 0 : fetchMicros(task),
+        fetchCoreMicros(task),
         () -> {
           if (!tasks.containsKey(task.order.task())) {
             return;
@@ -197,14 +214,33 @@ final class ModelWorker {
   }
 
   private long fetchMicros(Task task) {
-    double share = (double) task.order.run().range().size() / task.stage.spec.splits();
-    return fetch(inputOf(task), share * task.unfetched);
+    return fetch(inputOf(task), unfetchedPart(task));
+  }
+
+  private static double unfetchedPart(Task task) {
+    return task.unfetched * task.order.run().range().size() / task.stage.spec.splits();
+  }
+
+  private double remoteBytes(ModelStage input, double part) {
+    return part * Math.max(0, input.spec.outputBytes() - input.bytesHeld.getOrDefault(this, 0L));
+  }
+
+  /** Workers serve about as much as they fetch, so the one that fetches pays for both ends. */
+  private double fetchCoreMicros(Task task) {
+    ModelStage input = inputOf(task);
+    int known = peers.size();
+    if (hardware.connectionMicros() > 0) {
+      peers.addAll(input.bytesHeld.keySet());
+    }
+    return 2
+        * (remoteBytes(input, unfetchedPart(task)) * hardware.microsPerByte()
+            + input.bytesHeld.size() * hardware.requestMicros()
+            + (peers.size() - known) * hardware.connectionMicros());
   }
 
   /** Books the network for a part of every run of a stage, and returns how long that takes. */
   private long fetch(ModelStage input, double part) {
-    long total = input.spec.outputBytes();
-    double remote = part * Math.max(0, total - input.bytesHeld.getOrDefault(this, 0L));
+    double remote = remoteBytes(input, part);
     long micros = receive(remote);
     if (remote > 0 && input.bytesHeld.size() <= FEW_HOLDERS) {
       List<ModelWorker> holders = input.bytesHeld.keySet().stream().filter(h -> h != this).toList();
@@ -232,7 +268,7 @@ final class ModelWorker {
   }
 
   private long wireMicros(double bytes) {
-    return (long) (bytes / scenario.networkBytesPerSecond() * SECOND);
+    return (long) (bytes / hardware.networkBytesPerSecond() * SECOND);
   }
 
   private void startWhatFits() {
@@ -278,12 +314,13 @@ final class ModelWorker {
     }
     inSlots.add(task);
     task.tookSlotAt = time.now();
-    after(task.neededMicros - task.heldMicros, () -> finishIfDone(task));
+    task.work = spend(task.neededMicros, () -> computed(task));
   }
 
   private void leaveSlot(Task task) {
     if (inSlots.remove(task)) {
       task.heldMicros += time.now() - task.tookSlotAt;
+      task.neededMicros = cores.stop(requireNonNull(task.work));
     }
   }
 
@@ -297,16 +334,39 @@ final class ModelWorker {
     for (int split = range.start(); split < range.end(); split++) {
       micros += stage.spec.micros(split) * scenario.luck(stage.job.id(), stage.number, split);
     }
-    task.neededMicros = (long) micros;
+    task.neededMicros = micros;
   }
 
-  private void finishIfDone(Task task) {
-    if (!inSlots.contains(task)
-        || task.heldMicros + time.now() - task.tookSlotAt < task.neededMicros) {
+  /** A task holds no slot while it waits for the store. */
+  private void computed(Task task) {
+    leaveSlot(task);
+    if (task.stage.number == 0 || task.stage.spec.splitStoreBytes() == 0) {
+      finish(task);
+    } else {
+      task.gathered = false;
+      useStore(task, task.stage.job.id().hashCode(), () -> finish(task));
+      startWhatFits();
+    }
+  }
+
+  private void useStore(Task task, int object, Runnable then) {
+    double bytes = (double) task.stage.spec.splitStoreBytes() * task.order.run().range().size();
+    transfer(pool.storeMicros(object, bytes), bytes * hardware.microsPerByte(), then);
+  }
+
+  /** Waits for the network, and then pays for the bytes on this worker's cores. */
+  private void transfer(long waitMicros, double coreMicros, Runnable then) {
+    after(waitMicros, coreMicros == 0 ? then : () -> spend(coreMicros, then));
+  }
+
+  private ModelCores.Work spend(double micros, Runnable then) {
+    return cores.spend(micros, ifAlive(then));
+  }
+
+  private void finish(Task task) {
+    if (tasks.remove(task.order.task()) == null) {
       return;
     }
-    leaveSlot(task);
-    tasks.remove(task.order.task());
     RunId run = task.order.run();
     hold(run);
     pool.tally.tasks++;

@@ -14,14 +14,13 @@ import java.util.stream.Stream;
 /**
  * A pool, its jobs and its misfortunes.
  *
- * @param networkBytesPerSecond of each worker, each way
  * @param fetchHoldsSlot models consumers that fetch inside their slots, as most engines' do
  */
 record Scenario(
     long seed,
     int workers,
     int slots,
-    double networkBytesPerSecond,
+    Hardware hardware,
     Policy policy,
     boolean fetchHoldsSlot,
     List<JobSpec> jobs,
@@ -37,38 +36,33 @@ record Scenario(
 
   static Scenario of(long seed, int workers, int slots, List<JobSpec> jobs) {
     return new Scenario(
-        seed, workers, slots, 1.25e9, Policy.DEFAULT, false, jobs, List.of(), List.of());
+        seed,
+        workers,
+        slots,
+        Hardware.ample(1.25e9),
+        Policy.DEFAULT,
+        false,
+        jobs,
+        List.of(),
+        List.of());
   }
 
   Scenario with(Policy other) {
     return new Scenario(
-        seed,
-        workers,
-        slots,
-        networkBytesPerSecond,
-        other,
-        fetchHoldsSlot,
-        jobs,
-        losses,
-        leaderDeaths);
+        seed, workers, slots, hardware, other, fetchHoldsSlot, jobs, losses, leaderDeaths);
   }
 
   Scenario withNetwork(double bytesPerSecond, boolean inSlot) {
-    return new Scenario(
-        seed, workers, slots, bytesPerSecond, policy, inSlot, jobs, losses, leaderDeaths);
+    return on(Hardware.ample(bytesPerSecond), inSlot);
+  }
+
+  Scenario on(Hardware machines, boolean inSlot) {
+    return new Scenario(seed, workers, slots, machines, policy, inSlot, jobs, losses, leaderDeaths);
   }
 
   Scenario withFaults(List<Loss> machines, List<Long> leaders) {
     return new Scenario(
-        seed,
-        workers,
-        slots,
-        networkBytesPerSecond,
-        policy,
-        fetchHoldsSlot,
-        jobs,
-        machines,
-        leaders);
+        seed, workers, slots, hardware, policy, fetchHoldsSlot, jobs, machines, leaders);
   }
 
   /** Machines go silent at random, at this rate each, and are replaced two minutes later. */
