@@ -14,6 +14,9 @@ final class Stealing {
 
   private static final long MICROS_PER_WORKER = 100;
 
+  /** In a large pool a task is moved only if its own work is this many times its fetch. */
+  private static final double WORK_PER_MOVE = 20;
+
   private final State state;
   private final Attempts attempts;
   private final Placement placement;
@@ -60,6 +63,18 @@ final class Stealing {
         && stage.inputsReady()
         && stage.job.pausedUntil <= state.now
         && stage.job.mayUse(state.pool.idle.getFirst(), state.now)
+        && worthFetchingAgain(attempt)
         && placement.worthMoving(stage);
+  }
+
+  /**
+   * A queued task has asked for its input already. A large pool always has an idle slot somewhere,
+   * and would pass such tasks round and fetch for them each time.
+   */
+  private boolean worthFetchingAgain(Attempt attempt) {
+    StageState stage = attempt.stage;
+    double bytesPerCost = (double) stage.inputBytes / stage.splits.totalCost();
+    return state.pool.usable.size() <= FEW_WORKERS
+        || WORK_PER_MOVE * state.policy.moveMicros(bytesPerCost) <= 1;
   }
 }
