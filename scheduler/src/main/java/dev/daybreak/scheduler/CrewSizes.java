@@ -16,6 +16,7 @@ final class CrewSizes {
     int workers = Math.max(1, pool.usable.size());
     double shortMicros = remainingIn(Tier.SHORT, smallestFirst);
     double owedMicros = remainingIn(Tier.OWED, smallestFirst);
+    double pacingMicros = remainingIn(Tier.PACING, smallestFirst);
     double allMicros = smallestFirst.stream().mapToDouble(job -> job.remainingMicros).sum();
     double similarMicros = 0;
     int similar = 0;
@@ -29,7 +30,8 @@ final class CrewSizes {
             case DEADLINE, LATE -> job.remainingMicros;
             case SHORT -> Math.min(similarMicros, shortMicros);
             case OWED -> Math.min(similarMicros, owedMicros);
-            case PACING, ORDINARY -> 2 * allMicros;
+            case PACING -> 2 * pacingMicros;
+            case ORDINARY -> 2 * allMicros;
           };
       double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
       double useful = job.remainingMicros / (MIN_SLOT_MICROS * pool.slotsPerWorker());
