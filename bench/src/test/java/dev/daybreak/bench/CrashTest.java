@@ -35,7 +35,7 @@ class CrashTest {
         "-XX:-CreateCoredumpOnCrash -XX:ErrorFile=" + folder.resolve("crash%p"));
     // The folder's name passes through the JVM's crash command, and a shell.
     cluster = new RealCluster(folder.resolve("it's 100%p; odd"), environment);
-    cluster.up("--workers", 2, "--slots", 1, "--memory", "512m", "--coordinators", 1);
+    cluster.up("--workers", 3, "--slots", 1, "--memory", "512m", "--coordinators", 1);
   }
 
   @AfterAll

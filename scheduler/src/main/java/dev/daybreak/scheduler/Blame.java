@@ -52,7 +52,12 @@ final class Blame {
         attempt.stage.suspects.presentAtCrash(attempt.range);
         if (attempt.alone) {
           failedAlone(
-              attempt.stage, attempt.range.start(), attempt.worker.name(), code, failure.message());
+              attempt.stage,
+              attempt.range.start(),
+              attempt.worker.name(),
+              FAILURES_ALONE,
+              code,
+              failure.message());
         }
       }
     }
@@ -87,15 +92,24 @@ final class Blame {
     job.pausedUntil = Math.max(job.pausedUntil, state.now + (FIRST_PAUSE_MICROS << doublings));
   }
 
-  void crashedAlone(StageState stage, Legacy.Crash crash) {
+  /**
+   * @param lastWorkerLeft whether another try would put the pool's last worker at risk
+   */
+  void crashedAlone(StageState stage, Legacy.Crash crash, boolean lastWorkerLeft) {
+    int limit = lastWorkerLeft ? FAILURES_ALONE - 1 : FAILURES_ALONE;
     String cause = "its worker crashed: " + crash.cause();
     failedAlone(
-        stage, crash.task().range().start(), crash.worker(), ErrorCode.INTERNAL_ERROR, cause);
+        stage,
+        crash.task().range().start(),
+        crash.worker(),
+        limit,
+        ErrorCode.INTERNAL_ERROR,
+        cause);
   }
 
   private void failedAlone(
-      StageState stage, int split, String worker, ErrorCode code, String cause) {
-    if (stage.suspects.failedAlone(split, worker) >= FAILURES_ALONE) {
+      StageState stage, int split, String worker, int limit, ErrorCode code, String cause) {
+    if (stage.suspects.failedAlone(split, worker) >= limit) {
       String workers = String.join(", ", stage.suspects.failedAloneOn(split));
       fail(
           stage,

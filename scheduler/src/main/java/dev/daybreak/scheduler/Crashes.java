@@ -50,7 +50,7 @@ final class Crashes {
   void stageAdded(StageState stage) {
     reported.stream()
         .filter(crash -> crash.task().stage().equals(stage.id))
-        .forEach(crash -> charge(stage, crash));
+        .forEach(crash -> charge(stage, crash, false));
   }
 
   /** Call before the worker's attempts are removed, as with the next two. */
@@ -106,7 +106,7 @@ final class Crashes {
             new Legacy.Crash(
                 new RunId(stage.id, attempt.range), member.name, ranAlone(attempt, present), cause);
         reported.add(crash);
-        charge(stage, crash);
+        charge(stage, crash, state.pool.live.size() == 1);
         stage.attempts.stream()
             .filter(other -> !other.alone && other.range.overlaps(attempt.range))
             .toList()
@@ -131,10 +131,10 @@ final class Crashes {
     return List.copyOf(reported);
   }
 
-  private void charge(StageState stage, Legacy.Crash crash) {
+  private void charge(StageState stage, Legacy.Crash crash, boolean lastWorkerLeft) {
     stage.suspects.isolate(crash.task().range());
     if (crash.alone()) {
-      blame.crashedAlone(stage, crash);
+      blame.crashedAlone(stage, crash, lastWorkerLeft);
     }
   }
 

@@ -65,8 +65,13 @@ final class DiskPressure {
     if (job.diskFullSince == null) {
       job.diskFullSince = state.now;
     }
+    // A worker that was full only at first may since have been at work on a long task.
+    long lately = job.diskFullSince + PATIENCE_MICROS / 2 + KEEP_OFF_MICROS;
     return state.now - job.diskFullSince >= PATIENCE_MICROS
         && state.pool.live.stream()
-            .allMatch(w -> w.member.draining || job.diskFullUntil.containsKey(w));
+            .allMatch(
+                w ->
+                    w.member.draining
+                        || job.diskFullUntil.getOrDefault(w, Long.MIN_VALUE) >= lately);
   }
 }

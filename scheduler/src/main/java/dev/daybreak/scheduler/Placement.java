@@ -247,9 +247,16 @@ final class Placement {
   }
 
   private int chooseSplit(StageState stage, Worker worker) {
+    boolean onTrial = stage.suspects.onTrial();
+    if (onTrial && stage.attempts.stream().anyMatch(a -> a.alone && !a.writtenOff)) {
+      return Lanes.NONE;
+    }
     for (int suspect : stage.suspects.isolated()) {
       if (stage.splits.pending(suspect) && suits(stage, suspect, worker)) {
         return suspect;
+      }
+      if (onTrial && stage.splits.pending(suspect)) {
+        return Lanes.NONE;
       }
     }
     if (stage.lanes == null) {

@@ -16,6 +16,7 @@ final class Suspects {
   private final NavigableMap<Integer, Integer> crashes = new TreeMap<>();
   private final NavigableSet<Integer> isolated = new TreeSet<>();
   private final NavigableMap<Integer, List<String>> failedAloneOn = new TreeMap<>();
+  private boolean onTrial;
 
   void presentAtCrash(Range range) {
     for (int split = range.start(); split < range.end(); split++) {
@@ -29,10 +30,19 @@ final class Suspects {
 
   /** These run alone from now on, because a worker that ran them has reported its own crash. */
   void isolate(Range range) {
+    onTrial = true;
     for (int split = range.start(); split < range.end(); split++) {
       crashes.merge(split, CRASHES_BEFORE_ALONE, Math::max);
       isolated.add(split);
     }
+  }
+
+  /**
+   * Whether no split has succeeded since the last reported crash. They may all be deadly, so the
+   * suspects run one at a time, and nothing else of the stage does.
+   */
+  boolean onTrial() {
+    return onTrial;
   }
 
   int deathsSinceIsolation(int split) {
@@ -57,6 +67,7 @@ final class Suspects {
   }
 
   void succeeded(Range range) {
+    onTrial = false;
     if (!crashes.isEmpty()) {
       crashes.subMap(range.start(), range.end()).clear();
       isolated.subSet(range.start(), range.end()).clear();

@@ -82,7 +82,10 @@ final class Views {
       }
     }
     if (job.pausedUntil > state.now) {
-      return "a retry after a fault";
+      return stage.suspects.isolated().isEmpty()
+          ? "a retry after a fault"
+          : "a retry of split %d, under which workers keep dying"
+              .formatted(stage.suspects.isolated().first());
     }
     if (state.pool.usable.stream().noneMatch(worker -> job.mayUse(worker, state.now))) {
       return "disk space";

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -96,6 +97,53 @@ class BlameTest {
     assertThat(rig.commands(Command.StageFailed.class))
         .isNotEmpty()
         .allSatisfy(failed -> assertThat(failed.message()).contains("Split 0", "alone", "no heap"));
+  }
+
+  @Test
+  void aStageWhoseEverySplitCrashesCostsThreeMoreWorkersAtMost() {
+    Rig rig = new Rig(3, 2);
+    rig.submit("job", Rig.scan(0, 100));
+    rig.tasks.stream().map(Held::worker).distinct().toList().forEach(rig::crash);
+    IntStream.range(3, 20).forEach(i -> rig.start("w" + i));
+    int crashes = 0;
+    for (rig.pass(SECOND); !rig.tasks.isEmpty(); rig.pass(SECOND)) {
+      assertThat(rig.tasks).hasSize(1);
+      rig.crash(rig.tasks.getFirst().worker());
+      crashes++;
+    }
+
+    assertThat(crashes).isEqualTo(3);
+    assertThat(rig.commands(Command.StageFailed.class)).hasSize(1);
+  }
+
+  @Test
+  void aDiskThatWasFullOnlyAtFirstDoesNotHelpToFailAJob() {
+    Rig rig = new Rig(2, 1);
+    rig.submit("job", Rig.scan(0, 20));
+    rig.fail(
+        rig.tasks.stream().filter(t -> t.worker().equals("w0")).findAny().orElseThrow(),
+        ErrorCode.DISK_FULL);
+    for (int second = 0; second < 100; second++) {
+      rig.tasks.stream()
+          .filter(task -> task.worker().equals("w1"))
+          .toList()
+          .forEach(task -> rig.fail(task, ErrorCode.DISK_FULL));
+      rig.pass(SECOND);
+    }
+
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+  }
+
+  @Test
+  void aSplitThatHasCrashedTwoWorkersIsNotGivenTheLast() {
+    Rig rig = withOneSplit(3);
+    for (int i = 0; i < 2; i++) {
+      rig.crash(rig.tasks.getFirst().worker());
+      rig.pass(SECOND);
+    }
+
+    assertThat(rig.tasks).isEmpty();
+    assertThat(rig.commands(Command.StageFailed.class)).hasSize(1);
   }
 
   @Test
