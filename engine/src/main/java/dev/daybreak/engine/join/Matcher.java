@@ -3,6 +3,7 @@ package dev.daybreak.engine.join;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
+import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.hash.KeyTable;
 import dev.daybreak.engine.memory.TaskContext;
@@ -71,7 +72,13 @@ final class Matcher implements AutoCloseable {
     rows = left.rows();
     nextRow = 0;
     Column[] keyColumns = Columns.pick(left.columns(), keyPositions);
-    finder.find(keyColumns, rows, keyIds);
+    Column[] sought = keyColumns.clone();
+    for (int key = 0; key < sought.length; key++) {
+      if (!keys.get(key).nullsMatch() && sought[key] instanceof LongColumn(var values, _)) {
+        sought[key] = new LongColumn(values, null); // What a null finds is dropped below.
+      }
+    }
+    finder.find(sought, rows, keyIds);
     for (int key = 0; key < keyColumns.length; key++) {
       boolean[] nulls = keys.get(key).nullsMatch() ? null : keyColumns[key].nulls();
       for (int row = 0; nulls != null && row < rows; row++) {

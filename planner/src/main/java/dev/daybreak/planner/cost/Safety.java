@@ -5,6 +5,7 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import java.util.Map;
 import java.util.stream.DoubleStream;
 
 /**
@@ -42,8 +43,12 @@ public final class Safety {
   }
 
   private static boolean fits(Call call, Estimate rows) {
-    return call.type().exact()
-        && magnitude(call, rows) * HEADROOM < Math.pow(10, call.type().wholeDigits() - 1);
+    double limit = Math.pow(10, call.type().wholeDigits());
+    boolean byTypes =
+        call.type().kind() == Type.Kind.DECIMAL
+            && 2 * magnitude(call, new Estimate(1, Map.of())) <= limit;
+    // An integer type holds only some of the numbers that have its most digits.
+    return byTypes || (call.type().exact() && magnitude(call, rows) * HEADROOM < limit / 10);
   }
 
   /** No value is further than this from zero. NaN if it is not an exact number. */

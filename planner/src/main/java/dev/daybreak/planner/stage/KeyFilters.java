@@ -9,6 +9,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.planner.cost.Spread;
 import dev.daybreak.planner.rewrite.Joins;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -21,6 +22,9 @@ final class KeyFilters {
   private static final double MAX_SHARE = 0.5;
 
   private static final double MIN_SCANNED_PER_ROW = 2;
+
+  /** Keys that must be hashed cost more, on both sides, than numbers in a narrow range. */
+  private static final double MIN_SCANNED_PER_HASHED_KEY = 4;
 
   /** No statistic counts the combinations of several keys, so a cheap filter of them is tried. */
   private static final double MIN_SCANNED_PER_GUESS = 8;
@@ -139,7 +143,10 @@ final class KeyFilters {
     switch (node) {
       case Node.Scan scan -> {
         double scanned = cutter.estimator().rows(scan);
+        Spread key = cutter.estimator().of(scan).column(keys.getFirst());
+        boolean narrow = keys.size() == 1 && key.max() - key.min() < MAX_BITS;
         if (scanned > (double) cutter.sizing().laneRows()
+            && (narrow || scanned > MIN_SCANNED_PER_HASHED_KEY * keyCount())
             && scanned > MIN_SCANNED_PER_ROW * cutter.estimator().rows(join.right())) {
           targets.add(new Target(scan, keys));
         }
