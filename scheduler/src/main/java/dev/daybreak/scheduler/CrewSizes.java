@@ -4,15 +4,20 @@ import java.util.List;
 
 /** Gives each job its part of the pool among its rivals: all of it alone, one worker in a crowd. */
 final class CrewSizes {
-  /** Jobs more than this many times a job's size wait for it, and so are not its rivals. */
+  /**
+   * Jobs more than this many times the size of one that is passing wait for it, and are no rivals.
+   */
   private static final double RIVAL_FACTOR = 4;
+
+  /** A job that is passing others gets this many times its part, to find slots sooner. */
+  private static final double SPARE = 2;
 
   /** A worker joins a crew only for at least this much work for each of its slots. */
   private static final long MIN_SLOT_MICROS = 20 * Micros.MILLI;
 
   private CrewSizes() {}
 
-  static void set(List<Job> smallestFirst, Pool pool, double spread) {
+  static void set(List<Job> smallestFirst, Pool pool) {
     int workers = Math.max(1, pool.usable.size());
     double shortMicros = remainingIn(Tier.SHORT, smallestFirst);
     double owedMicros = remainingIn(Tier.OWED, smallestFirst);
@@ -28,14 +33,14 @@ final class CrewSizes {
       double rivalsMicros =
           switch (job.tier) {
             case DEADLINE, LATE -> job.remainingMicros;
-            case SHORT -> Math.min(similarMicros, shortMicros);
-            case OWED -> Math.min(similarMicros, owedMicros);
-            case PACING -> 2 * pacingMicros;
-            case ORDINARY -> 2 * allMicros;
+            case SHORT -> Math.min(similarMicros, shortMicros) / SPARE;
+            case OWED -> Math.min(similarMicros, owedMicros) / SPARE;
+            case PACING -> pacingMicros;
+            case ORDINARY -> allMicros;
           };
       double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
       double useful = job.remainingMicros / (MIN_SLOT_MICROS * pool.slotsPerWorker());
-      double width = Math.min(spread * workers * part, Math.min(useful, reach(job, pool)));
+      double width = Math.min(workers * part, Math.min(useful, reach(job, pool)));
       job.crew.dropUnusable();
       job.crew.setWidth(Math.clamp((long) Math.ceil(width), 1, workers));
     }

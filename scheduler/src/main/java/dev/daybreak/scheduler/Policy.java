@@ -3,8 +3,6 @@ package dev.daybreak.scheduler;
 /**
  * The choices that trade one cost for another. None of them can change an answer.
  *
- * @param crewSpread how many times its proportional part of the pool a job's crew may be; infinity
- *     puts every job on all workers
  * @param maxTaskMicros the most work that is put at risk in one run, unless one split is more
  * @param protection which runs get a second copy
  * @param pull when buckets are fetched to their consumers' homes before a stage is complete
@@ -12,14 +10,13 @@ package dev.daybreak.scheduler;
  * @param networkBytesPerSecond what moving data is assumed to achieve for one slot's time
  */
 public record Policy(
-    double crewSpread,
     long maxTaskMicros,
     Protection protection,
     Pull pull,
     double lossesPerWorkerHour,
     double networkBytesPerSecond) {
   public static final Policy DEFAULT =
-      new Policy(2, 60_000_000, Protection.BY_EXPECTED_COST, Pull.WHEN_ALONE, 0.01, 400e6);
+      new Policy(60_000_000, Protection.BY_EXPECTED_COST, Pull.WHEN_ALONE, 0.01, 400e6);
 
   /** Which runs get a second copy. */
   public enum Protection {
@@ -35,19 +32,12 @@ public record Policy(
     ALWAYS
   }
 
-  public Policy withCrewSpread(double spread) {
-    return new Policy(
-        spread, maxTaskMicros, protection, pull, lossesPerWorkerHour, networkBytesPerSecond);
-  }
-
   public Policy withProtection(Protection runs) {
-    return new Policy(
-        crewSpread, maxTaskMicros, runs, pull, lossesPerWorkerHour, networkBytesPerSecond);
+    return new Policy(maxTaskMicros, runs, pull, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
   public Policy withPull(Pull when) {
-    return new Policy(
-        crewSpread, maxTaskMicros, protection, when, lossesPerWorkerHour, networkBytesPerSecond);
+    return new Policy(maxTaskMicros, protection, when, lossesPerWorkerHour, networkBytesPerSecond);
   }
 
   double moveMicros(double bytes) {

@@ -76,7 +76,7 @@ final class Ranking {
     double shortLimit = shortLimitMicros(jobs);
     jobs.forEach(job -> job.tier = tier(job, atRisk.contains(job), shortLimit));
     hurry.update(jobs, state.now, slots, nightMicros());
-    CrewSizes.set(jobs, state.pool, state.policy.crewSpread());
+    CrewSizes.set(jobs, state.pool);
 
     jobs.sort(
         Comparator.<Job, Tier>comparing(job -> job.tier)

@@ -36,8 +36,7 @@ final class World {
     policy =
         Policy.DEFAULT
             .withProtection(pick(List.of(Policy.Protection.values())))
-            .withPull(pick(List.of(Policy.Pull.values())))
-            .withCrewSpread(pick(List.of(0.5, 2.0, Double.POSITIVE_INFINITY)));
+            .withPull(pick(List.of(Policy.Pull.values())));
   }
 
   boolean chance(double probability) {

@@ -17,7 +17,6 @@ public final class Contests {
   private static final int WORKERS = 600;
   private static final int SLOTS = 8;
   private static final double LOSSES_PER_HOUR = 0.01;
-  private static final Policy ALL_WORKERS = Policy.DEFAULT.withCrewSpread(Double.POSITIVE_INFINITY);
 
   private Contests() {}
 
@@ -106,8 +105,7 @@ public final class Contests {
         nights("Crews, on the full night", seeds)
             .column("Jobs touched by a loss", "%.1f", Night::jobsTouchedByLoss)
             .column("Small jobs' slowdown", "%.1f", Night::smallJobSlowdown);
-    table.row("Crews", seed -> Night.run(night(seed, WORKERS, HOUR / 2)));
-    table.row("All workers", seed -> Night.run(night(seed, WORKERS, HOUR / 2).with(ALL_WORKERS)));
+    table.row("Arrivals over half an hour", seed -> Night.run(night(seed, WORKERS, HOUR / 2)));
   }
 
   private static void barriers(int seeds) {
@@ -171,12 +169,8 @@ public final class Contests {
                                 2 * SECOND))
                     .toList(),
                 List.of());
-    table.row("Crews", seed -> Night.run(burst.apply(seed)));
-    table.row("All workers", seed -> Night.run(burst.apply(seed).with(ALL_WORKERS)));
-    table.row("Crews, three losses", seed -> Night.run(losing.apply(burst.apply(seed))));
-    table.row(
-        "All workers, three losses",
-        seed -> Night.run(losing.apply(burst.apply(seed).with(ALL_WORKERS))));
+    table.row("Clean", seed -> Night.run(burst.apply(seed)));
+    table.row("Three losses", seed -> Night.run(losing.apply(burst.apply(seed))));
     table.row(
         "Two minutes long, arrivals spread",
         seed ->
