@@ -35,6 +35,7 @@ import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.Part;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /** An S3-compatible store, through the AWS SDK. */
 final class S3Store implements ObjectStore {
@@ -54,14 +55,16 @@ final class S3Store implements ObjectStore {
   private final @Nullable S3Settings settings;
   private final Duration stallTimeout;
   private final S3Client client;
-  private final ReadWindow reads;
+  private final CallWindow reads;
+  private final CallWindow uploads;
 
   /** Without settings, finds S3 as AWS tools do. */
   S3Store(@Nullable S3Settings settings) {
     this.settings = settings;
     stallTimeout = settings == null ? S3Settings.DEFAULT_STALL_TIMEOUT : settings.stallTimeout();
     client = connect(settings, stallTimeout, stallTimeout);
-    reads = new ReadWindow(MAX_CONNECTIONS, stallTimeout);
+    uploads = new CallWindow(MAX_CONNECTIONS, stallTimeout);
+    reads = new CallWindow(MAX_CONNECTIONS, stallTimeout);
   }
 
   private static S3Client connect(
@@ -181,7 +184,7 @@ final class S3Store implements ObjectStore {
             .range("bytes=" + offset + "-" + (offset + length - 1))
             .build();
     S3Calls.repeatable(
-        url, () -> reads.run(() -> readRange(url, request, offset, into, at, length)));
+        url, () -> reads.run(length, () -> readRange(url, request, offset, into, at, length)));
   }
 
   private int readRange(
@@ -260,26 +263,23 @@ final class S3Store implements ObjectStore {
       String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
     long bytes = sizeOf(content);
     S3Location at = S3Location.parse(url);
-    return S3Calls.repeatable(
-            url,
-            () ->
-                client.uploadPart(
-                    request ->
-                        request
-                            .bucket(at.bucket())
-                            .key(at.key())
-                            .uploadId(uploadId)
-                            .partNumber(partNumber)
-                            .overrideConfiguration(timeoutFor(bytes)),
-                    RequestBody.fromContentProvider(
-                        () ->
-                            new PartStream(
-                                streamOf(content.iterator()),
-                                bytes,
-                                () -> firstParts(url, uploadId)),
-                        bytes,
-                        BINARY)))
-        .eTag();
+    S3Calls.Attempt<UploadPartResponse> upload =
+        () ->
+            client.uploadPart(
+                request ->
+                    request
+                        .bucket(at.bucket())
+                        .key(at.key())
+                        .uploadId(uploadId)
+                        .partNumber(partNumber)
+                        .overrideConfiguration(timeoutFor(bytes)),
+                RequestBody.fromContentProvider(
+                    () ->
+                        new PartStream(
+                            streamOf(content.iterator()), bytes, () -> firstParts(url, uploadId)),
+                    bytes,
+                    BINARY));
+    return S3Calls.repeatable(url, () -> uploads.run(bytes, upload)).eTag();
   }
 
   @Override

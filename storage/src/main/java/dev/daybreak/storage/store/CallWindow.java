@@ -6,15 +6,16 @@ import java.time.Duration;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Limits how many reads one process has in flight, as TCP does packets: one more for each quick
- * read, and half as many after a slow or failed one.
+ * Limits how many reads, or uploads, one process has in flight, as TCP does packets: one more for
+ * each quick call, and half as many after a slow or failed one.
  *
- * <p>Without it a large pool queues so many reads at the store that each times out and is sent
+ * <p>Without it a large pool queues so many calls at the store that each times out and is sent
  * again, and none ever ends.
  */
-final class ReadWindow {
+final class CallWindow {
   static final int LEAST = 1;
   static final int FIRST = 2;
+  private static final long USUAL_BYTES = 16 << 20;
 
   private final int most;
   private final long quickNanos;
@@ -24,20 +25,21 @@ final class ReadWindow {
   private int size = FIRST;
   private int inFlight;
 
-  /** Keeps reads well short of the time after which they are given up. */
-  ReadWindow(int most, Duration stallTimeout) {
+  /** Keeps calls well short of the time after which they are given up. */
+  CallWindow(int most, Duration stallTimeout) {
     this.most = most;
     quickNanos = stallTimeout.toNanos() / 5;
     slowNanos = stallTimeout.toNanos() * 2 / 5;
   }
 
-  <T> T run(S3Calls.Attempt<T> read) throws IOException {
+  /** A call that moves many bytes is judged by its time for each {@link #USUAL_BYTES}. */
+  <T> T run(long bytes, S3Calls.Attempt<T> call) throws IOException {
     enter();
     long start = System.nanoTime();
     long tookNanos = Long.MAX_VALUE;
     try {
-      T result = read.run();
-      tookNanos = System.nanoTime() - start;
+      T result = call.run();
+      tookNanos = (System.nanoTime() - start) / Math.max(1, bytes / USUAL_BYTES);
       return result;
     } finally {
       leave(tookNanos);
@@ -53,7 +55,7 @@ final class ReadWindow {
       inFlight++;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted while waiting to read");
+      throw new InterruptedIOException("Interrupted while waiting for the store");
     } finally {
       lock.unlock();
     }

@@ -7,11 +7,11 @@ import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class ReadWindowTest {
+class CallWindowTest {
   private static final long QUICK = 1;
   private static final long SLOW = Duration.ofSeconds(3).toNanos();
 
-  private final ReadWindow window = new ReadWindow(16, Duration.ofSeconds(5));
+  private final CallWindow window = new CallWindow(16, Duration.ofSeconds(5));
 
   @Test
   void growsToItsLimitWhileFullAndQuickThenHalvesOnEachSlowRead() throws IOException {
@@ -32,7 +32,7 @@ class ReadWindowTest {
       window.enter();
       window.leave(QUICK);
     }
-    assertThat(window.size()).isEqualTo(ReadWindow.FIRST);
+    assertThat(window.size()).isEqualTo(CallWindow.FIRST);
   }
 
   @Test
@@ -41,9 +41,9 @@ class ReadWindowTest {
         () -> {
           throw new IOException("timed out");
         };
-    assertThatThrownBy(() -> window.run(failing)).hasMessage("timed out");
-    assertThat(window.size()).isEqualTo(ReadWindow.LEAST);
-    assertThat(window.run(() -> "read")).isEqualTo("read");
+    assertThatThrownBy(() -> window.run(1, failing)).hasMessage("timed out");
+    assertThat(window.size()).isEqualTo(CallWindow.LEAST);
+    assertThat(window.run(1, () -> "read")).isEqualTo("read");
   }
 
   private void widen() throws IOException {
