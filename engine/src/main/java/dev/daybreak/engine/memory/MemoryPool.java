@@ -3,6 +3,8 @@ package dev.daybreak.engine.memory;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class MemoryPool {
   private final long sharedBytes;
   private final long alwaysGrantedBytes;
   private final Semaphore guarantees;
+  private final Set<TaskContext> tasks = ConcurrentHashMap.newKeySet();
   private final AtomicLong reservedBytes = new AtomicLong();
   private final AtomicLong cachedBytes = new AtomicLong();
   private final AtomicLong peakBytes = new AtomicLong();
@@ -56,7 +59,9 @@ public final class MemoryPool {
    * The same, in one of a worker's slots. A task that borrows a slot may find no guarantee left.
    */
   public TaskContext openTask(Path spillFolder, Slot slot) {
-    return new TaskContext(this, spillFolder, slot, guarantees.tryAcquire());
+    var task = new TaskContext(this, spillFolder, slot, guarantees.tryAcquire());
+    tasks.add(task);
+    return task;
   }
 
   /** A reservation that belongs to no task, and so has no guarantee. */
@@ -136,6 +141,16 @@ public final class MemoryPool {
         return true;
       }
     }
+  }
+
+  /** Whether a task would hold at least half as much as any other. */
+  boolean isAmongLargest(TaskContext task, long growth) {
+    return tasks.stream()
+        .allMatch(other -> other.reservedBytes() <= 2 * (task.reservedBytes() + growth));
+  }
+
+  void closed(TaskContext task) {
+    tasks.remove(task);
   }
 
   void returnGuarantee() {

@@ -70,15 +70,16 @@ public final class Reservation implements AutoCloseable {
   }
 
   /**
-   * Whether the pool would be a quarter over, and this task over its share. Many holders that are
-   * each within the rules can add up to that.
+   * Whether the pool would be clearly over, and this task holds at least half as much as any. Many
+   * holders that are each within the rules can add up to that. A task that fails so is tried again,
+   * at last with the worker to itself, so its job does not fail for what others hold.
    */
   private boolean overruns(long growth) {
     return growth > 0
         && task != null
         && pool.reservedBytes() + growth
-            > Math.max(pool.capacityBytes() + pool.capacityBytes() / 4, MIN_REFUSED_BYTES)
-        && task.reservedBytes() + growth > Math.max(pool.slotShareBytes(), MIN_REFUSED_BYTES / 2);
+            > Math.max(pool.capacityBytes() + pool.capacityBytes() / 8, MIN_REFUSED_BYTES)
+        && pool.isAmongLargest(task, growth);
   }
 
   private JobException exhausted(long wantedBytes) {

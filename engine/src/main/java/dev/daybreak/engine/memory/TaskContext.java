@@ -163,6 +163,7 @@ public final class TaskContext implements AutoCloseable {
     spares.values().forEach(spare -> spare.entry().close());
     spares.clear();
     List.copyOf(reservations).forEach(Reservation::close);
+    pool.closed(this);
     if (guaranteed.getAndSet(false)) {
       pool.returnGuarantee();
     }

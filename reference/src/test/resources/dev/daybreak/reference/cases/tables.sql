@@ -54,3 +54,8 @@ SELECT (SELECT count(*) FROM mid a, (SELECT k AS z FROM (VALUES (1))) WHERE z = 
 SELECT id FROM few WHERE k NOT NULL AND NOT NULL IS NULL OR (g) NOT NULL;
 -- same as SELECT id + 1, id FROM few
 WITH t AS (SELECT id div, k any, g some FROM few) SELECT div + 1, div FROM t;
+SELECT * FROM generate_series((SELECT min(g) FROM few), 5);
+SELECT unnest(generate_series(min_dt, min_dt + 70, INTERVAL 1 MONTH))::DATE FROM (SELECT date_trunc('month', min(dt))::DATE AS min_dt FROM few);
+-- same as SELECT id, unnest(range(g)) FROM few
+SELECT id, n FROM few, range(g) t(n);
+SELECT k IN (SELECT k FROM few), count(*) FROM mid GROUP BY k IN (SELECT k FROM few);

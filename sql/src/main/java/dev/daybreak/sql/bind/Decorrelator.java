@@ -49,6 +49,18 @@ final class Decorrelator {
   }
 
   Node join(JoinKind kind, Node rows, List<Expr> conditions) {
+    if (kind == JoinKind.INNER
+        && conditions.isEmpty()
+        && isCorrelated(rows)
+        && lift(rows).isEmpty()) {
+      // Above an inner join, these see the outer row as they would below it.
+      if (rows instanceof Node.Project project) {
+        return projected(join(kind, project.input(), conditions), project);
+      }
+      if (rows instanceof Node.Filter filter) {
+        return Nodes.filter(join(kind, filter.input(), conditions), filter.conjuncts());
+      }
+    }
     Lifted lifted = orOverDomain(lift(rows), rows);
     return Trees.join(kind, outer, lifted.node, Nodes.concat(lifted.conditions, conditions));
   }
@@ -59,16 +71,19 @@ final class Decorrelator {
       return Trees.join(JoinKind.INNER, outer, row, List.of());
     }
     if (row instanceof Node.Project project) {
-      Node joined = joinOneRow(project.input());
-      return new Node.Project(
-          joined,
-          Nodes.concat(outer.outputs(), project.outputs()),
-          Nodes.concat(outer.outputs(), project.exprs()));
+      return projected(joinOneRow(project.input()), project);
     }
     Node.Aggregate aggregate = (Node.Aggregate) row;
     Lifted input =
         orOverDomain(lift(aggregate.input()).flatMap(this::byEquality), aggregate.input());
     return joinAggregate(outer, input, aggregate.calls(), context);
+  }
+
+  private Node projected(Node joined, Node.Project project) {
+    return new Node.Project(
+        joined,
+        Nodes.concat(outer.outputs(), project.outputs()),
+        Nodes.concat(outer.outputs(), project.exprs()));
   }
 
   /**

@@ -175,6 +175,10 @@ final class ExprBinder {
     return context.subqueries.inputsOf(expr).stream().anyMatch(aggregation::isResult);
   }
 
+  boolean usesSubquery(Expr expr) {
+    return Exprs.symbols(expr).stream().anyMatch(context.subqueries::isResult);
+  }
+
   boolean usesWindow(Expr expr) {
     return context.subqueries.inputsOf(expr).stream().anyMatch(windows::isResult);
   }

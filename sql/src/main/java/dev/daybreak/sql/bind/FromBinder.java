@@ -209,6 +209,7 @@ final class FromBinder {
                     Exprs.operands(
                         Function.AND, exprs.requirePerRow(exprs.bindCondition(part), part, "ON"))
                         .stream())
+            .filter(condition -> !condition.equals(Exprs.TRUE))
             .toList();
     return new Table(
         written.stream().anyMatch(Dialect::isAsOf)

@@ -157,7 +157,7 @@ final class SelectBinder {
                           && !context.subqueries.inputsOf(value).isEmpty())
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
-    return new GroupingSets(key -> exprs.requirePerRow(outputs.byPosition(key), key, "GROUP BY"))
+    return new GroupingSets(key -> exprs.requirePerRow(outputs.key(key), key, "GROUP BY"))
         .of(items);
   }
 

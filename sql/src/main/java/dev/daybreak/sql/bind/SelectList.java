@@ -11,7 +11,9 @@ import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.SqlText;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -20,6 +22,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlStarExclude;
 import org.apache.calcite.sql.SqlStarReplace;
+import org.apache.calcite.util.Litmus;
 
 /** The output columns of one SELECT, with stars written out. */
 final class SelectList {
@@ -27,6 +30,7 @@ final class SelectList {
   private final List<Column> from;
   private final ExprBinder exprs;
   private final List<Column> columns = new ArrayList<>();
+  private final Map<SqlNode, Expr> written = new LinkedHashMap<>();
 
   SelectList(SqlText text, List<Column> from, ExprBinder exprs) {
     this.text = text;
@@ -61,19 +65,21 @@ final class SelectList {
         Column column =
             Column.of(((SqlIdentifier) parts.get(1)).getSimple(), exprs.bind(parts.getFirst()));
         exprs.addAlias(column.name(), column.value());
+        written.put(parts.getFirst(), column.value());
         columns.add(column);
       }
       default -> {
         Expr value = exprs.bind(item);
-        String written = ColumnNames.of(item);
+        written.put(item, value);
+        String name = ColumnNames.of(item);
         // A column keeps the case that its table gives it.
         columns.add(
             Column.of(
                 from.stream()
                     .map(Column::name)
-                    .filter(written::equalsIgnoreCase)
+                    .filter(name::equalsIgnoreCase)
                     .findFirst()
-                    .orElse(written),
+                    .orElse(name),
                 value));
       }
     }
@@ -83,6 +89,18 @@ final class SelectList {
           item,
           "A SELECT may have %d columns at most.".formatted(Limits.COLUMNS));
     }
+  }
+
+  /** Binds a key of GROUP BY. One that repeats an output column's subquery means that very one. */
+  Expr key(SqlNode node) {
+    Expr value = byPosition(node);
+    return !exprs.usesSubquery(value)
+        ? value
+        : written.entrySet().stream()
+            .filter(item -> item.getKey().equalsDeep(node, Litmus.IGNORE))
+            .map(Map.Entry::getValue)
+            .findFirst()
+            .orElse(value);
   }
 
   /** Binds a key of GROUP BY or ORDER BY, where a number stands for an output column. */

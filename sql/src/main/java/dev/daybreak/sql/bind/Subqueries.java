@@ -65,15 +65,10 @@ final class Subqueries {
       return symbol;
     }
     Summary summary = new Summary(table.node(), value);
-    Expr tooMany =
-        Call.of(
-            Function.ERROR,
-            value.type(),
-            Literal.of("A subquery that is used as a value gave more than one row."));
     Expr checked =
-        Build.ifElse(
+        Build.unless(
             Comparisons.compare(Function.GREATER, summary.rows, Build.bigint(1)),
-            tooMany,
+            "A subquery that is used as a value gave more than one row.",
             summary.min);
     if (!Trees.freeSymbols(table.node()).isEmpty()) {
       return checked;

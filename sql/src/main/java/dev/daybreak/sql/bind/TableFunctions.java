@@ -1,12 +1,11 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -15,20 +14,24 @@ import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Parts;
 import dev.daybreak.sql.scalar.Series;
 import dev.daybreak.sql.syntax.Advice;
 import dev.daybreak.sql.syntax.Invocation;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 
 /** The tables that a call makes: a series of numbers or times, or the items of a list. */
 final class TableFunctions {
-  private static final int MAX_SERIES_ROWS = 100_000_000;
+  private static final Set<String> SERIES = Set.of("range", "generate_series", "sequence");
+  private static final int MAX_CONSTANT_ROWS = 100_000_000;
 
-  private static final int MAX_PARTS = 10_000;
+  /** Where the length comes from a column, all these numbers are made and joined with it. */
+  private static final int MAX_COMPUTED_ROWS = 50_000;
 
   /** A series counts in digits of this base, each of which is a small table. */
   private static final int BASE = 500;
@@ -45,7 +48,7 @@ final class TableFunctions {
     if (unnests(call)) {
       return Table.of(unnest(call.args().getFirst(), exprs, scope), List.of("unnest"));
     }
-    if (!call.name().equals("range") && !call.name().equals("generate_series")) {
+    if (!SERIES.contains(call.name())) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           Advice.forFunction(call.name())
@@ -53,19 +56,17 @@ final class TableFunctions {
                   "The table function %s is not supported. To read files, give --table NAME=URL, and write the name here."
                       .formatted(call.name())));
     }
+    return Table.of(series(call, exprs), List.of(call.name()));
+  }
+
+  private Node series(Invocation call, ExprBinder exprs) {
     Series series =
         Series.of(
             new Arguments(call.name(), call.args().stream().map(exprs::bindOperand).toList()));
-    long count = series.mostValues();
-    if (count > MAX_SERIES_ROWS) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "A series may have %d values at most.".formatted(MAX_SERIES_ROWS));
-    }
     Relation rows = new Relation(context, FromBinder.ONE_ROW);
-    List<Symbol> value = rows.compute(List.of(series.valueAt(countTo(count, rows))));
+    List<Symbol> value = rows.compute(List.of(series.valueAt(countTo(series.mostValues(), rows))));
     rows.filter(series.includes(value.getFirst()));
-    return Table.of(Nodes.select(rows.node(), value), List.of(call.name()));
+    return Nodes.select(rows.node(), value);
   }
 
   static boolean unnests(Invocation call) {
@@ -79,6 +80,9 @@ final class TableFunctions {
     if (items != null && !items.isEmpty()) {
       return new QueryBinder(context).values(items.stream().map(List::of).toList(), scope).node();
     }
+    if (list instanceof SqlCall call && SERIES.contains(Invocation.of(call).name())) {
+      return series(Invocation.of(call), exprs);
+    }
     Parts parts =
         new Lists(exprs)
             .parts(list)
@@ -86,35 +90,42 @@ final class TableFunctions {
                 () ->
                     new JobException(
                         ErrorCode.NOT_SUPPORTED,
-                        "Only a written list, or string_split, can be unnested."));
+                        "Only a written list, a series or string_split can be unnested."));
     Relation rows = new Relation(context, FromBinder.ONE_ROW);
-    Symbol position =
-        rows.compute(List.of(Arithmetic.add(countTo(MAX_PARTS, rows), Build.bigint(1)))).getFirst();
-    Expr tooMany =
-        Call.of(
-            Function.ERROR,
-            Type.BIGINT,
-            Literal.of("A text that is unnested has more than %d parts.".formatted(MAX_PARTS)));
-    Expr count =
-        Build.ifElse(
-            Comparisons.compare(Function.GREATER, parts.count(), Build.bigint(MAX_PARTS)),
-            tooMany,
-            parts.count());
-    rows.filter(Comparisons.compare(Function.LESS_EQUAL, position, count));
-    List<Symbol> part = rows.compute(List.of(parts.at(position)));
+    Expr position = Arithmetic.add(countTo(parts.count(), rows), Build.bigint(1));
+    List<Symbol> part = rows.compute(List.of(parts.within(position)));
     return Nodes.select(rows.node(), part);
   }
 
   /** Makes so many rows, and gives each one's number from 0. */
-  private Expr countTo(long count, Relation rows) {
+  private Expr countTo(Expr wanted, Relation rows) {
+    boolean constant = Exprs.symbols(wanted).isEmpty();
+    long most = constant ? MAX_CONSTANT_ROWS : MAX_COMPUTED_ROWS;
+    String limit = "This series or list may have %d values at most.".formatted(most);
+    long count =
+        constant
+            ? Math.max(0, Literals.whole(Build.coalesce(wanted, Build.bigint(0)), "The length"))
+            : most;
+    if (count > most) {
+      throw new JobException(ErrorCode.LIMIT_EXCEEDED, limit);
+    }
     Expr position = Build.bigint(0);
     for (long unit = 1; unit == 1 || unit < count; unit *= BASE) {
       Node digits = multiples(unit, Math.min(BASE, Math.ceilDiv(count, unit)));
       rows.set(unit == 1 ? digits : Trees.join(JoinKind.INNER, rows.node(), digits, List.of()));
       position = Arithmetic.add(position, digits.outputs().getFirst());
     }
-    rows.filter(Comparisons.compare(Function.LESS, position, Build.bigint(count)));
-    return position;
+    Symbol number = rows.compute(List.of(position)).getFirst();
+    Expr cutShort =
+        Build.and(
+            Comparisons.equal(number, Build.bigint(count - 1)),
+            Comparisons.compare(Function.GREATER, wanted, Build.bigint(count)));
+    // The first condition stays plain, so that a join can search for its rows.
+    rows.filter(
+        Build.and(
+            Comparisons.compare(Function.LESS, number, wanted),
+            Build.unless(cutShort, limit, Exprs.TRUE)));
+    return number;
   }
 
   private Node multiples(long unit, long count) {

@@ -157,7 +157,12 @@ final class WindowBinder {
       }
       case LAG, LEAD -> {
         args.expect(1, 3);
-        Type type = args.get(0).type();
+        // Intervals of two types must meet, or the default would be divided as the value is.
+        Expr value =
+            args.size() > 2 && args.get(0).type().interval()
+                ? Coercion.unify(List.of(args.get(0), args.get(2))).getFirst()
+                : args.get(0);
+        Type type = value.type();
         long offset = args.size() > 1 ? args.constantWhole(1) : 1;
         Expr otherwise =
             Constants.fold(Coercion.to(type, args.size() > 2 ? args.get(2) : Literals.NULL));
@@ -166,8 +171,7 @@ final class WindowBinder {
                 ? WindowFunction.LAG
                 : WindowFunction.LEAD;
         List<Expr> all =
-            List.of(
-                args.get(0), Build.bigint(Math.abs(Math.max(offset, -Long.MAX_VALUE))), otherwise);
+            List.of(value, Build.bigint(Math.abs(Math.max(offset, -Long.MAX_VALUE))), otherwise);
         yield windows.add(new Windows.Request(direction, null, all, ignoreNulls), unframed, type);
       }
       case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> {

@@ -41,6 +41,11 @@ public final class Build {
     return ifElse(condition, value, new Literal.Null(value.type()));
   }
 
+  /** The value, but the job fails with the message for a row in which the condition is true. */
+  public static Expr unless(Expr condition, String message, Expr value) {
+    return ifElse(condition, Call.of(Function.ERROR, value.type(), Literal.of(message)), value);
+  }
+
   public static Expr coalesce(Expr value, Expr otherwise) {
     return Call.of(Function.COALESCE, value.type(), value, otherwise);
   }

@@ -42,10 +42,9 @@ final class Formats {
         2,
         2,
         args ->
-            Build.ifElse(
+            Build.unless(
                 call("<", args.integer(0), Build.bigint(0)),
-                Call.of(
-                    Function.ERROR, Type.VARCHAR, Literal.of("to_base takes no negative number.")),
+                "to_base takes no negative number.",
                 inBase(args.integer(0), args.integer(1))));
     functions.define("hex,to_hex", 1, 1, args -> inBase(whole(args), Build.bigint(16)));
     functions.define("bin", 1, 1, args -> inBase(whole(args), Build.bigint(2)));

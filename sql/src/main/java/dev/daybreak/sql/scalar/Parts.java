@@ -39,8 +39,12 @@ public final class Parts {
   /** Null past either end. */
   public Expr at(Expr position) {
     return Build.onlyIf(
-        call("between", call("abs", position), Build.bigint(1), count()),
-        call("split_part", text, separator, position));
+        call("between", call("abs", position), Build.bigint(1), count()), within(position));
+  }
+
+  /** For a position that is known to have a part. */
+  public Expr within(Expr position) {
+    return call("split_part", text, separator, position);
   }
 
   public Expr contain(Expr part) {

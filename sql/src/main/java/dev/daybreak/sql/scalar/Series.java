@@ -5,10 +5,9 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
-import java.math.BigInteger;
 
 /**
- * The values of {@code range} or {@code generate_series}, whose arguments are constants.
+ * The values of {@code range} or {@code generate_series}, whose step is a constant.
  *
  * @param closed whether the stop is among them
  */
@@ -19,39 +18,41 @@ public record Series(Expr start, Expr stop, Expr step, boolean closed) {
     args.expect(1, 3);
     boolean closed = !args.function().equals("range");
     if (args.size() == 3 && args.get(2).type().interval()) {
-      Series series = new Series(args.timestamp(0), args.timestamp(1), args.get(2), closed);
-      // DuckDB steps from each value to the next, so a 31st would become a 28th and stay one.
-      if (Intervals.hasMonths(series.step)
-          && (!Intervals.isZero(Intervals.withoutMonths(series.step))
-              || Literals.whole(Functions.call("day", series.start), "The start")
-                  > SHORTEST_MONTH_DAYS)) {
-        throw new JobException(
-            ErrorCode.NOT_SUPPORTED,
-            "A series of months must step by whole months, from a day up to the 28th.");
-      }
-      return series;
+      return new Series(
+          steppable(args.timestamp(0), args.get(2)), args.timestamp(1), args.get(2), closed);
     }
     return new Series(
-        Build.bigint(args.size() == 1 ? 0 : args.constantWhole(0)),
-        Build.bigint(args.constantWhole(args.size() == 1 ? 0 : 1)),
+        args.size() == 1 ? Build.bigint(0) : Coercion.to(Type.BIGINT, args.integer(0)),
+        Coercion.to(Type.BIGINT, args.integer(args.size() == 1 ? 0 : 1)),
         Build.bigint(args.size() == 3 ? args.constantWhole(2) : 1),
         closed);
   }
 
-  /** No position from this one on has a value. */
-  public long mostValues() {
+  /** DuckDB steps from each value to the next, so a 31st would become a 28th and stay one. */
+  private static Expr steppable(Expr start, Expr step) {
+    if (!Intervals.hasMonths(step)) {
+      return start;
+    }
+    String rule = "A series of months must step by whole months, from a day up to the 28th.";
+    if (!Intervals.isZero(Intervals.withoutMonths(step))) {
+      throw new JobException(ErrorCode.NOT_SUPPORTED, rule);
+    }
+    return Build.unless(
+        Functions.call(">", Functions.call("day", start), Build.bigint(SHORTEST_MONTH_DAYS)),
+        rule,
+        start);
+  }
+
+  /** No position from this one on has a value. It may be negative, or null. */
+  public Expr mostValues() {
     if (stepLength() == 0) {
       throw new JobException(ErrorCode.INVALID_ARGUMENT, "The step of a series must not be 0.");
     }
-    BigInteger span =
-        BigInteger.valueOf(number(stop, "The end of a series"))
-            .subtract(BigInteger.valueOf(number(start, "The start of a series")));
-    return span.signum() == -Long.signum(stepLength())
-        ? 0
-        : span.divide(BigInteger.valueOf(stepLength()))
-                .min(BigInteger.valueOf(Integer.MAX_VALUE))
-                .longValue()
-            + 1;
+    Expr span =
+        Arithmetic.subtract(
+            Intervals.reinterpret(Type.BIGINT, stop), Intervals.reinterpret(Type.BIGINT, start));
+    Expr last = closed ? span : Arithmetic.subtract(span, Build.bigint(Long.signum(stepLength())));
+    return Arithmetic.add(Functions.call("//", last, Build.bigint(stepLength())), Build.bigint(1));
   }
 
   public Expr valueAt(Expr position) {
@@ -65,12 +66,11 @@ public record Series(Expr start, Expr stop, Expr step, boolean closed) {
   private long stepLength() {
     return Intervals.hasMonths(step)
         ? number(
-            Intervals.scaled(Intervals.monthsOf(step), SHORTEST_MONTH_DAYS * Civil.MICROS_PER_DAY),
-            "The step")
-        : number(step, "The step");
+            Intervals.scaled(Intervals.monthsOf(step), SHORTEST_MONTH_DAYS * Civil.MICROS_PER_DAY))
+        : number(step);
   }
 
-  private static long number(Expr value, String what) {
-    return Literals.whole(Intervals.reinterpret(Type.BIGINT, value), what);
+  private static long number(Expr value) {
+    return Literals.whole(Intervals.reinterpret(Type.BIGINT, value), "The step of a series");
   }
 }
