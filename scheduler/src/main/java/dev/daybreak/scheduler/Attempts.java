@@ -51,6 +51,10 @@ final class Attempts {
     }
     stage.inputs.forEach(input -> announceHolders(worker, input));
     boolean alone = stage.suspects.anyIsolated(range);
+    if (alone) {
+      // A crash is charged only if no other task could have taken a slot unnoticed.
+      worker.unstarted().forEach(this::recall);
+    }
     Attempt attempt = new Attempt(state.newId(), stage, range, worker, priority, alone);
     add(attempt);
     state.outbox.send(
@@ -65,7 +69,9 @@ final class Attempts {
 
   /** Takes on a task that the worker was given in an earlier session. */
   void adopt(Worker worker, StageState stage, ToLeader.HeldTask task) {
-    Attempt attempt = new Attempt(task.task(), stage, task.run().range(), worker, 0, false);
+    Range range = task.run().range();
+    boolean alone = range.size() == 1 && stage.suspects.anyIsolated(range);
+    Attempt attempt = new Attempt(task.task(), stage, range, worker, 0, alone);
     attempt.started = task.started();
     add(attempt);
   }

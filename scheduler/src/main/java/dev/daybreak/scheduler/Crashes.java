@@ -26,9 +26,11 @@ final class Crashes {
   /**
    * A worker's last session, and the tasks that it may have been running.
    *
+   * @param alone whether it held one split and nothing else
    * @param suspected whether they have been noted as present at a death
    */
-  private record Loss(long incarnation, List<Attempt> present, boolean suspected, long atMicros) {}
+  private record Loss(
+      long incarnation, List<Attempt> present, boolean alone, boolean suspected, long atMicros) {}
 
   private final State state;
   private final Attempts attempts;
@@ -55,8 +57,7 @@ final class Crashes {
 
   /** Call before the worker's attempts are removed, as with the next two. */
   void sessionEnded(Worker worker) {
-    losses.putIfAbsent(
-        worker.member, new Loss(worker.incarnation, presentOn(worker), false, state.now));
+    losses.putIfAbsent(worker.member, lossOf(worker, false));
   }
 
   void linkReplaced(Worker worker) {
@@ -71,8 +72,8 @@ final class Crashes {
     if (state.ping - worker.lastPingAnswered > UNANSWERED_AT_DEATH) {
       return;
     }
-    List<Attempt> present = presentOn(worker);
-    for (Attempt attempt : present) {
+    Loss loss = lossOf(worker, true);
+    for (Attempt attempt : loss.present) {
       Suspects suspects = attempt.stage.suspects;
       if (suspects.anyIsolated(attempt.range)) {
         // If it is the cause after all, the workers have ever longer to come back.
@@ -82,7 +83,7 @@ final class Crashes {
       }
       suspects.presentAtCrash(attempt.range);
     }
-    losses.put(worker.member, new Loss(worker.incarnation, present, true, state.now));
+    losses.put(worker.member, loss);
   }
 
   void registered(Worker worker) {
@@ -96,15 +97,14 @@ final class Crashes {
   void reported(Member member, String cause) {
     Loss loss = losses.remove(member);
     List<Attempt> present = loss == null ? List.of() : loss.present;
+    boolean alone = loss != null && loss.alone;
     List<String> jobs = present.stream().map(attempt -> attempt.job().id).distinct().toList();
     state.outbox.add(
         new Command.Notice(Command.Notice.Kind.LOST, member.name, "crashed: " + cause, jobs));
     for (Attempt attempt : present) {
       StageState stage = attempt.stage;
       if (!stage.job.ended) {
-        var crash =
-            new Legacy.Crash(
-                new RunId(stage.id, attempt.range), member.name, ranAlone(attempt, present), cause);
+        var crash = new Legacy.Crash(new RunId(stage.id, attempt.range), member.name, alone, cause);
         reported.add(crash);
         charge(stage, crash, state.pool.live.size() == 1);
         stage.attempts.stream()
@@ -145,12 +145,11 @@ final class Crashes {
         .toList();
   }
 
-  private static boolean ranAlone(Attempt attempt, List<Attempt> present) {
-    // One that was adopted from an earlier leader is not known to have been sent to run alone.
-    boolean barsOthers =
-        attempt.alone || (attempt.started && attempt.stage.suspects.anyIsolated(attempt.range));
-    return attempt.range.size() == 1
-        && present.stream().allMatch(other -> other == attempt || (barsOthers && !other.started));
+  private Loss lossOf(Worker worker, boolean suspected) {
+    // With any other task on the worker, the last news of which one was running may be stale.
+    boolean alone =
+        worker.attempts.size() == 1 && worker.attempts.iterator().next().range.size() == 1;
+    return new Loss(worker.incarnation, presentOn(worker), alone, suspected, state.now);
   }
 
   private void pause(Job job, long micros) {

@@ -146,6 +146,19 @@ class BlameTest {
     assertThat(rig.commands(Command.StageFailed.class)).hasSize(1);
   }
 
+  /** The innocent task may have ended and the next have begun, with neither piece of news out. */
+  @Test
+  void aCrashIsNotChargedWhileAnotherTaskWaitsOnThatWorker() {
+    Rig rig = new Rig(1, 1);
+    rig.submit("innocent", Rig.scan(0, 1));
+    rig.begin(rig.tasks.getFirst());
+    rig.submit("other", Rig.scan(0, 1));
+    assertThat(rig.tasks).hasSize(2);
+    rig.crash("w0");
+
+    assertThat(rig.scheduler.legacy().crashes()).isNotEmpty().noneMatch(Legacy.Crash::alone);
+  }
+
   @Test
   void aSplitThatWasOnlyBesideACrashIsNotCharged() {
     Rig rig = new Rig(1, 2);
