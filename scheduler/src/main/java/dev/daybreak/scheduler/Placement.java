@@ -28,6 +28,7 @@ final class Placement {
   private final State state;
   private final Attempts attempts;
   private final RangeWidth widths;
+  private long nextUrgentLook = Long.MIN_VALUE;
 
   Placement(State state, Attempts attempts, RangeWidth widths) {
     this.state = state;
@@ -38,11 +39,7 @@ final class Placement {
   /** Places what it can. Urgent jobs, and those that have just become runnable, pass the queues. */
   void place(Collection<Job> newlyRunnable) {
     Pool pool = state.pool;
-    List<Job> urgent =
-        state.jobs.runnable.stream()
-            .takeWhile(job -> job.tier.goesAhead())
-            .limit(URGENT_JOBS)
-            .toList();
+    List<Job> urgent = urgentIfDue();
     if (state.jobs.runnable.isEmpty()
         || (pool.roomy.isEmpty() && newlyRunnable.isEmpty() && urgent.isEmpty())) {
       return;
@@ -57,6 +54,18 @@ final class Placement {
     urgent.forEach(this::overtake);
     newlyRunnable.forEach(this::overtake);
     reindex();
+  }
+
+  /** A look at their crews would be most of a large pool's step, so it has one less often. */
+  private List<Job> urgentIfDue() {
+    if (state.now < nextUrgentLook) {
+      return List.of();
+    }
+    nextUrgentLook = state.now + Pool.microsBetweenLooks(state.pool.usable.size());
+    return state.jobs.runnable.stream()
+        .takeWhile(job -> job.tier.goesAhead())
+        .limit(URGENT_JOBS)
+        .toList();
   }
 
   /**

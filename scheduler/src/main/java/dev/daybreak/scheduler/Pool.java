@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers, indexed by how full they are, so that placement never looks at all of them. */
 final class Pool {
+  static final int FEW_WORKERS = 64;
+  private static final long LOOK_MICROS_PER_WORKER = 100;
+
   final Set<Worker> live = new LinkedHashSet<>();
 
   /** In order of name, so that a replaced worker keeps its lane. */
@@ -87,6 +90,11 @@ final class Pool {
   PoolShape shape() {
     long slotMemory = live.stream().mapToLong(w -> w.memoryBytes / w.slots).min().orElse(0);
     return new PoolShape(live.size(), liveSlots, slotMemory);
+  }
+
+  /** How often something that takes in this many workers can be afforded. */
+  static long microsBetweenLooks(int workers) {
+    return workers > FEW_WORKERS ? workers * LOOK_MICROS_PER_WORKER : 0;
   }
 
   private static void include(Set<Worker> set, Worker worker, boolean member) {

@@ -7,13 +7,6 @@ final class Stealing {
   /** A queue that is expected to be this short empties before a task could be moved. */
   private static final long BRIEF_MICROS = 10 * Micros.MILLI;
 
-  /**
-   * A look takes in every idle and backlogged worker, so a large pool does not have one each step.
-   */
-  private static final int FEW_WORKERS = 64;
-
-  private static final long MICROS_PER_WORKER = 100;
-
   /** In a large pool a task is moved only if its own work is this many times its fetch. */
   private static final double WORK_PER_MOVE = 20;
 
@@ -34,7 +27,7 @@ final class Stealing {
       return;
     }
     int workers = pool.idle.size() + pool.backlogged.size();
-    nextLook = state.now + (workers > FEW_WORKERS ? workers * MICROS_PER_WORKER : 0);
+    nextLook = state.now + Pool.microsBetweenLooks(workers);
     int wanted = pool.idle.stream().mapToInt(Worker::idleSlots).sum() - attempts.recalls();
     for (Worker worker : List.copyOf(pool.backlogged)) {
       if (wanted <= 0) {
@@ -74,7 +67,7 @@ final class Stealing {
   private boolean worthFetchingAgain(Attempt attempt) {
     StageState stage = attempt.stage;
     double bytesPerCost = (double) stage.inputBytes / stage.splits.totalCost();
-    return state.pool.usable.size() <= FEW_WORKERS
+    return state.pool.usable.size() <= Pool.FEW_WORKERS
         || WORK_PER_MOVE * state.policy.moveMicros(bytesPerCost) <= 1;
   }
 }
