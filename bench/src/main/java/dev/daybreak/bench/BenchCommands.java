@@ -137,6 +137,7 @@ final class BenchCommands {
       @Parameters(paramLabel = "OUTPUTS") Path outputs)
       throws IOException {
     try (DuckDb duckDb = Oracle.open(folder)) {
+      duckDb.execute("RESET GLOBAL disabled_optimizers");
       long beganNanos = System.nanoTime();
       Map<String, Double> jobS = new LinkedHashMap<>();
       Oracle.answer(new Workload(folder), outputs, true, DUCKDB_JOBS_AT_ONCE, duckDb)

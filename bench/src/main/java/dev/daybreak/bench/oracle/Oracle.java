@@ -29,6 +29,8 @@ public final class Oracle {
   public static DuckDb open(Path scratch) {
     DuckDb duckDb = DuckDb.open(Runtime.getRuntime().availableProcessors());
     duckDb.execute("SET temp_directory = " + DuckDb.quote(scratch.resolve("duckdb-spill")));
+    // With it, DuckDB 1.5.1 on many threads now and then answers a join with no rows.
+    duckDb.execute("SET GLOBAL disabled_optimizers = 'join_filter_pushdown'");
     return duckDb;
   }
 
