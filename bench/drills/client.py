@@ -14,6 +14,7 @@ from .pool import BUCKET, DAYBREAK, ask
 from .timetable import DRILLS, ONE_FAULT_AT, Turn, sleep_until
 
 SAMPLE_EVERY_S = 0.5
+BUSY_JOBS = 4
 
 
 def run(folder: Path, data: str, turn: Turn) -> None:
@@ -35,6 +36,8 @@ def run(folder: Path, data: str, turn: Turn) -> None:
     figures = {"night": turn.name, "late_s": round(samples[0][0] - turn.begin, 1)} | report | {"jobs": len(jobs)}
     figures["events"] = [event["text"] for event in samples[-1][1]["events"] if moment(event["at"]) > turn.begin]
     match turn.drill:
+        case "clean":
+            figures["idle_when_busy"] = idle_when_busy(samples)
         case "alone":
             (folder / "alone-seconds.json").write_text(json.dumps(small_job_seconds(statuses, by_original=True)))
             figures["median_s"] = round(statistics.median(small_job_seconds(statuses).values()), 3)
@@ -56,6 +59,13 @@ def moment(text: str) -> float:
 
 def sample_at(samples: list[tuple[float, Json]], at: float) -> Json:
     return min(samples, key=lambda sample: abs(sample[0] - at))[1]
+
+
+def idle_when_busy(samples: list[tuple[float, Json]]) -> float:
+    """The part of slot time that no task held while several jobs were unfinished, so that work was surely ready."""
+    busy = [pool["slot_s"] for _, pool in samples if pool["jobs_unfinished"] >= BUSY_JOBS and pool["tasks_running"]]
+    used: dict[str, float] = {use: busy[-1][use] - busy[0][use] for use in busy[0]}
+    return round(used["idle"] / sum(used.values()), 4)
 
 
 def small_job_seconds(statuses: list[Json], by_original: bool = False) -> dict[str, float]:

@@ -17,7 +17,7 @@ SMALL_SUFFIX, LARGEST_SUFFIX = "_day", "_month"
 QUIET_TEAM, LOUD_TEAM = "quiet", "loud"
 SUBMISSIONS_PER_S = 20
 ALONE_GAP_S = 0.8
-FLOOD_ROUNDS_PER_ROUND = 3
+FLOOD_ROUNDS_PER_ROUND = 7
 FLOOD_DEADLINE_S = 5
 
 
@@ -69,7 +69,7 @@ class LongNights:
         """One team has the largest jobs. Another offers small ones faster than its half of the pool can take."""
         quiet = [job | {"team": QUIET_TEAM, "submit_at_s": 0} for job in self.repeated(LARGEST_SUFFIX, self.rounds)]
         small = self.repeated(SMALL_SUFFIX, FLOOD_ROUNDS_PER_ROUND * self.rounds)
-        loud: list[Json] = [job | {"team": LOUD_TEAM} for job in spaced(small, 0.5 * self.length_s / len(small))]
+        loud: list[Json] = [job | {"team": LOUD_TEAM} for job in spaced(small, 0.6 * self.length_s / len(small))]
         if deadline_s is not None:
             loud = [job | {"deadline_s": job["submit_at_s"] + deadline_s} for job in loud]
         return quiet + loud

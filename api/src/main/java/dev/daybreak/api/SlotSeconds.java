@@ -5,8 +5,8 @@ package dev.daybreak.api;
  *
  * @param recomputed spent on making lost runs again
  * @param discarded spent on tasks whose result was never used
- * @param waiting free while work was waiting for its input to arrive
- * @param idle free with nothing to do; zero for a job
+ * @param waiting held by tasks that were blocked, such as on a disk
+ * @param idle held by no task; zero for a job
  */
 public record SlotSeconds(
     double useful, double recomputed, double discarded, double waiting, double idle) {

@@ -1,5 +1,8 @@
 package dev.daybreak.worker;
 
+import java.util.List;
+import java.lang.management.GarbageCollectorMXBean;
+
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.FileInputStream;
@@ -7,11 +10,16 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 
-/** Measures how long a task holds its slot, and for how much of that it is blocked. */
+/**
+ * Measures how long a task holds its slot, and for how much of that it is blocked. A pause to collect
+ * garbage is work that the tasks have made, and no wait.
+ */
 final class SlotClock {
   // Its second field is how long the thread has been ready to run, but kept from a core.
   private static final String SCHEDULER_TIMES = "/proc/thread-self/schedstat";
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private static final List<GarbageCollectorMXBean> COLLECTORS = ManagementFactory.getGarbageCollectorMXBeans();
 
   private long startNanos = System.nanoTime();
   private long startBusyNanos = busyNanos();
@@ -37,7 +45,8 @@ final class SlotClock {
   }
 
   private static long busyNanos() {
-    return THREADS.getCurrentThreadCpuTime() + readyNanos();
+    long collectingMillis = COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+    return THREADS.getCurrentThreadCpuTime() + readyNanos() + collectingMillis * 1_000_000;
   }
 
   private static long readyNanos() {
