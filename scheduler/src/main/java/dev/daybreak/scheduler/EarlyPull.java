@@ -10,9 +10,6 @@ final class EarlyPull {
   /** The parts of a stage that are done when each round of pulls is asked for. */
   private static final double[] ROUNDS = {0.5, 0.75, 0.9};
 
-  /** A shorter stage is over before a pull would have saved anything. */
-  private static final long MIN_STAGE_MICROS = 10 * Micros.SECOND;
-
   private EarlyPull() {}
 
   /**
@@ -20,13 +17,9 @@ final class EarlyPull {
    * would move twice. A job that is alone has only its producers to hide it behind.
    */
   private static boolean worthIt(State state, StageState stage, double backlogMicros) {
-    return switch (state.policy.pull()) {
-      case NEVER -> false;
-      case ALWAYS -> true;
-      case WHEN_ALONE ->
-          stage.job.remainingMicros > 0.9 * backlogMicros
-              && stage.micros(stage.splits.totalCost()) / state.pool.slots() >= MIN_STAGE_MICROS;
-    };
+    return stage.job.remainingMicros > 0.9 * backlogMicros
+        && stage.micros(stage.splits.totalCost()) / state.pool.slots()
+            >= state.policy.earlyPullMicros();
   }
 
   static void pullIfDue(State state, StageState stage, double backlogMicros) {

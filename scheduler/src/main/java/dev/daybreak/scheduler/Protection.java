@@ -32,13 +32,8 @@ final class Protection {
   /** Call when a run is made, and when it loses a holder. */
   void consider(Run run) {
     boolean worthIt =
-        switch (state.policy.protection()) {
-          case NONE -> false;
-          case ALL -> true;
-          case BY_EXPECTED_COST ->
-              chanceOfLoss(run.stage.job) * lossMicros(run)
-                  > COPY_MICROS + state.policy.moveMicros((double) run.bytes);
-        };
+        chanceOfLoss(run.stage.job) * lossMicros(run)
+            > COPY_MICROS + state.policy.moveMicros((double) run.bytes);
     if (worthIt && run.holders.size() == 1 && run.needed()) {
       copies.enqueue(run);
     }

@@ -16,6 +16,9 @@ final class RangeWidth {
   /** How short tasks are made, at most, for the sake of jobs in a hurry. */
   private static final long YIELDING_TASK_MICROS = 90 * Micros.MILLI;
 
+  /** The most work that is put at risk in one run, unless one split is more. */
+  private static final long MAX_TASK_MICROS = Micros.MINUTE;
+
   private static final double NIGHT_FRACTION = 1.0 / 300;
 
   /** Widths double, so a range is taken if it is nearer the target than its half would be. */
@@ -80,7 +83,7 @@ final class RangeWidth {
     double beforeIdle = readyMicros / pool.slots() / 2;
     double atRisk =
         Math.min(
-            state.policy.maxTaskMicros(),
+            MAX_TASK_MICROS,
             Math.max(BRIEF_TASK_MICROS, NIGHT_FRACTION * ranking.nightMicros() / pool.slots()));
 
     double yielding = Math.max(YIELDING_TASK_MICROS, ranking.hurry.bearableMicros());

@@ -13,6 +13,9 @@ final class Shares {
   /** The part of the other teams' work that one team's short jobs may hold up. */
   private static final double SHORT_CREDIT_FRACTION = 0.05;
 
+  /** The part of it that one team's deadlines may. */
+  private static final double DEADLINE_CREDIT_FRACTION = 0.35;
+
   /** The part of the night that a team's short jobs may take whatever it owes. */
   private static final double SHORT_ALLOWANCE = 0.03;
 
@@ -82,6 +85,6 @@ final class Shares {
   boolean hasCreditForDeadlines(Team team, double backlogMicros) {
     // What it took from teams that have finished since can harm nobody any more.
     double borrowed = Math.min(-team.lagMicros, owedMicros - team.lagMicros);
-    return borrowed <= OWED_FRACTION * (backlogMicros - team.remainingMicros) + 1;
+    return borrowed <= DEADLINE_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
   }
 }

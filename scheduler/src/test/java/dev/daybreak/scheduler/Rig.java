@@ -70,7 +70,7 @@ final class Rig {
   private int poolSize;
 
   Rig(int workers, int slots) {
-    this(workers, slots, Policy.DEFAULT.withProtection(Policy.Protection.NONE));
+    this(workers, slots, Policy.DEFAULT.withLossRate(0));
   }
 
   Rig(int workers, int slots, Policy policy) {

@@ -1,25 +1,25 @@
 package dev.daybreak.worker;
 
-import java.util.List;
-import java.lang.management.GarbageCollectorMXBean;
-
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.List;
 
 /**
- * Measures how long a task holds its slot, and for how much of that it is blocked. A pause to collect
- * garbage is work that the tasks have made, and no wait.
+ * Measures how long a task holds its slot, and for how much of that it is blocked. A pause to
+ * collect garbage is work that the tasks have made, and no wait.
  */
 final class SlotClock {
   // Its second field is how long the thread has been ready to run, but kept from a core.
   private static final String SCHEDULER_TIMES = "/proc/thread-self/schedstat";
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private static final List<GarbageCollectorMXBean> COLLECTORS = ManagementFactory.getGarbageCollectorMXBeans();
+  private static final List<GarbageCollectorMXBean> COLLECTORS =
+      ManagementFactory.getGarbageCollectorMXBeans();
 
   private long startNanos = System.nanoTime();
   private long startBusyNanos = busyNanos();
@@ -45,7 +45,8 @@ final class SlotClock {
   }
 
   private static long busyNanos() {
-    long collectingMillis = COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+    long collectingMillis =
+        COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
     return THREADS.getCurrentThreadCpuTime() + readyNanos() + collectingMillis * 1_000_000;
   }
 

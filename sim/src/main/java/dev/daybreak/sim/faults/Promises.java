@@ -13,7 +13,6 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToWorker;
-import dev.daybreak.scheduler.Policy;
 import dev.daybreak.worker.control.Command;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -178,7 +177,7 @@ final class Promises {
       LoggedJob job = committed.find(define.stage().job());
       require(job != null && !job.steps().isEmpty(), "%s runs before it is logged", define.stage());
     }
-    boolean calm = world.faults.isEmpty() && world.policy.protection() == Policy.Protection.NONE;
+    boolean calm = world.faults.isEmpty() && world.policy.lossesPerWorkerHour() == 0;
     if (calm && message instanceof ToWorker.Holders(StageId stage, _)) {
       require(
           holdersSent.add(List.of(worker, stage)), "%s was sent %s's holders again", worker, stage);

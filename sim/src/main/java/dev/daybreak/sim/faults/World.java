@@ -33,10 +33,11 @@ final class World {
   World(long seed, @Nullable Consumer<String> tracer) {
     this.random = new SplittableRandom(seed);
     this.tracer = tracer;
+    // Jobs this short are neither copied nor pulled early, unless the scheduler assumes extremes.
     policy =
         Policy.DEFAULT
-            .withProtection(pick(List.of(Policy.Protection.values())))
-            .withPull(pick(List.of(Policy.Pull.values())));
+            .withLossRate(pick(List.of(0.0, 0.01, 1e9)))
+            .withEarlyPull(pick(List.of(Policy.DEFAULT.earlyPullMicros(), 0L, 0L)));
   }
 
   boolean chance(double probability) {

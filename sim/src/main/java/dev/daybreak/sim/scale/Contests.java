@@ -25,8 +25,7 @@ public final class Contests {
     switch (arguments[0]) {
       case "losses" -> losses(seeds);
       case "crews" -> crews(seeds);
-      case "barriers" -> barriers(seeds);
-      case "lone" -> loneJob(seeds);
+
       case "small" -> smallPool(seeds);
       case "sharing" -> sharing(seeds);
       case "night" -> fullNight(seeds, List.of(WORKERS));
@@ -40,7 +39,7 @@ public final class Contests {
               Double.parseDouble(arguments[4]));
       default ->
           throw new IllegalArgumentException(
-              "The contests are losses, crews, barriers, lone, small, sharing, night, sizes, rate and predict.");
+              "The contests are losses, crews, small, sharing, night, sizes, rate and predict.");
     }
   }
 
@@ -57,8 +56,7 @@ public final class Contests {
     UnaryOperator<Scenario> rack = scenario -> steady.apply(scenario).losingRack(270 * MINUTE, 30);
     // No design is faster than one with no losses and no copies.
     double fastest =
-        ModelPool.run(clean.apply(1).with(Policy.DEFAULT.withProtection(Policy.Protection.NONE)))
-            .makespanMicros;
+        ModelPool.run(clean.apply(1).with(Policy.DEFAULT.withLossRate(0))).makespanMicros;
     ToDoubleFunction<Long> longer = micros -> 100 * (micros / fastest - 1);
     var table =
         new Table<Result>("A five-hour job on 600 workers that fail at 1% an hour", seeds)
@@ -66,19 +64,16 @@ public final class Contests {
             .column("With a late rack of 30 too, %", "%.1f", Result::rackPercent)
             .column("Network bytes per byte written", "%.2f", Result::network)
             .column("Aborted", "%.0f", Result::aborted);
-    for (Policy.Protection protection : Policy.Protection.values()) {
-      table.row(
-          "Copies: " + protection,
-          seed -> {
-            Scenario scenario = clean.apply(seed).with(Policy.DEFAULT.withProtection(protection));
-            Night night = Night.run(steady.apply(scenario));
-            return new Result(
-                longer.applyAsDouble(night.tally().makespanMicros),
-                longer.applyAsDouble(ModelPool.run(rack.apply(scenario)).makespanMicros),
-                night.networkPerByteWritten(),
-                0);
-          });
-    }
+    table.row(
+        "Daybreak",
+        seed -> {
+          Night night = Night.run(steady.apply(clean.apply(seed)));
+          return new Result(
+              longer.applyAsDouble(night.tally().makespanMicros),
+              longer.applyAsDouble(ModelPool.run(rack.apply(clean.apply(seed))).makespanMicros),
+              night.networkPerByteWritten(),
+              0);
+        });
     table.row(
         "Spark's policy",
         seed -> {
@@ -106,47 +101,6 @@ public final class Contests {
             .column("Jobs touched by a loss", "%.1f", Night::jobsTouchedByLoss)
             .column("Small jobs' slowdown", "%.1f", Night::smallJobSlowdown);
     table.row("Arrivals over half an hour", seed -> Night.run(night(seed, WORKERS, HOUR / 2)));
-  }
-
-  private static void barriers(int seeds) {
-    var table =
-        nights("When consumers fetch: 60 workers, a tenth of the night", seeds)
-            .column(
-                "Slots held waiting, %",
-                "%.2f", n -> n.percentOfSlotTime(n.tally().slotTime.waiting()));
-    for (double network : List.of(1250e6, 50e6)) {
-      LongFunction<Scenario> base =
-          seed -> Scenario.of(seed, 60, SLOTS, Workloads.night(seed, 0.1, MINUTE));
-      String speed = "%.0f MB/s, ".formatted(network / 1e6);
-      table.row(
-          speed + "in the slot", seed -> Night.run(base.apply(seed).withNetwork(network, true)));
-      table.row(
-          speed + "before the slot",
-          seed -> Night.run(base.apply(seed).withNetwork(network, false)));
-      table.row(
-          speed + "before the barrier",
-          seed ->
-              Night.run(
-                  base.apply(seed)
-                      .withNetwork(network, false)
-                      .with(Policy.DEFAULT.withPull(Policy.Pull.ALWAYS))));
-    }
-  }
-
-  private static void loneJob(int seeds) {
-    var table = nights("When consumers fetch: one job alone on 60 workers", seeds);
-    for (double network : List.of(1250e6, 50e6, 25e6)) {
-      LongFunction<Scenario> base =
-          seed ->
-              Scenario.of(seed, 60, SLOTS, Workloads.night(seed, 0.1, 1).subList(0, 1))
-                  .withNetwork(network, false);
-      String speed = "%.0f MB/s, ".formatted(network / 1e6);
-      Policy plain = Policy.DEFAULT.withProtection(Policy.Protection.NONE);
-      table.row(
-          speed + "before the slot",
-          seed -> Night.run(base.apply(seed).with(plain.withPull(Policy.Pull.NEVER))));
-      table.row(speed + "before the barrier", seed -> Night.run(base.apply(seed).with(plain)));
-    }
   }
 
   private static void smallPool(int seeds) {

@@ -52,7 +52,7 @@ final class MachinesNight {
       jobs.add(new JobSpec("j" + i, "t" + i % 30, random.nextLong(4 * SECOND), null, 1, stages));
     }
     var hardware = new Hardware(1, 1.25e9, 0.0052, 200, 0, stores, 900e6);
-    return Scenario.of(seed, workers, SLOTS, jobs).on(hardware, false);
+    return Scenario.of(seed, workers, SLOTS, jobs).on(hardware);
   }
 
   /** Cut as the stager would. */

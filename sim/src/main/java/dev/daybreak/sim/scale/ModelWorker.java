@@ -44,7 +44,6 @@ final class ModelWorker {
     boolean gathered;
     boolean lacking;
     boolean started;
-    long waitMicros;
 
     /** The time of a core that it still needed when it last took a slot. */
     double neededMicros;
@@ -193,7 +192,7 @@ final class ModelWorker {
     task.lacking = false;
     ModelStage input = inputOf(task);
     transfer(
-        scenario.fetchHoldsSlot() ? 0 : fetchMicros(task),
+        fetchMicros(task),
         fetchCoreMicros(task),
         () -> {
           if (!tasks.containsKey(task.order.task())) {
@@ -328,9 +327,9 @@ final class ModelWorker {
     task.started = true;
     tell(new ToLeader.TaskStarted(task.order.task()));
     ModelStage stage = task.stage;
-    task.waitMicros = scenario.fetchHoldsSlot() && stage.number > 0 ? fetchMicros(task) : 0;
+
     Range range = task.order.run().range();
-    double micros = TASK_OVERHEAD + task.waitMicros;
+    double micros = TASK_OVERHEAD;
     for (int split = range.start(); split < range.end(); split++) {
       micros += stage.spec.micros(split) * scenario.luck(stage.job.id(), stage.number, split);
     }
@@ -373,7 +372,7 @@ final class ModelWorker {
     pool.tally.splits += run.range().size();
     tell(
         new ToLeader.TaskFinished(
-            task.order.task(), task.heldMicros, task.waitMicros, task.stage.bytes(run.range())));
+            task.order.task(), task.heldMicros, 0, task.stage.bytes(run.range())));
     startWhatFits();
   }
 

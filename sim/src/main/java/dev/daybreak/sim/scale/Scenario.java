@@ -11,18 +11,13 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * A pool, its jobs and its misfortunes.
- *
- * @param fetchHoldsSlot models consumers that fetch inside their slots, as most engines' do
- */
+/** A pool, its jobs and its misfortunes. */
 record Scenario(
     long seed,
     int workers,
     int slots,
     Hardware hardware,
     Policy policy,
-    boolean fetchHoldsSlot,
     List<JobSpec> jobs,
     List<Loss> losses,
     List<Long> leaderDeaths) {
@@ -36,33 +31,19 @@ record Scenario(
 
   static Scenario of(long seed, int workers, int slots, List<JobSpec> jobs) {
     return new Scenario(
-        seed,
-        workers,
-        slots,
-        Hardware.ample(1.25e9),
-        Policy.DEFAULT,
-        false,
-        jobs,
-        List.of(),
-        List.of());
+        seed, workers, slots, Hardware.ample(1.25e9), Policy.DEFAULT, jobs, List.of(), List.of());
   }
 
   Scenario with(Policy other) {
-    return new Scenario(
-        seed, workers, slots, hardware, other, fetchHoldsSlot, jobs, losses, leaderDeaths);
+    return new Scenario(seed, workers, slots, hardware, other, jobs, losses, leaderDeaths);
   }
 
-  Scenario withNetwork(double bytesPerSecond, boolean inSlot) {
-    return on(Hardware.ample(bytesPerSecond), inSlot);
-  }
-
-  Scenario on(Hardware machines, boolean inSlot) {
-    return new Scenario(seed, workers, slots, machines, policy, inSlot, jobs, losses, leaderDeaths);
+  Scenario on(Hardware machines) {
+    return new Scenario(seed, workers, slots, machines, policy, jobs, losses, leaderDeaths);
   }
 
   Scenario withFaults(List<Loss> machines, List<Long> leaders) {
-    return new Scenario(
-        seed, workers, slots, hardware, policy, fetchHoldsSlot, jobs, machines, leaders);
+    return new Scenario(seed, workers, slots, hardware, policy, jobs, machines, leaders);
   }
 
   /** Machines go silent at random, at this rate each, and are replaced two minutes later. */
