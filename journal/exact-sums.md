@@ -14,9 +14,24 @@ digits first because integer additions look cheaper than six floating-point oper
 double into digits takes shifts, sign handling and a range check, and a correlation does it eight times a
 row. The doubles also round for free: the exact sum of two is what one addition rounds.
 
-That is still over the goal of 3x. The query keeps seven sums, about 160 floating-point operations a row.
- Cutting a batch's values on a common grid, so that plain
-additions are exact, might save a third; it was not built. A plain sum of doubles is 1.9x to 2.4x DuckDB's time.
+The query keeps seven sums, about 160 floating-point additions a row, and its time is what two adders
+need for them. Two ways to make fewer were tried, at 4M rows on a busy machine:
+
+| Design | `stddev` and `corr`, ms | DuckDB, ms |
+|---|--:|--:|
+| Three doubles for products | 143 to 168 | 45 to 48 |
+| Cut each batch on a common grid, and add the multiples as longs (15a5e2d) | 148 to 170 | 42 to 48 |
+| A product is two ordinary sums, of its rounded value and of its error; the second addition is only checked for exactness (kept, 557f84c) | 141 to 155 | 46 to 48 |
+
+The grid was expected to halve the time, with vector instructions. But the query needs 19 cuts a row,
+and each still adds to its group's total through memory, at 1 ns a cut. The kept design needs about
+100 additions, and less code. It gains a tenth, which leaves the query at about 3x.
+
+**Many groups were worse, and had not been timed.** With 400,000 groups `stddev` took 7.2x DuckDB's time,
+and a moving `stddev` 3.5x, because every result was worked out in `BigInteger`s. `NearSum` now does that in
+three doubles with a bound on its error, and gives way to the `BigInteger`s only if the bound cannot settle
+the rounding, so the bits are the same. A lone row's state is its 8 bytes, not its sums. The two then took 2.1x
+to 2.6x, and 1.0x.
 
 Integer and decimal sums are a long, with two more words that exist only once some group has carried.
 Only the final total is checked against 38 digits, so order cannot decide whether a sum overflows.

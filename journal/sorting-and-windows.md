@@ -47,8 +47,25 @@ states on both sides. States add up over tasks, and surplus neighbours are never
 row and doubled another. The search for each piece's first row took "as many rows as groups" to mean "no
 ties", which is false when a task has no row of some piece. Fixed in eca2e5c, with a test.
 
-**The cost of skew is not settled.** A `lag` over 40 million rows through `reference` on 8 shared cores took
-12.4, 6.9 and 8.0 s with even keys, and 12.6, 11.0 and 12.5 s with half the rows on one key. Both answers
-matched DuckDB's. The medians are 1.57 times apart, against a goal of 1.3. Each time includes a cold JVM,
-and the machine's load was 78, so this needs repeating on a quiet one. The cold buckets wait for the cutting
-stage, though they need not.
+**The cost of skew.** On a cluster of 8 slots, a `lag` over 100 million rows with half on one key took 1.38
+times as long as with even keys, and 1.43 in an earlier sitting. A profile put a fifth of the hot job's CPU
+in finding ranges: once among the bounds, and again to turn each row's piece number into the same bucket
+number, where every row tied with a bound and was compared in full. `RangeFinder` now starts from a table
+of the key's top bits, and skips ties where the word is the whole key. That gave 1.30, 1.34 and 1.33.
+The next cost was keeping each piece's first and last rows, whose loop stored to memory for every row to
+avoid a branch. It now branches while few rows pass.
+
+What is left is the second move itself. Sampling before the exchange would avoid it, but would put a barrier
+and the cutting on every large window, and was not built.
+
+**Windows that could not be cut.** None of these needed a new operator:
+
+| Window | Options | Built |
+|---|---|---|
+| `DENSE_RANK` | Count each piece's distinct keys in a further stage; or a running count of the rows whose rank is their number | The second. It moves the hot rows three more times, so it waits for a partition three times as hot |
+| `IGNORE NULLS` | Keep each piece's nearest values as further neighbours; or `ARG_MAX` of the value by row number | The second, in the same two passes |
+| `RANGE` offsets | Send each piece the rows within reach; or add a cell of the key to the partition, and copy rows near an edge | The second. Neighbours are held outside the pool, and a cell's copies are ordinary rows that spill |
+| An input that is already spread | Set the hot bucket apart; or move everything again | The second, since the input may be a join that cannot be read a bucket at a time |
+
+On 8 slots, one run each, the hot `DENSE_RANK` took 2.1 s against 1.0 with even keys, and the `RANGE` frame
+2.1 s against 1.2. No split took over 0.4 s. So these no longer grow with the pool's size, but miss 1.3.

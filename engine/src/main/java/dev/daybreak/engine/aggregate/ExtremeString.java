@@ -1,6 +1,7 @@
 package dev.daybreak.engine.aggregate;
 
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.StringHeap;
@@ -9,6 +10,9 @@ import java.util.Arrays;
 /** MIN or MAX of strings. Winners are appended to a heap, which is compacted when it doubles. */
 final class ExtremeString implements Accumulator {
   private static final int MIN_HEAP_BYTES = 1 << 16;
+
+  /** In a larger dictionary, few entries come twice in a batch. */
+  private static final int MAX_ENTRIES = 512;
 
   private final int wantedSign;
   private final Scratch scratch = new Scratch();
@@ -37,6 +41,10 @@ final class ExtremeString implements Accumulator {
 
   @Override
   public void addStates(int[] groups, Column states, int count) {
+    if (states instanceof DictionaryColumn coded && coded.dictionary().size() <= MAX_ENTRIES) {
+      addCoded(groups, coded, count);
+      return;
+    }
     StringColumn column = gatherer.flatten(states, count);
     int held = heap.size();
     // Input that rises towards the extreme is read backwards, or every row would win and be copied.
@@ -47,6 +55,21 @@ final class ExtremeString implements Accumulator {
       }
     }
     backwards ^= heap.size() - held > count / 2;
+    compactIfDue();
+  }
+
+  /** Offers an entry again only if it has met another group since. */
+  private void addCoded(int[] groups, DictionaryColumn column, int count) {
+    StringColumn entries = column.dictionary().values();
+    int[] lastGroups = new int[column.dictionary().size()];
+    Arrays.fill(lastGroups, -1);
+    for (int row = 0; row < count; row++) {
+      int code = column.codes()[row];
+      if (lastGroups[code] != groups[row] && !column.isNull(row)) {
+        lastGroups[code] = groups[row];
+        offer(groups[row], entries.bytes(), entries.starts()[code], entries.lengths()[code]);
+      }
+    }
     compactIfDue();
   }
 

@@ -29,6 +29,9 @@ public final class Contenders {
   /** Rows as long as this are cut down without waiting for a batch of them. */
   private static final int LONG_ROW_BYTES = 1 << 10;
 
+  /** While fewer rows than one in this many pass their bars, a branch is cheaper than a store. */
+  private static final int FEW_ONE_IN = 16;
+
   private static final int NO_ROW = -1;
 
   private final int width;
@@ -51,6 +54,7 @@ public final class Contenders {
 
   private int groupCount;
   private long rowsAfterCut;
+  private boolean fewPass;
 
   public Contenders(List<Type> types, RowOrder order, int limit) {
     this.width = types.size();
@@ -79,7 +83,9 @@ public final class Contenders {
       Arrays.fill(bars, before, bars.length, Long.MAX_VALUE);
     }
     long[] words = abbreviator.abbreviate(batch.columns(), batch.rows());
-    int kept = pickWithinBars(rows, count, groups, words);
+    int kept =
+        fewPass ? pickFew(rows, count, groups, words) : pickWithinBars(rows, count, groups, words);
+    fewPass = kept < count / FEW_ONE_IN;
     if (groupCount == 1 && kept > 2L * limit) {
       lowerOnlyBar(kept, words);
       kept = pickWithinBars(picked, kept, groups, words);
@@ -157,6 +163,21 @@ public final class Contenders {
       barOfGroup[groups[row]] = bar ^ ((bar ^ words[row]) & -within & lowers);
       picked[kept] = row;
       kept += (int) within;
+    }
+    return kept;
+  }
+
+  private int pickFew(int[] rows, int count, int[] groups, long[] words) {
+    long[] barOfGroup = bars;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      if (words[row] <= barOfGroup[groups[row]]) {
+        picked[kept++] = row;
+        if (limit == 1) {
+          barOfGroup[groups[row]] = words[row];
+        }
+      }
     }
     return kept;
   }

@@ -37,9 +37,9 @@ public final class Partitions {
     for (String folder : folders.split("/", -1)) {
       int equals = folder.indexOf('=');
       if (equals > 0) {
-        String value = decode(folder.substring(equals + 1));
+        String value = folder.substring(equals + 1);
         // DuckDB reads a folder NAME=NULL as null too.
-        values.put(decode(folder.substring(0, equals)), value.equals("NULL") ? NULL : value);
+        values.put(decode(folder.substring(0, equals)), value.equals("NULL") ? NULL : decode(value));
       }
     }
     return values;

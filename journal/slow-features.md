@@ -1,0 +1,51 @@
+# Features that were slow beside DuckDB
+
+The goal is at most 3x DuckDB's time on one thread. The first list of 109 features showed three over it.
+Adding one for every construct that the SQL reference names showed worse ones, so most of the work was
+in the list. Times are milliseconds for 4 million rows on a busy machine, where a fifth either way is noise.
+
+| Feature | Before | After | DuckDB | Cause and change |
+|---|--:|--:|--:|---|
+| `BETWEEN` join, 2,000 intervals | 9,044 | 273 | 736 | It tried every pair. The old list had 63 intervals, where that is as fast as DuckDB. See below |
+| `stddev`, 400,000 groups | 625 | 277 | 107 | [Sums](exact-sums.md) |
+| `mode` | 291 | 34 | 38 | It sorted the rows to count each value. `GroupedWindows` makes that an aggregate |
+| Cross join | 203 | 109 | 46 | A whole batch now meets one row at a time, so its columns are not copied |
+| `median` | 229 | 188 | 61 | The two middle rows are picked by one expression, not two |
+| `max` of few strings | 57 | 18 | 21 | Each dictionary entry is compared once a batch |
+
+Aggregates without keys added every row to one place in memory, so each addition waited for the one before.
+A batch that is all of one group is now totalled in a register.
+
+## Joins on inequalities
+
+| Option | Verdict |
+|---|---|
+| Sort both sides, as DuckDB's IEJoin does | Best for two unrelated inequalities. It needs an operator with its own spilling, and cannot share a table among slots |
+| Cut the values into cells, and join on the cell | Needs a width, which the planner cannot know |
+| Sort each key's rows in the join table, with a running extreme of the other bound | Built. It serves every kind of join, with keys or without, and spills as they do |
+
+The index only narrows the rows to try, and the condition is still tested. So it can use abbreviated
+words for any type. A bound that fails to evaluate narrows nothing, since an earlier condition may guard it.
+
+## What is still slow, and why
+
+- **A job has about 10 ms of fixed cost** in one process: planning, threads, and syncing the output, which
+  DuckDB does not do. That is nearly all of `count(*)`, and of every query on 10,000 rows.
+- **`row_number() OVER ()` and `LIMIT` without an order** must not depend on which rows come first, so
+  they order by the remaining columns. DuckDB takes the rows as they come.
+- **`median` sorts**, where DuckDB selects in an array that it holds in memory. The sort is what lets one
+  group be larger than memory, and be shared among machines.
+
+## Files as people save them
+
+122 variants of a CSV and a JSON Lines sample gave no crash and no changed value. Numbers and dates in
+local spellings stay text, and arithmetic on them is refused. Folders as other tools write them showed
+three silent misreads:
+
+| Input | What happened | Now |
+|---|---|---|
+| A Delta Lake table | Its log was skipped as hidden, so deleted files were counted | Refused, as is Hudi |
+| CSV without a header, which Spark writes by default | The first record became the names | Refused if it begins with a number or a date |
+| A folder `day=NULL` | The column became text | Null, as in DuckDB |
+
+A row of totals is still read as data, and a first line of text as a header: neither can be told from the real thing.
