@@ -40,6 +40,20 @@ of `scans_week`, `shipments` and `invoices` at scale 1.25, 48 million rows, took
 1,973, 1,771 and 1,929 CPU ms with ours, and 2,663, 2,409 and 2,893 with snappy-java in its place. The
 runs alternated, each in a warm JVM on a busy machine. That is 28% off a scan, so it stays.
 
+A later look found every page of numbers at the same 6 ns a value, whatever its content. The loop waits on
+its own chain: a tag must be loaded to find the next. So a second loop takes a literal of up to 4 bytes and
+its copy from one load, behind a branch that such pages make predictable. It rests when it stops early. CPU ns
+for 8 bytes of output, median of 9, on a busy machine:
+
+| Decoder | scan_id | shipment_id | scan_time | amount | tracking_no | Text of 20 words | Item descriptions |
+|---|---|---|---|---|---|---|---|
+| The one above | 6.2 | 5.7 | 6.3 | 6.4 | 7.8 | 8.5 | 7.8 |
+| A shorter chain (f7495dc) | 6.0 | 5.4 | 6.0 | 6.0 | 7.4 | 8.0 | 7.4 |
+| **That, and the second loop** | 4.8 | 5.4 | 3.9 | 4.3 | 7.4 | 8.0 | 7.7 |
+| The second loop, and a branch in the first too | 4.8 | 5.0 | 3.8 | 4.2 | 8.3 | 3.7 | 8.1 |
+
+The last row was a throw-away program. It wins on text that is nearly all copies, and loses on the rest.
+
 The encoder is ours too, for another reason. Native builds of snappy choose matches differently, and a
 chunk that is made again on another kind of machine must have the size that the logged layout has.
 
@@ -73,6 +87,15 @@ not tried. In one pair of nights, turning sharing off raised the store's CPU fro
 left the pool's the same, at 190 s, though the first ran under the heavier load. Pages that are kept
 need fresh memory, which may eat what the hits save; that was not looked into.
 
+Sharing was judged again at 2828be1, in six alternating nights at high priority on MinIO:
+
+| | Makespan, s | Pool's CPU, s | Store's CPU, s |
+|---|---|---|---|
+| **Shared** | 10.8, 10.2, 10.2 | 140, 138, 136 | 15, 13, 13 |
+| Separate | 12.0, 12.3, 10.8 | 152, 147, 142 | 20, 20, 19 |
+
+So it stays. The switch stays too, because the night's figure is wanted both ways.
+
 ## Hiding the store's latency
 
 Reading ahead within a task, and for queued tasks, was meant to be enough. With 50 ms added to each
@@ -91,6 +114,11 @@ The same commit measures the read-ahead in the bytes of the wanted columns, not 
 One night before and one after, both at 50 ms, took 20.8 and 19.6 s, and waiting and idle slots
 together fell from 106 to 93 slot-seconds. The machine's load moved by more than that, so this is weak
 evidence. A lent slot that nobody borrows now counts as idle, not as waiting.
+
+At 9605d6f two alternating pairs took 9.7 and 9.3 s without the delay, and 10.5 and 10.7 s with it: 1.09 and
+1.15 times as long. Waiting slots grew by only 1.5 slot-seconds, and idle ones by 19 and 30. The night's first
+job took 1.0 s longer, which is twenty requests in a row. So what is left is each job's chain of requests, from
+listing to commit, and not its reads.
 
 ## Fuzzing
 

@@ -127,7 +127,11 @@ public final class Result {
 
   /** Sets {@code targets[i]} to the source's row i, or to its own row if {@code sameRows}. */
   public void scatter(Column source, int[] targets, int count, boolean sameRows) {
-    if (source instanceof LongColumn(var values, var isNull) && isNull == null) {
+    if (source instanceof LongColumn(var values, var isNull)) {
+      for (int i = 0; isNull != null && i < count; i++) {
+        nulls[targets[i]] = isNull[sameRows ? targets[i] : i];
+      }
+      anyNull |= isNull != null;
       for (int i = 0; i < count; i++) {
         low[targets[i]] = values[sameRows ? targets[i] : i];
       }

@@ -39,7 +39,8 @@ public final class Partitions {
       if (equals > 0) {
         String value = folder.substring(equals + 1);
         // DuckDB reads a folder NAME=NULL as null too.
-        values.put(decode(folder.substring(0, equals)), value.equals("NULL") ? NULL : decode(value));
+        values.put(
+            decode(folder.substring(0, equals)), value.equals("NULL") ? NULL : decode(value));
       }
     }
     return values;

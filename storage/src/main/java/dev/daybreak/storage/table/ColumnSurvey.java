@@ -38,12 +38,24 @@ final class ColumnSurvey {
     if (bounds.max() != null && (max == null || Constants.compare(bounds.max(), max) > 0)) {
       max = bounds.max();
     }
+    long distinct = chunk.distinct() > 0 ? chunk.distinct() : bySize(chunk, bounds, chunkRows);
     rows += chunkRows;
     bytes += chunk.uncompressedLength();
-    mostDistinct = Math.max(mostDistinct, chunk.distinct());
-    summedDistinct += chunk.distinct();
-    allCounted &= chunk.distinct() > 0 || !bounds.mayHaveValues();
-    saturated &= chunk.distinct() <= Math.max(1, chunkRows / SATURATED_ROWS_PER_VALUE);
+    mostDistinct = Math.max(mostDistinct, distinct);
+    summedDistinct += distinct;
+    allCounted &= distinct > 0 || !bounds.mayHaveValues();
+    saturated &= distinct <= Math.max(1, chunkRows / SATURATED_ROWS_PER_VALUE);
+  }
+
+  /**
+   * Most writers count no values. But strings that take under a byte a row are codes of a
+   * dictionary, and the bits of a code show how many there are. Zero for other chunks.
+   */
+  private long bySize(Footer.Chunk chunk, Bounds bounds, long chunkRows) {
+    double bits = (double) chunk.uncompressedLength() * Byte.SIZE / chunkRows;
+    return type.bytes() && !bounds.mayHaveNulls() && bits < Byte.SIZE
+        ? Math.round(Math.pow(2, bits))
+        : 0;
   }
 
   ColumnStats stats(long tableRows) {

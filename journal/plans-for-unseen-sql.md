@@ -1,0 +1,105 @@
+# Plans for SQL that nobody has tuned
+
+## The problem
+
+The night has twelve templates, and TPC-H is held out. To find what other SQL would meet, two more
+workloads were ranked by their gap to DuckDB. TPC-H was neither timed nor profiled.
+
+- **TPC-DS** at scale 5, 103 queries.
+- **Clicks**: 42 throw-away queries over 24 M events, 5 M payments, 4 M sessions, 2 M users and five small
+  tables, with star and snowflake joins, string keys, wide strings, doubles, 430 tiny files, windows,
+  limits, semi and anti joins, large outputs, and CSV in and out.
+
+Figures are CPU ms of one query through `reference`, cut for 8 workers of 2 slots, without the JIT
+compiler's threads: the better of two rounds in one JVM, on a machine at a load of 35 to 90. Unchanged
+plans varied by about 15%. DuckDB read the same files with two threads. Each answer was checked against
+DuckDB's once, and from then on by its hash.
+
+At the start TPC-DS took 95.6 s against DuckDB's 76.3. Most queries were level or ahead, and the gap was a
+few shapes of plan. The first landing (99d4a59, before its Snappy loop) brought it to 62.2 s.
+
+## What was tried
+
+| Change | Query | Before | After | DuckDB |
+|---|---|--:|--:|--:|
+| Grouping sets from the finest groups | clicks: cube of three keys | 2,848 | 469 | 1,160 |
+| | clicks: rollup over a join | 2,163 | 582 | 2,700 |
+| | q67, whose finest groups are nearly its rows | 7,740 | 6,905 | 5,899 |
+| Aggregating below a join | clicks: totals by page title | 3,881 | 661 | 4,290 |
+| A shared `WITH` filtered by its uses, and joins ordered by bytes | q4 | 8,776 | 3,675 | 2,890 |
+| | q11 | 5,791 | 2,622 | 1,780 |
+| The same, once their aggregates went below the join | q4 | 3,307 | 1,613 | |
+| | q11 | 2,127 | 825 | |
+| Key filters inside the scan, as bitmaps; nulls as bitmaps | q88 | 1,891 | 1,157 | 1,620 |
+| Late decoding between filters; nulls as bitmaps | q28 | 2,018 | 1,149 | 1,390 |
+| A key filter on a guess, for joins on several keys | q24a | 1,954 | 931 | 599 |
+| A limit's best keys first | clicks: top 100 of 14 columns | 1,398 | 524 | 980 |
+| | clicks: top 100 through two left joins | 1,812 | 457 | 2,079 |
+| The same, and a batch that sets its own bar | clicks: latest 20, stored oldest first | 2,455 | 475 | 300 |
+| `CASE` copies nullable numbers in one loop | q2 | 615 | 368 | 330 |
+
+The changes of one landing were measured together, so a row names the likeliest cause.
+
+### Aggregating below a join
+
+The lower aggregate makes states and the upper one merges them, once for each match. So no key need be
+unique, which no footer could promise. The lower one is a full aggregate, not a task's partial one: with
+200,000 groups and 400,000 rows a task, a partial one removes little.
+
+The price is that an argument is computed for rows that the join would have dropped, and could fail on one.
+`Safety` allows only functions that cannot fail, and arithmetic whose types rule out an overflow, or whose
+columns' ranges leave a thousandfold margin. Types alone would refuse `price * (1 - rebate)`, which DuckDB's
+rules keep at 18 digits.
+
+The rule needed better counts of groups. Seven columns of one customer table had been multiplied together,
+so every grouping looked as large as its input. A column now remembers how many rows of its table are left.
+That broke one of the night's plans: `hub_traffic` had been spread by three of its four keys only because
+their 2,400 values were overestimated. It took 2,379 ms against 1,973 until the threshold fell from 256
+values a slot to 32.
+
+### Key filters
+
+They now run inside the scan, so they pay even right below a copied join, where they had been left out.
+Either side may filter the other, whichever drops more rows, and joins in which nulls match take part.
+
+On the night they still drop nothing: its scans and shipments cover the same days, which no statistic shows.
+Asking only twice as many scanned rows as keys, where it had been four times, added a useless stage to three
+of its templates. So hashed keys keep four, and only numbers in a narrow range take two.
+
+### Copying a side with dense keys
+
+[The earlier contest](moving-rows-for-joins.md) had hashed ids. Dense ones index an array. With one copy built:
+
+| Join | Spread | Copy |
+|---|--:|--:|
+| 24 M events and 2 M users, in random order | about 800 | about 550 |
+| 24 M events and 4 M sessions, in order | 806 | 528 |
+| Both, with six columns | 1,994 | about 1,130 |
+| 5 M payments and 2 M users | 272 | 239 |
+
+Each further worker builds its own copy, at about 25 ns a row. So such a side is copied when the other is 4
+times larger for each worker of the crew, against 32 for hashed keys. That 4 is arithmetic from this table, and
+was not contested on a cluster.
+
+### Files without distinct counts
+
+DuckDB writes the size of each dictionary into the footer, and most writers do not. With the counts ignored,
+TPC-DS and the night did not change. Two of the clicks did: `COUNT(DISTINCT)` by a key of four values took
+3,134 ms against 1,835, since the key looked unique. A string column of under a byte a row is now taken to have
+2^bits values, and that query took 1,698. The other, 1,607 against 1,126, took 1,450.
+
+## What failed, or was left
+
+- A short cut for the one-byte run headers of definition levels, which the profile put at 5%: 3,938 ms before
+  and 3,902 after, on five queries full of nulls. Not kept.
+- Equal subqueries that are written out twice are still computed twice (q44, q65), as are the fifteen scans of
+  q9. Those are near DuckDB's time or under it.
+- One key's rows take 268 ms against DuckDB's 20, probably because it reads Parquet's Bloom filters and we do not.
+- Join order is still greedy. Of some thirty plans read stage by stage, only q24's had a large needless result,
+  and its cause was an estimate, which a search would have shared.
+
+## Checks
+
+Besides `RandomQueriesTest` on a fresh seed after each change, a throw-away generator wrote only the shapes
+above. 1,796 of its queries, and 972 more with `EarlyAggregates` and `TopKeys` forced on wherever they are legal,
+gave DuckDB's answers and the same bytes on three pools.
