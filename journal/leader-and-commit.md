@@ -55,7 +55,52 @@ The first rule was that a job whose commit is logged fails only if another write
 a policy that denies the completing call, such a job uploaded its output again every 5 s for ever. An
 abort that succeeds, followed by a key that is not ours, proves that nothing was or can be published,
 so the third refusal now fails the job. One is not enough: S3Proxy can answer 400 to two leaders that
-complete one upload at once. If the abort is refused too, only our own object at the key ends the wait.
+complete one upload at once.
+
+## An upload that the store has damaged
+
+On 558 machines the store answered 503 to every call about one upload, and its job stayed `committing`.
+
+| Option | Verdict |
+|---|---|
+| Wait for the abort | Safe, and may never end |
+| Upload anew at once, and trust `If-None-Match` | The key is free again once the output is consumed, so a late call could publish the old upload too |
+| Spoil the old upload by replacing a part | That is another call about it |
+| Upload anew once no call to complete it is under way | Chosen |
+
+A leader knows that of its own calls if the store answered them. It cannot know it of an unanswered call or
+an earlier leader's, so it then sends no more and waits 15 minutes, the time for which S3 honours a
+signature. That is an assumption, since a paused leader may sign later. To publish twice it would also need
+the upload to mend between two aborts 5 s apart, and the output to be consumed by then.
+
+The simulator now damages uploads and consumes outputs. It showed that an upload can also be damaged before
+its parts are in, and that repairs between tries then hid the run of failures (seed 1628).
+
+## Round trips
+
+Calls to the store on the path of a job with one stage, beside listing and reading its tables:
+
+| Step | Before | Now | Why it stays |
+|---|---|---|---|
+| Look at the output's key, while the tables are pinned | 1 | 1 | To refuse the submission |
+| Witness the submission | 2 | 1 | Promise 3 |
+| Open the upload, and witness its id | 3 | 2 | Both overlap the job's work, if it has any |
+| Upload a part | 1 | 1 | |
+| Witness the decision | 2 | 1 | Or old disks could cancel a published job |
+| Complete the upload | 1 | 1 | |
+| Witness the success | 2 | 1 | Or old disks could publish it twice |
+
+A barrier costs one Raft append and no call to the store, unless its step is over 64 KiB. Witness writes take
+turns, so under load each also waits for the one before it. With 50 ms added to each call to MinIO,
+`SELECT 1` took this long from submission to success, as medians of three alternating runs each:
+
+| Clients | `014d02f` | `b8cf59b` |
+|---|---|---|
+| 1 | 772, 769, 779 ms | 513, 521, 517 ms |
+| 8 | 889, 881, 887 ms | 684, 679, 682 ms |
+
+The decision could be witnessed while the upload is completed, if every inherited upload were aborted before
+its job could be cancelled. That saves one more, and was not built.
 
 ## Measured
 
@@ -80,9 +125,13 @@ JIT compiler, with a quarter; the loop itself took 1.4 of 33 CPU-seconds. Nothin
 - One sweep at a job's end seemed enough. A request to open an upload stalled for 7 s, was repeated,
   and took effect 2 s after the job had been swept. Such jobs are now swept twice. A change of leader
   between the two sweeps then seemed too rare to matter, but the same stall causes both. So every
-  inherited job is swept again, and the next job for its key no longer waits for that.
+  inherited job was swept again, and the next job for its key no longer waits for that. One sweep 30 s later
+  still missed a leader that slept for longer. Only a job with no logged upload can have such a call out, so
+  those few are now swept for 15 minutes, and the rest not at all.
 - A cancelled job's upload was aborted at once. In 1 of 28 cancellations on MinIO a part landed 20 to
   60 ms after the abort, and stayed listed for good. The abort now waits 2 s if parts may be on the way.
+  That does nothing for a paused worker: a part held up across the abort stayed in 5 of 5 tries. A slow part
+  now asks whether its upload is open before its last bytes, and stayed in 0 of 5.
 - Snapshots were first written on Ratis's applying thread, which would stop all commits for as long as
   a month of history takes to encode. They are written aside, and Ratis is told on a later call.
 - A profile lived in the leader's memory until the job ended, so a failover blanked the early stages.

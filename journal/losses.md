@@ -34,7 +34,4 @@ nothing at risk.
 
 ## Blame
 
-A split that crashes its worker and a worker that is killed from outside look the same. What can be told
-apart is a closed socket from silence, and a restarted process from one that was only cut off. So only a
-socket that closes while pings are being answered counts, and the charge is taken back if the same process
-returns. Five outside kills that meet one split still fail its job.
+[Telling a crash from a kill](crash-or-kill.md) has that decision.

@@ -37,9 +37,11 @@ the jobs that changed since the last. A job carries the version at which it last
 function gives a testimony, a Raft snapshot and a new leader's private copy.
 
 Pruning frees old numbers, and a leader that slept through it could write into the gap and
-acknowledge a job. A lease would close the gap by trusting clocks. Instead each write is followed by a
-`HEAD` of the number before it, which pruning removed first. That is a second round trip for each
-acknowledgement and commit; work starts without waiting for either.
+acknowledge a job. A lease would close the gap by trusting clocks. At first each write was followed by a
+`HEAD` of the number before it, which pruning removed first. That doubled the cost of every write. Now the
+number at which the writer changes is marked and never pruned, so a sleeper finds its next number taken.
+Only a writer's first write, or a repeated one, checks with a listing. The price is two small objects for
+each change of leader, kept for good. [The round trips](leader-and-commit.md#round-trips) have the figures.
 
 ## What went wrong
 
