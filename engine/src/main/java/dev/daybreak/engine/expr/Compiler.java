@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * Turns an expression into a tree of precompiled kernels.
  *
- * @param perEntry whether a part that depends on one string column may work on its dictionary
+ * @param perEntry whether a part that depends on one column may work on its {@link Entries}
  */
 record Compiler(List<Symbol> layout, boolean perEntry, Workspace workspace) {
   Evaluator compile(Expr expr) {
@@ -36,7 +36,7 @@ record Compiler(List<Symbol> layout, boolean perEntry, Workspace workspace) {
 
   private Evaluator compileCall(Call call) {
     List<Symbol> used = perEntry ? List.copyOf(Exprs.symbols(call)) : List.of();
-    if (used.size() == 1 && used.getFirst().type().equals(Type.VARCHAR)) {
+    if (used.size() == 1 && hasFewValues(used.getFirst(), call)) {
       Evaluator direct = new Compiler(used, false, workspace).compile(call);
       return new PerEntry(position(used.getFirst()), direct, call.type(), workspace);
     }
@@ -53,6 +53,12 @@ record Compiler(List<Symbol> layout, boolean perEntry, Workspace workspace) {
         yield applied(kernel, call.args());
       }
     };
+  }
+
+  /** Looking a date up pays only if the result is text, which then also stays encoded. */
+  private static boolean hasFewValues(Symbol column, Call call) {
+    return column.type().equals(Type.VARCHAR)
+        || (column.type().equals(Type.DATE) && call.type().equals(Type.VARCHAR));
   }
 
   private Evaluator applied(Kernel kernel, List<Expr> args) {

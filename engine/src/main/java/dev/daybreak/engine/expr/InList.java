@@ -12,15 +12,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** IN over a sorted list of literals: one pass for each if they are few, else a binary search. */
+/**
+ * IN over a sorted list of literals: one pass for each if they are few, a bit for each value
+ * between the ends if those are close, and otherwise a binary search.
+ */
 final class InList implements Kernel {
   private static final int MAX_PASSES = 16;
+  private static final int MAX_BITS_PER_MEMBER = 512;
 
   private final Column list;
   private final int size;
   private final boolean hasNull;
   private final LongResult result = new LongResult();
   private final Gatherer flattener = new Gatherer();
+  private long[] bits = {};
   private boolean[] unknown = {};
 
   private InList(Call call) {
@@ -34,6 +39,19 @@ final class InList implements Kernel {
     if (list instanceof LongColumn longs) {
       // Doubles are looked up by their bits.
       Arrays.sort(longs.values(), 0, size);
+      markMembers(longs.values());
+    }
+  }
+
+  /** The last bit is beyond the last member, and stands for all values outside the list's ends. */
+  private void markMembers(long[] members) {
+    long span = size == 0 ? -1 : members[size - 1] - members[0];
+    if (size > MAX_PASSES && span >= 0 && span < (long) MAX_BITS_PER_MEMBER * size) {
+      bits = new long[(int) ((span + 1) / Long.SIZE) + 1];
+      for (int i = 0; i < size; i++) {
+        long bit = members[i] - members[0];
+        bits[(int) (bit >>> 6)] |= 1L << bit;
+      }
     }
   }
 
@@ -66,6 +84,16 @@ final class InList implements Kernel {
   }
 
   private void findLongs(long[] values, long[] members, long[] found, int rows) {
+    if (bits.length > 0) {
+      long lastBit = (long) Long.SIZE * bits.length - 1;
+      for (int row = 0; row < rows; row++) {
+        long offset = values[row] - members[0];
+        long outside = (offset | (lastBit - offset)) >> 63;
+        long bit = (offset & ~outside) | (lastBit & outside);
+        found[row] = (bits[(int) (bit >>> 6)] >>> bit) & 1;
+      }
+      return;
+    }
     Arrays.fill(found, 0, rows, 0);
     if (size <= MAX_PASSES) {
       for (int i = 0; i < size; i++) {

@@ -13,10 +13,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates an expression of one string column once for each entry of its dictionary.
+ * Evaluates an expression of one column once for each of its {@link Entries}.
  *
- * <p>It does so only after as many rows have come with a dictionary as that has entries, so a large
- * dictionary behind a few rows at most doubles the work.
+ * <p>It does so only after as many rows have come as there are entries, so a large dictionary
+ * behind a few rows at most doubles the work.
  */
 final class PerEntry implements Evaluator {
   private static final int BYTES_PER_ENTRY = 17;
@@ -26,15 +26,15 @@ final class PerEntry implements Evaluator {
   private final Type type;
   private final Workspace workspace;
   private final Gatherer gatherer = new Gatherer();
-  private int[] entries = {};
-  private @Nullable Dictionary dictionary;
+  private int[] numbers = {};
+  private @Nullable Entries entries;
   private long rowsUntilTable;
   private long tableBytes;
 
-  /** The result for each entry of the dictionary, and then for null. */
+  /** The result for each entry, and then for null. */
   private @Nullable Column table;
 
-  /** Takes an evaluator whose batches have just the string column. */
+  /** Takes an evaluator whose batches have just that column. */
   PerEntry(int position, Evaluator direct, Type type, Workspace workspace) {
     this.workspace = workspace;
     this.position = position;
@@ -46,19 +46,19 @@ final class PerEntry implements Evaluator {
   public Column evaluate(Batch batch) {
     Column input = batch.column(position);
     int rows = batch.rows();
-    if (input instanceof DictionaryColumn coded) {
-      Column results = tableFor(coded.dictionary(), rows);
-      if (results != null) {
-        return gatherer.gather(results, entriesOf(coded, rows), rows);
-      }
+    Entries current = Entries.of(input, rows, entries);
+    Column results = current == null ? null : tableFor(current, rows);
+    if (current != null && results != null) {
+      numbers = numbers.length < rows ? new int[Batch.capacity(rows)] : numbers;
+      return gatherer.gather(results, current.numbers(input, rows, numbers), rows);
     }
     return direct.evaluate(new Batch(rows, new Column[] {input}));
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private @Nullable Column tableFor(Dictionary current, int rows) {
-    if (current != dictionary) {
-      dictionary = current;
+  private @Nullable Column tableFor(Entries current, int rows) {
+    if (current != entries) {
+      entries = current;
       dropTable();
       rowsUntilTable = current.size();
     }
@@ -89,7 +89,7 @@ final class PerEntry implements Evaluator {
     tableBytes = 0;
   }
 
-  private Column tabulate(Dictionary source) {
+  private Column tabulate(Entries source) {
     int size = source.size() + 1;
     int[] codes = new int[Math.min(size, workspace.batchRows())];
     Result result = new Result(type);
@@ -102,7 +102,7 @@ final class PerEntry implements Evaluator {
         nulls[i] = first + i == source.size();
         codes[i] = nulls[i] ? 0 : first + i;
       }
-      Column[] input = {new DictionaryColumn(source, codes, nulls)};
+      Column[] input = {source.values(codes, nulls, rows)};
       Column values = direct.evaluate(new Batch(rows, input));
       for (int i = 0; i < rows; i++) {
         result.at(first + i).set(values, i);
@@ -120,20 +120,5 @@ final class PerEntry implements Evaluator {
     Arrays.setAll(codes, code -> code);
     StringColumn values = new StringColumn(text.bytes(), text.starts(), text.lengths(), null);
     return new DictionaryColumn(new Dictionary(values, size), codes, text.nulls());
-  }
-
-  private int[] entriesOf(DictionaryColumn coded, int rows) {
-    boolean[] nulls = coded.nulls();
-    if (nulls == null) {
-      return coded.codes();
-    }
-    if (entries.length < rows) {
-      entries = new int[Batch.capacity(rows)];
-    }
-    int nullEntry = coded.dictionary().size();
-    for (int row = 0; row < rows; row++) {
-      entries[row] = nulls[row] ? nullEntry : coded.codes()[row];
-    }
-    return entries;
   }
 }

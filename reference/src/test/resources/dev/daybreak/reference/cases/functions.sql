@@ -36,3 +36,6 @@ SELECT day(justify_hours((ts - dt) * 3)) FROM few;
 SELECT reverse('e' || chr(769) || s), reverse('🇳🇴' || s), reverse(s), TRY_CAST('2024-01-01 10:00:00 Europe/Oslo' AS DATE), TRY_CAST('2024-01-011' AS DATE) FROM mid;
 SELECT sum((CASE WHEN NULL THEN 0.5 END) % 2.5) FROM few UNION ALL SELECT d FROM few;
 WITH blank AS (SELECT NULL AS nothing) SELECT coalesce(nothing, 'x'), coalesce(d * NULL, 1), coalesce(CASE WHEN b THEN NULL END, s) FROM blank, few;
+SELECT id, strftime(dt, '%Y-%m') || dayname(dt), coalesce(dt::VARCHAR, 'none') FROM big WHERE dt IS NULL OR year(dt) = 2024;
+SELECT strftime(dt, '%b %Y'), count(*) FROM big GROUP BY 1;
+SELECT id, huge IN (-70, -1, 0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 56), i IN (-64, -1, 0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 63, NULL) FROM big;
