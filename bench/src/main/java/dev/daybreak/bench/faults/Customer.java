@@ -8,6 +8,7 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.bench.faults.Queries.Query;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class Customer {
 
   private static final String REPLACEMENT = "scans_week";
   private static final int MOST_DELAY_LOG2_MS = 12;
+  private static final int DEADLINE_ONE_IN = 4;
 
   private final Queries queries;
   private final Recorder recorder;
@@ -155,8 +157,11 @@ final class Customer {
       Map<String, TableDefinition> tables,
       List<String> after) {
     history.add(new Fact.Planned(key, query.name(), output, query.sha256()));
+    // Tasks of other jobs are paused for one whose deadline is near.
+    Instant deadline =
+        random.nextInt(DEADLINE_ONE_IN) == 0 ? history.now().plusMillis(delayMs()) : null;
     return new Submission(
-        query.sql(), tables, Map.of(), output, overwrite, query.team(), key, key, null, after);
+        query.sql(), tables, Map.of(), output, overwrite, query.team(), key, key, deadline, after);
   }
 
   private String newOutput(String key, Query query) {

@@ -1,5 +1,6 @@
 package dev.daybreak.bench.faults;
 
+import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.oracle.Oracle;
@@ -7,6 +8,7 @@ import dev.daybreak.bench.workload.Night;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.cli.io.UserFiles;
+import dev.daybreak.cli.node.NodeJvm;
 import dev.daybreak.testkit.DuckDb;
 import dev.daybreak.testkit.EmbeddedS3;
 import java.io.IOException;
@@ -119,7 +121,8 @@ public final class FaultCheck implements Callable<Integer> {
             new Nights(client, bucket, queries, history, elsewhere, List::of, seed), history);
       }
       try (StoreProxy proxy = new StoreProxy(Bucket.endpoint(store), seed);
-          RealCluster cluster = new RealCluster(folder.resolve("cluster"), via(proxy, store))) {
+          RealCluster cluster =
+              new RealCluster(folder.resolve("cluster"), nodeEnvironment(proxy, store))) {
         cluster.up("--workers", workers, "--memory", memory, "--state", bucket.url("state"));
         Machines machines = new Machines(cluster, folder.resolve("old-disks"), history);
         Client client = cluster.client();
@@ -144,9 +147,10 @@ public final class FaultCheck implements Callable<Integer> {
     }
   }
 
-  private static Map<String, String> via(StoreProxy proxy, Map<String, String> store) {
+  private static Map<String, String> nodeEnvironment(StoreProxy proxy, Map<String, String> store) {
     Map<String, String> environment = new HashMap<>(store);
     environment.put("AWS_ENDPOINT_URL", proxy.endpoint().toString());
+    environment.put(NodeJvm.optionsVariable(Role.WORKER), Machines.CRASH_OPTIONS);
     return environment;
   }
 

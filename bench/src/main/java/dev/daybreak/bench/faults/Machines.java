@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** The processes and disks of a local cluster, and what has been done to them. */
 final class Machines {
+  /** For a worker's JVM, so that {@link #crash} leaves no core dump and its report in the log. */
+  static final String CRASH_OPTIONS = "-XX:-CreateCoredumpOnCrash -XX:+ErrorFileToStderr";
+
   private final RealCluster cluster;
   private final Path copies;
   private final History history;
@@ -62,6 +65,13 @@ final class Machines {
   void pause(Node node) throws IOException, InterruptedException {
     paused.add(node);
     signal(node, "STOP");
+  }
+
+  /** Gives its JVM a fatal error, which it may live long enough to report. */
+  void crash(Node node) throws IOException, InterruptedException {
+    noteCrashes();
+    broken.add(node);
+    signal(node, "SEGV");
   }
 
   void wipe(Node dead) throws IOException {

@@ -75,10 +75,17 @@ final class Saboteur implements Weather {
   private static final int LONG_HOLD_ONE_IN = 12;
   private static final int MOST_CALM_MS = 4_000;
 
+  private static final int KILLS_IN_A_ROW = 5;
+  private static final int MOST_LIFE_MS = 400;
+
+  /** A third could meet the same split, whose job would then be right to fail. */
+  private static final int MOST_CRASHES_A_NIGHT = 2;
+
   private final Machines machines;
   private final StoreProxy store;
   private final History history;
   private final Random seeds;
+  private int crashesTonight;
 
   Saboteur(Machines machines, StoreProxy store, History history, long seed)
       throws IOException, InterruptedException {
@@ -98,8 +105,10 @@ final class Saboteur implements Weather {
     machines.copyDisk(pick(machines.all(), random));
     for (int left = 1 + random.nextInt(MOST_AT_ONCE); left > 0; left--) {
       Thread.sleep(random.nextInt(MOST_GAP_MS));
-      switch (random.nextInt(4)) {
-        case 0 -> spoilStore(random);
+      switch (random.nextInt(24)) {
+        case 0, 1, 2, 3, 4, 5, 6, 7 -> spoilStore(random);
+        case 8 -> killWorkersAgainAndAgain(random);
+        case 9, 10 -> crashWorker(random);
         default -> harm(pick(List.of(Harm.values()), random), pick(VICTIMS, random), random);
       }
     }
@@ -121,6 +130,7 @@ final class Saboteur implements Weather {
     Random random = new Random(seeds.nextLong());
     Thread.sleep(random.nextInt(MOST_CALM_MS));
     history.add(new Fact.Note("lasting faults"));
+    crashesTonight = 0;
     List<Harm> harms = List.of(Harm.WIPE, Harm.PAUSE);
     for (int left = random.nextInt(machines.all(Role.WORKER).size()); left > 0; left--) {
       harm(pick(harms, random), Victim.WORKER, random);
@@ -141,6 +151,26 @@ final class Saboteur implements Weather {
     double share = pick(SPOILED_SHARES, random);
     store.spoil(mishap, share);
     history.add(new Fact.Injected("STORE " + mishap, "share " + share));
+  }
+
+  /** Each time soon after they have joined, so that the same splits are present at every death. */
+  private void killWorkersAgainAndAgain(Random random) throws IOException, InterruptedException {
+    history.add(new Fact.Injected("KILL ALL_WORKERS AGAIN AND AGAIN", KILLS_IN_A_ROW + " times"));
+    // Nodes that restart wait for a leader, and so for the store.
+    heal();
+    for (int kill = 0; kill < KILLS_IN_A_ROW; kill++) {
+      Thread.sleep(random.nextInt(MOST_LIFE_MS));
+      machines.kill(machines.all(Role.WORKER));
+      machines.heal();
+    }
+  }
+
+  private void crashWorker(Random random) throws IOException, InterruptedException {
+    Node worker = pick(machines.all(Role.WORKER), random);
+    if (crashesTonight++ < MOST_CRASHES_A_NIGHT) {
+      history.add(new Fact.Injected("CRASH WORKER", worker.name()));
+      machines.crash(worker);
+    }
   }
 
   private void harm(Harm harm, Victim victim, Random random)

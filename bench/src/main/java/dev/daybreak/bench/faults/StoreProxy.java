@@ -1,6 +1,7 @@
 package dev.daybreak.bench.faults;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
@@ -13,9 +14,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,17 +36,26 @@ final class StoreProxy implements AutoCloseable {
     /** A write takes effect, and the connection closes with no reply. */
     REPLY_LOST,
     /** A write takes effect, and the reply says that it failed. */
-    ERROR_AFTER_WRITE
+    ERROR_AFTER_WRITE,
+    /** It is refused by a clock that is hours away. A client that follows that is then wrong. */
+    WRONG_CLOCK,
+    /** This and every later request about its upload fails, until the store is healed. */
+    DAMAGED_UPLOAD,
+    /** A write is reported as failed, and takes effect some seconds later. */
+    WRITE_AFTER_ERROR
   }
 
   private static final Duration STALL = Duration.ofSeconds(7);
   private static final Pattern CONTENT_LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
+  private static final Pattern UPLOAD_ID = Pattern.compile("uploadId=[^& ]+");
+  private static final Duration CLOCK_ERROR = Duration.ofHours(30);
 
   private final ServerSocket server = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
   private final URI store;
   private final Random random;
   private final Map<Mishap, Double> shares = new EnumMap<>(Mishap.class);
   private final Map<Mishap, Integer> spoiled = new EnumMap<>(Mishap.class);
+  private final Set<String> damagedUploads = new HashSet<>();
 
   StoreProxy(URI store, long seed) throws IOException {
     this.store = store;
@@ -59,6 +73,7 @@ final class StoreProxy implements AutoCloseable {
 
   synchronized void heal() {
     shares.clear();
+    damagedUploads.clear();
   }
 
   /** How many requests have met each mishap. */
@@ -72,6 +87,17 @@ final class StoreProxy implements AutoCloseable {
       spoiled.merge(mishap, 1, Integer::sum);
     }
     return hit;
+  }
+
+  private synchronized boolean namesDamagedUpload(String head) {
+    Matcher id = UPLOAD_ID.matcher(head);
+    if (!id.find()) {
+      return false;
+    }
+    if (befalls(Mishap.DAMAGED_UPLOAD)) {
+      damagedUploads.add(id.group());
+    }
+    return damagedUploads.contains(id.group());
   }
 
   private void accept() {
@@ -104,17 +130,32 @@ final class StoreProxy implements AutoCloseable {
   private void answer(String head, byte[] body, OutputStream client)
       throws IOException, InterruptedException {
     if (befalls(Mishap.THROTTLED)) {
-      client.write(error(503, "SlowDown"));
+      client.write(error(head, 503, "SlowDown", Instant.now()));
       return;
     }
-    if (befalls(Mishap.SERVER_ERROR)) {
-      client.write(error(500, "InternalError"));
+    if (befalls(Mishap.SERVER_ERROR) || namesDamagedUpload(head)) {
+      client.write(internalError(head));
+      return;
+    }
+    if (befalls(Mishap.WRONG_CLOCK)) {
+      client.write(error(head, 403, "RequestTimeTooSkewed", Instant.now().plus(CLOCK_ERROR)));
       return;
     }
     if (befalls(Mishap.STALLED)) {
       Thread.sleep(STALL);
     }
     boolean writes = !head.startsWith("GET") && !head.startsWith("HEAD");
+    if (writes && befalls(Mishap.WRITE_AFTER_ERROR)) {
+      client.write(internalError(head));
+      Thread.sleep(STALL);
+      pass(head, body, OutputStream.nullOutputStream(), true);
+    } else {
+      pass(head, body, client, writes);
+    }
+  }
+
+  private void pass(String head, byte[] body, OutputStream client, boolean writes)
+      throws IOException {
     try (Socket socket = new Socket(store.getHost(), store.getPort())) {
       socket.setTcpNoDelay(true);
       socket.getOutputStream().write(head.getBytes(ISO_8859_1));
@@ -124,7 +165,7 @@ final class StoreProxy implements AutoCloseable {
         reply.transferTo(OutputStream.nullOutputStream());
       } else if (writes && befalls(Mishap.ERROR_AFTER_WRITE)) {
         reply.transferTo(OutputStream.nullOutputStream());
-        client.write(error(500, "InternalError"));
+        client.write(internalError(head));
       } else if (befalls(Mishap.SHORT_BODY)) {
         client.write(readHead(reply).getBytes(ISO_8859_1));
         byte[] content = reply.readAllBytes();
@@ -147,10 +188,15 @@ final class StoreProxy implements AutoCloseable {
     return head.toString();
   }
 
-  private static byte[] error(int status, String code) {
+  private static byte[] internalError(String request) {
+    return error(request, 500, "InternalError", Instant.now());
+  }
+
+  private static byte[] error(String request, int status, String code, Instant at) {
     String xml = "<Error><Code>" + code + "</Code><Message>Injected</Message></Error>";
-    return "HTTP/1.1 %d %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
-        .formatted(status, code, xml.length(), xml)
+    String date = RFC_1123_DATE_TIME.format(at.atOffset(ZoneOffset.UTC));
+    return "HTTP/1.1 %d %s\r\nConnection: close\r\nDate: %s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(status, code, date, xml.length(), request.startsWith("HEAD") ? "" : xml)
         .getBytes(ISO_8859_1);
   }
 
