@@ -1,6 +1,7 @@
 package dev.daybreak.bench.features;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Resources;
 import dev.daybreak.plan.table.TableSpec;
@@ -126,7 +127,7 @@ public final class FeatureTimes implements Callable<Integer> {
     Matcher limit = MEMORY.matcher(name);
     long memoryMib = DEFAULT_MEMORY_MIB;
     if (limit.find()) {
-      memoryMib = Long.parseLong(limit.group(1));
+      memoryMib = Long.parseLong(requireNonNull(limit.group(1)));
       duck.execute("SET memory_limit = '%dMiB'".formatted(memoryMib));
     }
     Reference.Options options = Reference.Options.defaults().withPool(1, 1, memoryMib << 20);
