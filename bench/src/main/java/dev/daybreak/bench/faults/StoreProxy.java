@@ -95,7 +95,7 @@ final class StoreProxy implements AutoCloseable {
       return false;
     }
     if (befalls(Mishap.DAMAGED_UPLOAD)) {
-      damagedUploads.add(id.group());
+      damagedUploads.add(requireNonNull(id.group()));
     }
     return damagedUploads.contains(id.group());
   }
