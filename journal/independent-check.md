@@ -13,6 +13,8 @@ the system and fixed none of it. [The fault check](../docs/fault-check.md) says 
 | An acknowledged job survives any coordinator's crash, and its old, empty or damaged disk | `LOST_JOB` |
 | It ends once. A cancellation wins or comes too late, and its reply says which | `CHANGED_ENDING` |
 | Lost machines, bad disks and a bad store never fail a job. A replaced input fails it by name, or does not change its answer | `UNJUSTIFIED_ENDING`, `WRONG_OUTPUT` |
+| Nor do wrong clocks, damaged uploads, missed deadlines, any number of kills from outside, or two crashes | `UNJUSTIFIED_ENDING` |
+| A task that is paused for urgent work goes on, and a deleted broadcast is fetched again | `LOST_JOB`, `WRONG_OUTPUT` |
 | A repeated key gives the same job | `DUPLICATE_JOB` |
 | Jobs finish while a majority of coordinators and one worker are reachable | `LOST_JOB`, under each night's lasting faults |
 | No run, spill file or open upload remains, even on a worker that was away | `LEFT_BEHIND` |
@@ -20,7 +22,8 @@ the system and fixed none of it. [The fault check](../docs/fault-check.md) says 
 | Work flows within 3 s of the leader's death with nothing made again, and within 5 s of a worker's silence; a busy pool suspects no one | `--recovery` |
 
 Not seen from outside, and so left to the simulator and the unit tests: the exact cover itself, the
-size of the leader's state, eviction by rank, and a split that kills its worker.
+size of the leader's state, and eviction by rank. A split that kills its worker is tried by hand (below)
+and by `CrashTest`, since the judge could excuse its job's failure only by reading the faults.
 
 ## Method
 
