@@ -74,3 +74,50 @@ these ns a row for 18-byte keys:
 
 Not built: a group's key and all its states in one cache line. It would make a large table cost one
 miss, but accumulators could no longer be plain arrays that windows share.
+
+## A second pass, for small gains
+
+Whole jobs ran through `reference` at scale 1.25, cut for 8 workers of 2 slots, with their runs in memory,
+the workers' compiler options and a warm JVM. Variants ran side by side, one run each, at a load of 20 to
+50. Identical runs differed by about 2% in total, and by 10% in one operator.
+
+The profile was flat: but for Snappy, no method had 3% of it. Loops that take 0.3 to 1 ns a row alone took
+two to four times as long in a job. We suspected that the host kept loads from passing stores, and a
+microbenchmark showed that it does not. Shared cores and the shared L3 remain as the likely causes.
+
+| Change | CPU s, before and after | Outcome |
+|---|---|---|
+| Spare bits of a slot hold more of the hash | Aggregates 7.1, 6.5 | Kept (3f414f6) |
+| Half the buckets where there are many, and blocks of 1,024 rows | All 62.8, 61.3; reading blocks 4.4, 3.4 | Kept (5a427a5, e901569) |
+| A wider packing ends blocks, unless they are very short | Packing again 0.71, 0.27 | Kept (e901569) |
+| Deferred rows keep their hot keys | Bypass 1.47, 1.02; combining 1.89, 2.17 | Kept (5a427a5), though near the noise |
+| A quarter of the buckets | All 34.0, 33.9 | The writer gains what the aggregates lose |
+| Blocks of 200 rows, to keep the scatter in L2 | All 34.0, 35.9 | The reader pays more than the writer saves |
+| Batches of 1,024 rows | All 33.6, 33.3 | No difference |
+| Never deferring | All 34.0, 33.0, for 24% more bytes | Not worth the bytes |
+| Partial tables of up to 512K groups | `lane_load_month` 6.1, 6.2 | The hit rate decides before the size does |
+| Sums that test for overflow once a batch | No difference, though 0.9 ns alone against 0.3 with no test | Dropped |
+| Listing only the hot rows in the bypass | Bypass 1.10, 1.13 | Dropped |
+| Inserting with no branch but for collisions; emptier tables | All 16.0, 16.1; 16.0 | Dropped |
+| No first probe after a batch of mostly new keys (in 3f414f6) | All 15.7 with it, 15.8 without | Removed in e901569 |
+
+Rows without a commit were throw-away edits of a few lines.
+
+The hash bits matter more for tables that the night does not have. In ns a row, for one thread:
+
+| Keys | Insert, before and after | Find | Miss |
+|---|---|---|---|
+| 4,800 | 2.8, 2.8 | 2.5, 2.5 | 2.7, 2.7 |
+| 85,000 of two words | 16.5, 11.3 | 9.4, 6.2 | 13.5, 8.6 |
+| 2 million | 43, 30 | 26, 11 | 41, 16 |
+
+Fusing the probe's passes into one loop was slower on every one-word table, and so was looking at two
+slots at once on small ones. A first version was as fast alone and slower in whole jobs: its search was a method
+too long for the workers' inlining limits, and so a call for each row.
+
+Not built, with what the profile says each could save of the night's CPU:
+
+- One operator for both levels of a DISTINCT, with a bitmap for values of a small range: 2 s. It needs its
+  own way to spill.
+- Operators that a task reuses from lane to lane: 1 s.
+- Fewer samples of an output's order: 0.6 s, at the risk of coarse ranges when one task has most rows.
