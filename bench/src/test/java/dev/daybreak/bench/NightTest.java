@@ -28,11 +28,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,9 +50,10 @@ class NightTest {
 
   @TempDir static Path folder;
   private static EmbeddedS3 store;
-  private static RealCluster cluster;
   private static DuckDb duckDb;
   private static Workload night;
+
+  private RealCluster cluster;
 
   @BeforeAll
   static void start() throws Exception {
@@ -58,13 +61,23 @@ class NightTest {
     duckDb = Oracle.open(folder);
     night = Night.create(store.fileOf(BUCKET), Night.Jobs.DEMO, 0.02, 7, duckDb);
     Oracle.answer(night, night.expected(), false, 2, duckDb);
-    cluster = new RealCluster(folder.resolve("cluster"), store.environment());
-    cluster.up("--workers", 4, "--slots", 2, "--memory", "768m", "--state", BUCKET + "/state");
+  }
+
+  private void startCluster(String name, String coordinatorOptions) throws Exception {
+    var environment = new HashMap<>(store.environment());
+    environment.put("DAYBREAK_COORDINATOR_OPTS", coordinatorOptions);
+    cluster = new RealCluster(folder.resolve("cluster-" + name), environment);
+    cluster.up(
+        "--workers", 4, "--slots", 2, "--memory", "768m", "--state", BUCKET + "/state-" + name);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
   }
 
   @AfterAll
   static void stop() throws Exception {
-    cluster.close();
     duckDb.close();
     store.close();
   }
@@ -73,6 +86,7 @@ class NightTest {
   @EnumSource(OutputFormat.class)
   void outputsAreRightAndEqualTheReferenceRuns(OutputFormat format) throws Exception {
     String extension = Words.lowerCase(format);
+    startCluster(extension, "");
     Process running = startNight("clean-" + extension, extension);
 
     assertRight(running, "clean-" + extension, extension);
@@ -86,10 +100,9 @@ class NightTest {
   @ValueSource(ints = {3, 4})
   void losingWorkersAndTheLeaderChangesNoByte(int lost) throws Exception {
     String output = "faults-" + lost;
+    // Jobs this small would otherwise each be one split, and have no runs to lose.
+    startCluster(output, "-Ddaybreak.laneRows=4096");
     Client client = cluster.client();
-    while (!holdersFullestFirst(client).isEmpty()) {
-      Thread.sleep(10);
-    }
     Process running;
     try (var _ = store.holdParts()) {
       running = startNight(output, "parquet");
@@ -121,7 +134,7 @@ class NightTest {
         .toList();
   }
 
-  private static Process startNight(String output, String extension) throws IOException {
+  private Process startNight(String output, String extension) throws IOException {
     return cluster
         .command(
             "night",
