@@ -58,8 +58,7 @@ two `MISSING_OUTPUT`s.
 | 7 | `UNJUSTIFIED_ENDING`, in one run of `FaultCheckTest` in CI | S3Proxy served a replaced input's bytes despite `If-Match`, and the job failed with `BAD_DATA` | cac72e8: compare the reply's ETag, and look again before blaming the data | Not seen again in the last run on S3Proxy |
 | 8 | `UNJUSTIFIED_ENDING`, on separate machines | As the leader's clock jumped by 30 hours, three submissions were refused for good with `ACCESS_DENIED`. The store's 403 to a `HEAD` has no body to say that the clock is the cause | dfea4d3: try again when the SDK sees that the clock is wrong | **Still open.** With that change, 15 jumps gave four such refusals. No acknowledged job was harmed |
 
-After the last run, the eighth got a second change: a 403 with no code is believed only the third time.
-A unit test covers it, and no clock jump on separate machines has been tried against it.
+The eighth was later reproduced on one machine, and [its cause](wrong-clocks.md) found and mended.
 
 The sixth needs a fault within milliseconds of a success, and a client that asks again at once. The
 hour did not meet it; two shorter runs did, once each. It was nearly missed, as one line among
@@ -71,11 +70,12 @@ counted as a crash of the split that ran alone on it (fixed in eeda5d7).
 
 Of the 22 faults that other engines shipped, four had no test (SPARK-23207, 24589, 39195 and 33402),
 and two were tested less widely than their rows ask (TEZ-3582, Delta #91). Each id is now named
-above a test, which `git grep` finds. No test injects a failure of `close` on a local output.
+above a test, which `git grep` finds.
 
 Two things are allowed by the promises, but may surprise. With 4 MB of disk a worker, two jobs that
 could not fit took 150 s to fail, and two small ones were refused meanwhile because the disks were
-full. And if no leader answers for 60 s, `night` gives up on the jobs that it has not yet submitted.
+full. And if no leader answers for 60 s, `night` gives up on the jobs that it has not yet submitted,
+as the interface asks.
 
 ## The runs
 
