@@ -34,6 +34,27 @@ overflows is ever computed depends on the plan. One-sided failures are counted, 
 TPC-H and TPC-DS, once they ran under this comparison, found nothing. The last three lines show the
 generator's weakness: it writes only the shapes that we thought of.
 
+## Queries as analysts write them
+
+A model wrote about 1,300 queries from its memory of DuckDB, Trino and Spark, without looking at what
+we take, and a script compared each with DuckDB. Of the first 927, 445 agreed and 375 were refused.
+These gave other answers without an error, and were mended:
+
+| Query | What we gave |
+|---|---|
+| `row_number() OVER ()`, `lag`, `string_agg`, `LIMIT` two steps above an ordered subquery | The order of the columns. The manual excused it, but nobody who writes such a query would look there |
+| Parts and text of intervals; an interval divided by 7 | [Each 24 hours as a day](sql-front-end.md#intervals); a microsecond less |
+| `reverse` of an accent | The accent on another letter |
+| `TRY_CAST('2024-01-01 10' AS DATE)` | Null |
+| `GROUP BY ALL` with only constants | One row |
+| `ORDER BY a`, with two columns of that name | The first one's order |
+
+The commonest refusals were then built, and the queries that they made pass are `cases/everyday.sql`
+and `cases/tables.sql`. What is left is mostly rare functions, columns of lists, and time zones as a type.
+
+One known difference remains that can change a value. `DECIMAL(38, 0)` also stands for DuckDB's
+`HUGEINT`, so `//` and `median` treat a true decimal of that type as an integer.
+
 ## Where DuckDB 1.5.1 was the one that was wrong
 
 Each disagreement was read before the generator was steered away from it. So the figures in
@@ -43,11 +64,14 @@ Each disagreement was read before the generator was steered away from it. So the
 |---|---|---|
 | `EXISTS (… WHERE b.k = a.k AND b.i <> a.i)` with a null `a.i` | true | false, as its own `count(*)` of those rows says |
 | `count(*)` of `SELECT DISTINCT min(…)` with a correlated filter that no row passes | 0 | 1 |
+| `try(k * k)` inside a `CASE` | 37, or -1 | A square |
+| `OVER (w ROWS 1 PRECEDING)`, where `w` takes its partition from another window | Rows of other partitions | Those of its own |
+| `(a, b) NOT IN (…)` where the subquery has any null | Null for every row | True if a known value differs |
 | `round(7.0, -1)` | 0 | 10 |
 | `round` of the least `BIGINT` to hundreds | …775700 | …775800 |
 | `var_pop(x + 1e9)` | Differs from `var_pop(x)` in the tenth digit | The same value |
 
-The generator also avoids three places where DuckDB is merely odd, and we do not follow it: it reads
-the text `' - '` as the decimal 0, it drops the fraction where a `DECIMAL(38, 0)` meets another
-decimal, and it forgets the type of a constant that folds to null. When an answer differs, the test
+The generator also avoids two places where DuckDB is merely odd, and we do not follow it: it reads
+the text `' - '` as the decimal 0, and it drops the fraction where a `DECIMAL(38, 0)` meets another
+decimal. When an answer differs, the test
 asks DuckDB again with its optimizer off, which settles a few more.

@@ -59,6 +59,49 @@ before it asks for memory: 200 MB in one step. Every operator's output is now cu
 merges and windows on disk read fewer rows at once. Ten queries over 600 MB of such rows (grouping,
 joining, windows, output) then gave DuckDB's answers in a 256 MB heap.
 
+## Scratch
+
+Every call in an expression, and every column of an operator, had arrays of 2,048 values that the
+pool did not count. A thousand `sum(CASE …)` columns exhausted a 256 MB heap. We wrote 34 greedy queries:
+wide, deep, long in text, or with hundreds of joins, windows or grouping sets. Each ran alone in a
+256 MB heap with four slots and a pool of 128 MB.
+
+| Version | Died | Refused | Finished |
+|---|--:|--:|--:|
+| Before | 19 | 4 | 11 |
+| With scratch counted and cut | 0 | 5 | 29 |
+
+One of the 29 had 300 `count(DISTINCT)`s, and was stopped after 100 s, since its work grows with their
+square. It finishes with 60. The five need megabytes for each of hundreds of values in one row, 98,000
+parts, 2,000 window calls, or one group of over 16 MiB.
+
+| Option | Outcome |
+|---|---|
+| Only count, and refuse | Not built: a thousand columns is an ordinary pivot, and must finish |
+| Lend arrays between calls, as registers | Not built. It does nothing for the columns themselves, which were half of the deaths, and every kernel would lose its own arrays |
+| Shorten batches by the stage's size (kept) | Arrays are sized by what comes, so one number bounds all operators. Ordinary stages keep 2,048 rows |
+
+Text and tables by dictionary entry depend on the data, so they are counted as they grow.
+
+The night at scale 0.25 in one process, three runs of each side by side, took 36.8, 37.6 and 37.5 s of
+CPU before and 37.9, 39.1 and 36.4 s after. A second pass in the same JVM took 23.9, 22.6 and 20.7 s, and
+23.8, 22.7 and 20.9 s.
+
+Then 33 of them ran at once on two workers of 512 MB, beside a stream of small jobs. Workers still
+died, and heap dumps gave three causes:
+
+| Holder | Cause | Change |
+|---|---|---|
+| Nine tasks, none large | Each holder was within the rules, and together they were a quarter over the pool | Past an eighth over, the largest tasks fail and run again |
+| 140 MB of `string_agg` | Forty heaps of text doubled in one batch | A table of long text reserves for its doubling |
+| A `LIMIT` of 900,000 | It doubled while a consumer's last batch kept its old arrays alive | It reserves for that, and the batch is let go first |
+
+A sort had the same fault: it doubled to 128 MB, and only then was refused.
+
+A stage that is too large for a slot first failed with `OUT_OF_MEMORY`, which is tried alone three
+times. Both workers then stood draining for a trial, and other teams' jobs waited a minute. It is now
+the job's own error, at once.
+
 ## Spare arrays
 
 A task builds its pipeline again for each bucket. Keeping a group table or sort buffer for the next one

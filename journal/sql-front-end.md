@@ -65,9 +65,11 @@ tried by query only.
 | Comments are DuckDB's | They do not nest | Wrong: the rest of an outer comment was read as SQL. `Lexer` now finds their ends |
 | Only standard clauses parse | Babel takes `SELECT … BY k`, which `SqlByRewriter` turns into a grouping | `BY` is a keyword only after `GROUP`, `ORDER` and `PARTITION` |
 | `IS DISTINCT FROM` binds as in DuckDB | By query: it binds as tightly as `>` | Wrong for `a IS DISTINCT FROM b > c`, which is now refused |
+| Markers can be regrouped in the tree | It keeps no parentheses | Wrong: `(a & b) + 1` and `a & b + 1` are one tree. Such a group is now wrapped in a call |
+| A function has one name | `s.concat(x)` is a function with a name of two parts | Wrong: `s` was dropped. It is now the first argument |
 | Quotes are doubled, and a backslash is plain | So in `parseString` and `stripQuotes`; `E'…'` has escapes | Holds |
 | A literal is valid Unicode | By query: an escape gives one UTF-16 unit, paired or not | Wrong: half a pair could not be encoded for the log. It is now refused |
-| Numbers are exact | A `BigDecimal` of any length. `5.` has scale 0 | Values hold. `5.`, `.5` and `00.1` get other types than in DuckDB |
+| Numbers are exact | A `BigDecimal` of any length. `5.` has scale 0 | Values hold. `5.` is now cast to a decimal. `.5` and `00.1` get other precisions than in DuckDB |
 | `WHERE` can stand alone | It is read only after `FROM` | `Shorthands` adds a `FROM` of one row |
 
 ## Subqueries
@@ -103,10 +105,34 @@ Of 4,000 queries with seed 311, nine failed only here. Three were the refusal of
 The other six overflow on a real row that DuckDB happens to skip, as it does under a `WHERE` that is
 never true. None had a guard before the overflow.
 
-Query 5,742 of seed 9157 gives other values, and fails the test. DuckDB folds `(CASE WHEN NULL THEN 0.5 END) % 2.5`
-to a null without a type, so a sum over it is a `HUGEINT`, and a set operation with a `DECIMAL(9, 2)`
-keeps two digits. We keep the type, and get one digit, as DuckDB does once the `CASE` reads a column.
-We did not copy that.
+Query 5,742 of seed 9157 gave other values. DuckDB folds `(CASE WHEN NULL THEN 0.5 END) % 2.5` to a null
+without a type, so a sum over it is a `HUGEINT`, and a set operation with a `DECIMAL(9, 2)` keeps two
+digits, where we kept one. We first left that as a note. Its rule turned out to be short, so we now
+follow it: decimal arithmetic on a constant null has no type.
+
+## Intervals
+
+DuckDB holds months, days and microseconds apart, and the engine holds one length. So
+`hour(INTERVAL 36 HOUR)` was 12, where DuckDB gives 36, and `day(avg(a - b))` was off by one.
+
+| Option | Outcome |
+|---|---|
+| Three fields in 128 bits | Not built. One day equals 24 hours, so every join, grouping and sort would need keys that differ from the values |
+| A type that says how the length divides (kept) | A difference of timestamps, a number of days and a number of hours each have one. No operator changed |
+
+A sum of unlike intervals has no such type. Its parts are refused, with the way out, where they used
+to be wrong. DuckDB is no guide for such values anyway: it has `-1 day 05:00:00` below `-20:00:00`.
+
+## Lists without a type
+
+Of the analysts' queries, many made a list only to take one item, count it or join it. `Lists` binds
+the maker and its user as one call, so `array_to_string(list(x), ',')` is `string_agg`, and spills as it does.
+
+`unnest` and series join each row with a table of numbers. The first version ran the subquery for all
+distinct texts and tested every pair: a million rows did not finish in 25 s. With the projection lifted
+above the join, and the limit's check kept out of the inequality that the join searches by, they take 3.2 s.
+
+`ASOF JOIN` is a running maximum over both sides and then a plain join, so it needs no operator.
 
 ## Wrong guesses
 

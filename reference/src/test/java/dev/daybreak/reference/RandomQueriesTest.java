@@ -50,7 +50,7 @@ class RandomQueriesTest {
     AGREE,
     /** DuckDB contradicts itself, and agrees once its optimizer is off. */
     AGREE_WITHOUT_OPTIMIZER,
-    /** DuckDB forgets the type of a constant that it folds to null. */
+    /** The same values, of which one is in a narrower or wider type. */
     AGREE_BUT_FOR_TYPES,
     BOTH_FAIL,
     ONLY_DUCKDB_FAILS,

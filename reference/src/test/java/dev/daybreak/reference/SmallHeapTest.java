@@ -90,7 +90,9 @@ class SmallHeapTest {
     } finally {
       child.destroyForcibly();
     }
-    assertThat(log).content().contains("LIMIT_EXCEEDED", "OUT_OF_MEMORY");
+    assertThat(log)
+        .content()
+        .contains("The frames of STRING_AGG pass", "MiB for its expressions and columns");
     try (Warehouse warehouse = Warehouse.overFiles(tables, outputs)) {
       for (int i = 0; i < QUERIES.size(); i++) {
         Answer actual = Answer.read(warehouse.db, outputs.resolve(i + ".parquet"));
@@ -124,7 +126,7 @@ class SmallHeapTest {
           try {
             Reference.run(sql, tables, args[1] + "/hopeless.parquet", stores, options);
           } catch (JobException e) {
-            System.out.println(e.code());
+            System.out.println(e.getMessage());
           }
         }
       }

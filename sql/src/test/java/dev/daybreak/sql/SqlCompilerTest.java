@@ -93,6 +93,7 @@ class SqlCompilerTest {
       SELECT [1, 2] | NOT_SUPPORTED | 8 | list
       WITH RECURSIVE r AS (FROM r) SELECT * FROM r | NOT_SUPPORTED | 16 | reads itself
       SELECT charge FORM scans | SYNTAX_ERROR | 20 | Is "FORM" meant to be FROM?
+      SELECT "express" FROM scans | UNKNOWN_NAME | 8 | single quotes
       SELECT TOP 3 charge FROM scans | SYNTAX_ERROR | 12 | Write LIMIT
       SELECT 1 FROM lake.prod.scans | UNKNOWN_NAME | 15 | Did you mean "scans"?
       SELECT split(service, '-')[0] FROM shipments | INVALID_ARGUMENT | 8 | count from 1

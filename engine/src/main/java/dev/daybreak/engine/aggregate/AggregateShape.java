@@ -18,6 +18,7 @@ final class AggregateShape {
   final List<Type> keyTypes;
   final int[] keyPositions;
   final int[][] argPositions;
+  final boolean hasText;
   private final boolean inputIsStates;
   private @Nullable AggregateShape spilled;
 
@@ -29,6 +30,9 @@ final class AggregateShape {
     argPositions = new int[calls.size()][];
     Arrays.setAll(argPositions, i -> Columns.positions(calls.get(i).args(), layout));
     inputIsStates = false;
+    hasText =
+        keyTypes.contains(Type.VARCHAR)
+            || calls.stream().anyMatch(call -> call.argTypes().contains(Type.VARCHAR));
     if (calls.stream().anyMatch(AggregateCall::distinct)) {
       throw new IllegalArgumentException("DISTINCT must be rewritten before it reaches the engine");
     }
@@ -41,6 +45,7 @@ final class AggregateShape {
     argPositions = new int[calls.size()][];
     Arrays.setAll(argPositions, i -> new int[] {keyPositions.length + i});
     inputIsStates = true;
+    hasText = original.hasText;
   }
 
   /** The same aggregation, reading spilled rows: the keys, and then each call's state. */

@@ -62,7 +62,7 @@ final class FinalAggregation implements BatchStream {
         spill(groups);
         groups = new GroupTable(shape);
       }
-      memory.resize(groups.retainedBytes());
+      memory.resize(groups.retainedBytes() * (groups.holdsLongText() ? 2 : 1));
     }
     input.close();
     consumed = true;

@@ -11,6 +11,8 @@ final class GroupTable {
   /** While an array doubles, the old and the new one take three times the old one's size. */
   private static final int GROWING_FACTOR = 3;
 
+  private static final long LONG_TEXT_BYTES = 1024;
+
   private final AggregateShape shape;
   private final KeyTable keys;
   private final Accumulator[] accumulators;
@@ -37,7 +39,13 @@ final class GroupTable {
 
   /** The most that the table may take while it adds another batch. */
   long peakBytesOfNextBatch() {
-    return retainedBytes() * (keys.size() + Batch.MAX_ROWS > keys.capacity() ? GROWING_FACTOR : 1);
+    boolean mayGrow = keys.size() + Batch.MAX_ROWS > keys.capacity() || holdsLongText();
+    return retainedBytes() * (mayGrow ? GROWING_FACTOR : 1);
+  }
+
+  /** Whether its arrays may double in any batch, however few groups that adds. */
+  boolean holdsLongText() {
+    return shape.hasText && retainedBytes() > LONG_TEXT_BYTES * keys.capacity();
   }
 
   /** Returns each row's group, in an array that the next call reuses. */

@@ -53,6 +53,8 @@ public final class LongTextSplitter implements BatchStream {
   @Override
   public @Nullable Batch next() {
     if (current == null || from == current.rows()) {
+      // The last batch may be all that keeps large arrays alive, while the input makes new ones.
+      current = null;
       current = input == null ? null : input.next();
       from = 0;
     }

@@ -31,6 +31,7 @@ public final class ProjectOperator implements BatchStream {
   @Override
   public @Nullable Batch next() {
     if (current == null || from == current.rows()) {
+      current = null;
       current = input.next();
       from = 0;
       rowsAtOnce = Math.min(Batch.MAX_ROWS, 2 * rowsAtOnce);

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Reservation implements AutoCloseable {
   private static final long MIN_REFUSED_BYTES = 64 << 20;
 
+  /** A pool that is small beside its heap may overrun up to this. */
+  private static final long HARMLESS_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
   private final MemoryPool pool;
   private final @Nullable TaskContext task;
   private long bytes;
@@ -78,14 +81,16 @@ public final class Reservation implements AutoCloseable {
     return growth > 0
         && task != null
         && pool.reservedBytes() + growth
-            > Math.max(pool.capacityBytes() + pool.capacityBytes() / 8, MIN_REFUSED_BYTES)
+            > Math.max(pool.capacityBytes() + pool.capacityBytes() / 8, HARMLESS_BYTES)
         && pool.isAmongLargest(task, growth);
   }
 
   private JobException exhausted(long wantedBytes) {
     long needed = task == null ? wantedBytes : task.reservedBytes() + wantedBytes - bytes;
     return new JobException(
-        ErrorCode.OUT_OF_MEMORY,
+        // What is larger than the whole pool would fail alone too, and is not worth a worker's
+        // wait.
+        wantedBytes > pool.capacityBytes() ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.OUT_OF_MEMORY,
         """
           A task needs %d MiB that it cannot spill, and the worker has %d MiB for all tasks.
           Read fewer columns, shorten the largest values, or give the workers more --memory."""

@@ -54,7 +54,7 @@ public final class TaskScratch {
     long wanted = memory.bytes() + bytes;
     if (wanted > limitBytes) {
       throw new JobException(
-          ErrorCode.OUT_OF_MEMORY,
+          ErrorCode.LIMIT_EXCEEDED,
           """
           One stage needs %d MiB for its expressions and columns, and a slot of this worker has %d MiB. \
           Split the query into jobs, or give the workers more --memory for each slot."""

@@ -66,9 +66,9 @@ public final class Contenders {
     held = RowBuffer.keepingDictionaries(heldTypes);
   }
 
-  /** Includes what a cut needs for a moment. */
+  /** Includes what a cut, or the doubling of its arrays, needs for a moment. */
   public long retainedBytes() {
-    return 2 * held.retainedBytes()
+    return 3 * held.retainedBytes()
         + (long) RowSorter.BYTES_PER_ROW * held.rowCount()
         + (long) Long.BYTES * bars.length
         + (long) Integer.BYTES * lastRows.length;

@@ -59,3 +59,6 @@ SELECT unnest(generate_series(min_dt, min_dt + 70, INTERVAL 1 MONTH))::DATE FROM
 -- same as SELECT id, unnest(range(g)) FROM few
 SELECT id, n FROM few, range(g) t(n);
 SELECT k IN (SELECT k FROM few), count(*) FROM mid GROUP BY k IN (SELECT k FROM few);
+-- same as SELECT id, p FROM mid LEFT JOIN unnest(string_split(s, ',')) t(p) ON true WHERE b
+SELECT id, p FROM mid LATERAL VIEW OUTER explode(split(s, ',')) t AS p WHERE b;
+SELECT id, k FROM few ORDER BY (k, id);

@@ -123,6 +123,11 @@ final class SelectList {
     List<Ordering> order = new ArrayList<>();
     for (SqlNode node : items) {
       OrderItem item = OrderItem.of(node);
+      if (node.getKind() == SqlKind.ROW) {
+        Invocation.items(node)
+            .forEach(value -> order.add(new Ordering(exprs.bind(value), false, false)));
+        continue;
+      }
       List<Expr> values =
           Dialect.isEveryColumn(item.value())
               ? columns.stream().map(Column::value).toList()

@@ -18,6 +18,7 @@ import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.Invocation;
@@ -250,7 +251,13 @@ final class WindowBinder {
                   : WindowCall.Side.UNBOUNDED_FOLLOWING,
           null);
     }
-    Expr amount = exprs.bind(call.operand(0));
+    Expr amount = exprs.bindOperand(call.operand(0));
+    if (Intervals.hasMonths(amount)) {
+      throw text.error(
+          ErrorCode.NOT_SUPPORTED,
+          call.operand(0),
+          "A frame cannot be measured in months. Give days, or order by year(x) * 12 + month(x) and give a number.");
+    }
     Literal offset =
         rows
             ? Build.bigint(Literals.whole(amount, "A frame's offset"))

@@ -133,6 +133,10 @@ final class ForeignFunctions {
         args ->
             Build.onlyIf(call("regexp_matches", args.all()), call("regexp_extract", args.all())));
     functions.overload(
+        "regexp_replace",
+        2,
+        args -> call("regexp_replace", args.get(0), args.get(1), Literal.of(""), Literal.of("g")));
+    functions.overload(
         "locate",
         3,
         args -> {

@@ -40,7 +40,6 @@ public final class Advice {
           rule(
               "at time zone|with time zone|timestamptz",
               "There is no type with a time zone. Use from_utc_timestamp(value, 'Europe/Oslo') or to_utc_timestamp"),
-          rule("lateral view", "Write CROSS JOIN explode(list) t(item) in place of LATERAL VIEW"),
           rule("select top", "Write LIMIT after the query, in place of TOP"),
           rule(
               "with ties",

@@ -57,6 +57,10 @@ final class Shorthands implements SqlBabelParserImplConstants {
         byName();
         continue;
       }
+      if (kind == LATERAL && in.kind(1) == VIEW) {
+        lateralView();
+        continue;
+      }
       if (kind == VALUES && (before == FROM || before == JOIN) && in.kind(1) == LPAREN) {
         valuesInParentheses();
         continue;
@@ -110,6 +114,38 @@ final class Shorthands implements SqlBabelParserImplConstants {
     add(by, UNION, all ? ALL : DISTINCT);
   }
 
+  /** Spark's {@code LATERAL VIEW [OUTER] f(x) t AS c} is a join with {@code f(x) t(c)}. */
+  private void lateralView() {
+    Token lateral = in.take();
+    in.take();
+    boolean outer = in.kind(0) == OUTER;
+    if (outer) {
+      in.take();
+    }
+    add(lateral, outer ? LEFT : INNER, JOIN);
+    if (in.kind(1) != LPAREN || in.kind(0) == LPAREN || in.kind(0) == RPAREN) {
+      return;
+    }
+    out.add(in.take());
+    copyParentheses();
+    out.add(
+        in.kind(1) == AS && in.kind(0) != RPAREN && in.kind(0) != LPAREN
+            ? in.take()
+            : Lexer.token(lateral, IDENTIFIER, "view"));
+    if (in.kind(0) == AS && in.kind(1) != EOF && in.kind(1) != RPAREN && in.kind(1) != LPAREN) {
+      add(in.take(), LPAREN);
+      out.add(in.take());
+      add(lateral, RPAREN);
+    }
+    add(lateral, ON, TRUE);
+  }
+
+  private void copyParentheses() {
+    out.add(in.take());
+    copyLevel();
+    out.add(in.take());
+  }
+
   private void valuesInParentheses() {
     Token values = in.take();
     add(values, LPAREN, VALUES);
@@ -117,9 +153,7 @@ final class Shorthands implements SqlBabelParserImplConstants {
       if (in.kind(0) == COMMA) {
         out.add(in.take());
       }
-      out.add(in.take());
-      copyLevel();
-      out.add(in.take());
+      copyParentheses();
     } while (in.kind(0) == COMMA && in.kind(1) == LPAREN);
     add(values, RPAREN);
   }

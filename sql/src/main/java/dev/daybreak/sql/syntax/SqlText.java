@@ -58,9 +58,12 @@ public record SqlText(String sql) {
             .sorted(Comparator.comparingInt(toName).thenComparing(Comparator.naturalOrder()))
             .limit(MAX_SUGGESTIONS)
             .toList();
+    // To Spark, text in double quotes is a string.
+    boolean quoted =
+        what.equals("column") && characterAt(position.getLineNum(), position.getColumnNum()) == '"';
     String hint =
         near.isEmpty()
-            ? ""
+            ? (quoted ? " Text takes single quotes." : "")
             : near.stream().collect(Collectors.joining("\", \"", " Did you mean \"", "\"?"));
     return error(
         ErrorCode.UNKNOWN_NAME,
