@@ -158,6 +158,7 @@ public final class ChunkShelf {
         return held;
       }
       if (jobs.size() < 2
+          || !hasSpareMemory()
           || chunk.uncompressedLength() > pool.capacityBytes() / SHARED_CHUNKS_IN_POOL) {
         drop(slot);
         return held;
@@ -167,6 +168,14 @@ public final class ChunkShelf {
       account(slot, loaded.retainedBytes());
       return slot.content.resultNow();
     }
+  }
+
+  /**
+   * Jobs pass over a large table one after another, so a chunk that pushed out another would be
+   * gone before its next use. It would only have filled the collector's old generation.
+   */
+  private boolean hasSpareMemory() {
+    return pool.reservedBytes() + pool.cachedBytes() <= pool.capacityBytes() / 2;
   }
 
   private void account(Slot slot, long bytes) {
