@@ -28,44 +28,81 @@ a short one, moved 0.62, but made small jobs 6.5 times as slow as on an empty po
 back for the latency. On real processes, pool CPU was 192 and 191 s with crews and 190 s without, so
 on loopback the difference cannot be seen. Crews were not compared on separate machines.
 
+## The rivals on separate machines
+
+The rivals below are at `0d189e6`, and were removed by `dfa9b28`. There `-Ddaybreak.rival=NAME` on the
+coordinators picks one, and `scripts/simulate contest rivals SEEDS SCENE NAME...` simulates it. The
+figures are from that patch on the code of `0dbf3ab`, just before it landed.
+
+The real runs are of the night at scale 2.5 on eight two-core virtual machines, each with one worker of
+two slots and 4 GB. Inputs were local files, because one store could not feed the pool. A link carried 35
+to 100 MB/s through a tunnel that used the same cores. Each figure is the median of three runs on two
+pools, with every answer checked. These nights took half a minute, not two, so that 36 would fit.
+
 ## Combining for each split, or over a range
 
-We expected wide ranges to save many bytes. On the real night they hardly do:
+We expected wide ranges to save many bytes. They hardly do:
 
-| Longest task | Splits in a task | Tasks | Bytes of runs |
-|---|---|---|---|
-| One split | 1.0 | 3,864 | 12,097 MB |
-| 0.12 to 0.4 s | 1.6 | 2,407 | 11,992 MB |
-| 1.5 s | 2.5 | 1,515 | 11,744 MB |
+| A run holds | Night, s | With three losses, s | Redone, slot-s | Network, GB | Disk writes, GB | Workers' CPU, s |
+|---|---|---|---|---|---|---|
+| One split | 28.6 (26.5 to 29.4) | | | 21.5 | 10.9 | 252 |
+| Up to 0.4 s of work (kept) | 27.3 (27.1 to 28.1) | 33.6 (32.6 to 33.7) | 29 | 20.8 | 12.4 | 258 |
+| 1 s | 27.5 (25.3 to 28.7) | | | 20.5 | 18.5 | 240 |
+| A slot's whole part of the stage, up to an eighth of it | 27.0 (25.9 to 30.3) | 33.2 (33.1 to 35.4) | 46 | 20.0 | 19.1 | 248 |
 
-One run each. Hot keys are already combined inside one split, the stager allows the large stages ranges
-of only 2 to 4, and the other keys seldom repeat within so few. So width is chosen for the leader's load
-and for tails, not for bytes. Sealing less often than once a minute was not tried.
+The makespans cannot be told apart. Hot keys are already combined inside one split, and the other keys
+seldom repeat. Wide runs save 4% of the traffic, miss the memory that holds young runs, and lose more.
 
-## Fetching in the slot, before it, or before the barrier
+The last row stands for combining for a whole worker. One table shared by a worker's slots was not built:
+with two slots it would halve the number of runs once more, and the last doubling gained 2%.
 
-With 1.25 GB/s a worker, all three are within 0.1%. With 50 MB/s, on a shared pool:
+Sealing less often can only show in a night of hours, so that was simulated: 60 workers, 50 MB/s each,
+a tenth of the full night, losing 10% an hour, 5 seeds. The scans' keys are even. Each cell is the clean
+makespan over the packed time, the same with losses, and the traffic for each uncombined byte.
 
-| | Makespan / packed | Slots idle or waiting | Network per byte written |
-|---|---|---|---|
-| In the slot | 1.168 | 13.9% | 1.08 |
-| Before the slot, first try | 1.094 | 8.5% | 1.07 |
-| Early pull, first try | 1.428 | 29.9% | 2.08 |
-| Before the slot, with scans in stalled slots | 1.011 | 0.8% | 1.06 |
-| Early pull, with the crew held fixed | 1.014 | 1.0% | 1.31 |
+| Seal every | As many keys as 2,000 splits have rows | As many as 40 have |
+|---|---|---|
+| Split (15 s) | 1.010, 1.036, 1.05 | 1.010, 1.036, 1.05 |
+| 1/300 of the night, shrinking (kept) | 1.015, 1.049, 1.07 | 1.008, 1.049, 1.04 |
+| Minute | 1.018, 1.051, 1.09 | 1.018, 1.067, 1.07 |
+| 5 minutes | 1.029, 1.082, 1.14 | 1.025, 1.077, 1.03 |
+| 30 minutes | 1.102, 1.321, 1.25 | 1.046, 1.124, 0.83 |
 
-The first tries are at `ea43047`, and the fixes at `4289fdb`.
+Even where keys repeat, the tails and the work at risk cost more than the bytes save. One split a task
+does a little better here, where a split takes 15 s. Ranges are kept for the leader's load, when splits
+take milliseconds.
 
-- Holding no slot is not enough. A worker whose queue is all fetching has empty slots just the same.
-  Giving those slots a scan, which needs no peer, removed most of the loss.
-- Early pull first doubled the traffic, because the crew was chosen again at the barrier and the bytes
-  were in the wrong homes. With the crew fixed it still moves a quarter more, since a busy pool seldom
-  runs a consumer at home, and it gains nothing.
-- For one job alone there is no scan to hide behind, and no extra traffic. At 25 MB/s early pull took
-  1.305 times the packed time against 1.436. So it is on for a job that is alone, and otherwise off.
+## A strict barrier, consumers that hold slots, or early pull
 
-Consumers that start before the barrier and hold their slots were not built. Fetching in the slot is the
-cheapest form of that, and already loses.
+A consumer's stage is cut only when its input is complete, so the consumer that holds a slot was built as
+what it costs and gains: from the half-way point of a stage, its homes pull, and give up half of their
+slots until the barrier. They hand them back while other jobs keep the producers from running. Without
+that, the simulated night took 1.8 times its packed time.
+
+| On separate machines | Night, s | Network, GB | Disk writes, GB | Workers' CPU, s |
+|---|---|---|---|---|
+| Strict barrier, fetching before the slot (kept) | 27.3 (27.1 to 28.1) | 20.8 | 12.4 | 258 |
+| Early pull, with no slot | 32.1 (31.7 to 33.1) | 27.4 | 24.2 | 285 |
+| Early consumers in slots | 32.2 (31.5 to 33.1) | 27.8 | 24.3 | 268 |
+
+| Simulated makespan / packed, 60 workers, 5 seeds | Night, 1.25 GB/s | Night, 50 MB/s | One job, 1.25 GB/s | One job, 25 MB/s |
+|---|---|---|---|---|
+| Strict barrier | 1.004 | 1.008 | 1.038 | 1.388 |
+| Early pull | 1.003 | 1.007 | 1.037 | 1.337 |
+| Early consumers in slots | 1.563 | 1.593 | 1.514 | 1.589 |
+
+- On a shared pool other jobs hide a fetch, and a consumer seldom runs at its home, so a third more
+  bytes move. Pulled bytes also wait long enough to go to disk, which the model does not charge.
+- Holding slots cost the real pool no more than pulling did, since the network was its limit and a fifth
+  of its slots were idle anyway. Where slots are the limit, it costs half as much again.
+- One job alone on a slow network has nothing to hide behind, and no extra traffic. So early pull is on
+  for a long job that is alone. That case has been simulated only.
+
+An earlier contest (`ea43047`, mended at `4289fdb`) showed that holding no slot is not enough. At 50 MB/s,
+fetching in the slot took 1.168 times the packed time, and fetching before it 1.094, because a worker whose
+queue is all fetching has empty slots just the same. Giving those slots a scan made it 1.011. Early pull
+first took 1.428 and doubled the traffic, because the crew was chosen again at the barrier. `39701a6`
+removed the switches for fetching in the slot and for always or never pulling.
 
 ## How far ahead to hand out
 

@@ -1,7 +1,7 @@
 """Long nights with faults, on separate machines.
 
-Run `make` once, and put its data where the pool can read it. Then, under `bench/machines SETTINGS with`, give the same timetable to
-`worker` on each worker's machine, to `coordinator` on each coordinator's, and to `client`.
+Run `make` once, and put its data where the pool can read it. Then, under `bench/machines SETTINGS with`,
+give the same timetable to `worker` on each worker's machine, `coordinator` on each coordinator's, and `client`.
 """
 
 import argparse

@@ -35,6 +35,7 @@ def run(folder: Path, data: str, turn: Turn) -> None:
     statuses = [job for job in ask(f"/v1/jobs?limit={len(jobs)}")["jobs"] if job["id"] in jobs]
     figures = {"night": turn.name, "late_s": round(samples[0][0] - turn.begin, 1)} | report | {"jobs": len(jobs)}
     figures["events"] = [event["text"] for event in samples[-1][1]["events"] if moment(event["at"]) > turn.begin]
+    figures["workers"] = samples[0][1]["workers"]
     match turn.drill:
         case "clean":
             figures["idle_when_busy"] = idle_when_busy(samples)

@@ -43,7 +43,8 @@ class LongNights:
                 shutil.copytree(self.source / "data" / path, self.folder / "data" / name, copy_function=os.link)
                 tables[name] = name
         nights = {
-            "night": self.all_at_once(),
+            "once": self.all_at_once(1),
+            "night": self.all_at_once(self.rounds),
             "trickle": self.trickle(),
             "alone": self.alone(),
             "flood": self.flood(None),
@@ -52,8 +53,8 @@ class LongNights:
         for kind, jobs in nights.items():
             (self.folder / f"{kind}.json").write_text(json.dumps({"tables": tables, "jobs": jobs}, indent=1))
 
-    def all_at_once(self) -> list[Json]:
-        return spaced(self.repeated("", self.rounds), 1 / SUBMISSIONS_PER_S)
+    def all_at_once(self, rounds: int) -> list[Json]:
+        return spaced(self.repeated("", rounds), 1 / SUBMISSIONS_PER_S)
 
     def trickle(self) -> list[Json]:
         """The larger jobs come first, and the small ones at random through most of the night."""

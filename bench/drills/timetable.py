@@ -10,6 +10,7 @@ REPLACE_AFTER_S = 2
 
 # The night that each drill runs.
 DRILLS = {
+    "warm": "once",
     "clean": "night",
     "losses": "night",
     "death": "night",
