@@ -14,7 +14,7 @@ final class Shares {
   private static final double SHORT_CREDIT_FRACTION = 0.05;
 
   /** The part of it that one team's deadlines may. */
-  private static final double DEADLINE_CREDIT_FRACTION = 0.35;
+  private static final double DEADLINE_CREDIT_FRACTION = 0.4;
 
   /** The part of the night that a team's short jobs may take whatever it owes. */
   private static final double SHORT_ALLOWANCE = 0.03;

@@ -137,7 +137,11 @@ public final class Contests {
     new Table<Night>("Deadlines that can all be met with 15% to spare, on 60 workers", seeds)
         .column("Deadlines missed", "%.0f", Night::deadlinesMissed)
         .column("Makespan / packed", "%.3f", Night::overPacked)
+        .column("Forecast's error half-way, %", "%.1f", Night::halfWayForecastErrorPercent)
         .row("Half of the jobs have one", seed -> Night.run(Sharing.deadlines(seed)));
+    new Table<Night>("Small jobs that arrive through a night of hours", seeds)
+        .column("Slowdown of the slowest 5%", "%.1f", Night::smallJobSlowdown)
+        .row("On 60 workers", seed -> Night.run(Sharing.trickle(seed)));
     var table =
         new Table<Double>("One team's job beside another team's flood", seeds)
             .column(

@@ -5,6 +5,7 @@ import static dev.daybreak.sim.Timeline.SECOND;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -32,6 +33,18 @@ final class Sharing {
           job.shortestMicros(WORKERS * SLOTS)
               + job.stages().size() * job.stages().getFirst().splitMicros() / 2;
       jobs.set(i, job.dueAt((long) (SPARE * end)));
+    }
+    return Scenario.of(seed, WORKERS, SLOTS, jobs);
+  }
+
+  /** The larger jobs are there from the start, and the smaller 70% arrive through the night. */
+  static Scenario trickle(long seed) {
+    var random = new SplittableRandom(seed);
+    List<JobSpec> jobs = new ArrayList<>(Workloads.night(seed, 0.1, 1));
+    jobs.sort(Comparator.comparingLong(JobSpec::totalMicros));
+    long busyMicros = (long) (0.85 * Scenario.of(seed, WORKERS, SLOTS, jobs).packedMicros());
+    for (int i = 0; i < jobs.size() * 7 / 10; i++) {
+      jobs.set(i, jobs.get(i).submittedAt(random.nextLong(busyMicros)));
     }
     return Scenario.of(seed, WORKERS, SLOTS, jobs);
   }
