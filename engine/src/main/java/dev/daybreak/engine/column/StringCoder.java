@@ -38,9 +38,20 @@ public final class StringCoder {
   public void code(Column column, int count, int[] ids) {
     if (column instanceof DictionaryColumn coded && remember(coded.dictionary(), count)) {
       translate(coded, count, ids);
+    } else if (allNull(column.nulls(), count)) {
+      // Grouping sets and several DISTINCT aggregates make such batches.
+      lookUp(gatherer.flatten(column, 1), 1, ids);
+      Arrays.fill(ids, 1, count, ids[0]);
     } else {
       lookUp(gatherer.flatten(column, count), count, ids);
     }
+  }
+
+  private static boolean allNull(boolean @Nullable [] nulls, int count) {
+    return nulls != null
+        && count > 0
+        && nulls[0]
+        && Arrays.equals(nulls, 0, count - 1, nulls, 1, count);
   }
 
   /** Must follow the clearing of the table. */
