@@ -21,3 +21,7 @@ SELECT id FROM (SELECT id, i, count(*) OVER () AS n, median(i) OVER () AS middle
 SELECT id, (SELECT max(total) FROM (SELECT sum(m.i + a.g) OVER () AS total FROM mid m WHERE m.k = a.k)) FROM few a;
 -- A batch of these strings would be too long to copy.
 SELECT sum(strlen(before)) FROM (SELECT lag(repeat('abcdefghij', 4000) || id) OVER (ORDER BY id) AS before FROM big);
+SELECT k, g, dense_rank() OVER (PARTITION BY k ORDER BY g DESC NULLS FIRST) FROM big;
+SELECT g, lag(g IGNORE NULLS) OVER w, lead(g IGNORE NULLS) OVER w, row_number() OVER w FROM big WINDOW w AS (ORDER BY g NULLS FIRST);
+SELECT id, count(*) OVER (ORDER BY huge DESC RANGE BETWEEN 1 PRECEDING AND 8 FOLLOWING) FROM big WHERE huge BETWEEN -5000000000 AND 5000000000;
+SELECT id, sum(d) OVER (PARTITION BY k ORDER BY ts RANGE INTERVAL 20 HOUR PRECEDING), min(s) OVER (ORDER BY d RANGE BETWEEN 2.5 PRECEDING AND 0.25 PRECEDING) FROM big;
