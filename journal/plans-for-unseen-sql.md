@@ -6,7 +6,7 @@ The night has twelve templates, and TPC-H is held out. To find what other SQL wo
 workloads were ranked by their gap to DuckDB. TPC-H was neither timed nor profiled.
 
 - **TPC-DS** at scale 5, 103 queries.
-- **Clicks**: 42 throw-away queries over 24 M events, 5 M payments, 4 M sessions, 2 M users and five small
+- **Clicks**: 68 throw-away queries over 24 M events, 5 M payments, 4 M sessions, 2 M users and five small
   tables, with star and snowflake joins, string keys, wide strings, doubles, 430 tiny files, windows,
   limits, semi and anti joins, large outputs, and CSV in and out.
 
@@ -37,6 +37,10 @@ few shapes of plan. The first landing (99d4a59, before its Snappy loop) brought 
 | | clicks: top 100 through two left joins | 1,812 | 457 | 2,079 |
 | The same, and a batch that sets its own bar | clicks: latest 20, stored oldest first | 2,455 | 475 | 300 |
 | `CASE` copies nullable numbers in one loop | q2 | 615 | 368 | 330 |
+| A filter on one of a join's several keys | clicks: traffic between two countries | 1,409 | 814 | 620 |
+| A subquery's value prunes row groups | clicks: the last three days | 308 | 85 | 48 |
+| `date_trunc` and `year` prune row groups | clicks: one month | 455 | 56 | 70 |
+| An unused left join goes | clicks: a view with a column too many | 863 | 107 | 90 |
 
 The changes of one landing were measured together, so a row names the likeliest cause.
 
@@ -95,8 +99,10 @@ TPC-DS and the night did not change. Two of the clicks did: `COUNT(DISTINCT)` by
 - Equal subqueries that are written out twice are still computed twice (q44, q65), as are the fifteen scans of
   q9. Those are near DuckDB's time or under it.
 - One key's rows take 268 ms against DuckDB's 20, probably because it reads Parquet's Bloom filters and we do not.
-- Join order is still greedy. Of some thirty plans read stage by stage, only q24's had a large needless result,
-  and its cause was an estimate, which a search would have shared.
+- The row with a column's maximum takes 612 ms against 179: footers answer no aggregate here. A limit above an
+  inner join takes 1,016 against 609, since the join may drop the rows with the best keys.
+- Join order is still greedy. Of some forty plans read stage by stage, two had a large needless result: q24, from
+  an estimate that a search would have shared, and the two countries. Key filters mended both.
 
 ## Checks
 

@@ -19,6 +19,7 @@ import dev.daybreak.planner.rewrite.RankFilters;
 import dev.daybreak.planner.rewrite.RollUps;
 import dev.daybreak.planner.rewrite.SharedQueries;
 import dev.daybreak.planner.rewrite.TopKeys;
+import dev.daybreak.planner.rewrite.UnusedJoins;
 import dev.daybreak.planner.rewrite.WindowMerging;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ public final class Optimizer {
     node = Nodes.rewrite(node, each -> DistinctAggregates.rewrite(each, ids));
     node = new JoinOrder(new Estimator(tables, node), ids).apply(node);
     node = ColumnPruning.apply(node, needed);
+    node = ColumnPruning.apply(Nodes.rewrite(node, UnusedJoins::rewrite), needed);
     Estimator estimator = new Estimator(tables, node);
     node = Nodes.rewrite(node, each -> EarlyAggregates.rewrite(each, estimator, ids));
     node = Nodes.rewrite(node, each -> FilterOrder.rewrite(each, estimator));

@@ -14,6 +14,7 @@ import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.Stager;
+import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stager's choices, each with its answer checked against DuckDB's. */
@@ -65,6 +67,9 @@ class StagingTest {
     table(
         "owners",
         "SELECT i AS k, 'owner ' || i AS name, (i % 100)::INTEGER AS region FROM range(40000) t(i)");
+    table(
+        "hours",
+        "SELECT i AS id, TIMESTAMP '2020-01-01' + to_hours(i) AS seen FROM range(60000) t(i)");
     table("tags", "SELECT i::INTEGER AS tag, 'tag ' || i AS label FROM range(20) t(i)");
   }
 
@@ -145,6 +150,48 @@ class StagingTest {
   void theBestKeysOfALimitFilterItsScan(String sql) {
     assertThat(run(sql))
         .anyMatch(stage -> !Nodes.find(stage.program().root(), Node.KeyFilter.class).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id > (SELECT max(k) + 70000 FROM owners)",
+        "(SELECT max(k) - 30000 FROM owners) >= id"
+      })
+  void aSubquerysValuePrunesRowGroups(String condition) {
+    List<Stage> stages = run("SELECT sum(v) AS v FROM facts WHERE " + condition);
+    assertThat(Nodes.find(scanning(stages, "facts").program().root(), Node.Scan.class))
+        .singleElement()
+        .matches(scan -> scan.filters().size() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"year(seen) = 2021", "date_trunc('month', seen) <= DATE '2020-03-01'"})
+  void aYearOrAMonthPrunesRowGroups(String condition) {
+    long all = bytesRead(run("SELECT sum(id) AS n FROM hours"));
+    assertThat(bytesRead(run("SELECT sum(id) AS n FROM hours WHERE " + condition)))
+        .isBetween(1L, all / 3);
+  }
+
+  @Test
+  void oneOfSeveralKeysFiltersTheScanThatHasIt() {
+    List<Stage> stages =
+        run(
+            "SELECT count(*) AS n FROM (SELECT v, region FROM facts FULL JOIN owners USING (k)) a JOIN (SELECT k, region FROM owners WHERE name LIKE '%77') b ON a.v = b.k AND a.region = b.region");
+    assertThat(Nodes.find(scanning(stages, "facts").program().root(), Node.KeyFilter.class))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"k, 0", "'k, tag', 1"})
+  void anUnusedLeftJoinGoesUnlessItCanRepeatRows(String keys, long scans) {
+    List<Stage> stages =
+        run(
+            "SELECT region, count(*) AS n FROM owners LEFT JOIN (SELECT %s, max(v) FROM facts GROUP BY ALL) USING (k) GROUP BY region"
+                .formatted(keys));
+    assertThat(
+            stages.stream().filter(stage -> stage.program().tables().containsKey("facts")).count())
+        .isEqualTo(scans);
   }
 
   @Test
@@ -348,6 +395,15 @@ class StagingTest {
             .withOnStage(stages::add);
     Reference.run(sql, TABLES, output.toString(), ObjectStores.fromEnvironment(), options);
     return output;
+  }
+
+  private static long bytesRead(List<Stage> stages) {
+    return stages.stream()
+        .flatMap(stage -> stage.splits().stream())
+        .flatMap(split -> split.parts().stream())
+        .flatMap(part -> part.pieces().stream())
+        .mapToLong(FilePiece::length)
+        .sum();
   }
 
   private static Stage scanning(List<Stage> stages, String table) {

@@ -52,16 +52,20 @@ final class JoinStaging {
     Node.Join ordered = filtering == null ? join : filtering;
     Flow first = distributor.visit(ordered.right());
     Node other = ordered.left();
+    Node.Read stored = first.stored();
     if (filtering != null) {
       // The other side waits, so that its scans can skip what this one lacks.
-      Node.Read stored = first.stored();
       if (first.isWaiting() || stored == null) {
         return waiting(
             ordered,
             other,
             first.isWaiting() ? first.node() : storeRight(ordered, first, everyKey(join)));
       }
-      other = new KeyFilters(cutter, ordered).place(first, stored);
+      for (KeyFilters filters : KeyFilters.of(cutter, ordered)) {
+        other = filters.place(other, first, stored);
+      }
+    } else if (!first.isWaiting() && stored != null) {
+      other = KeyFilters.withinInequalities(cutter, join, stored);
     }
     Flow second = distributor.visit(other);
     return ordered.right().equals(join.right())
@@ -73,12 +77,16 @@ final class JoinStaging {
    * The join with the side on the right whose keys should filter the other's scans, if one's do.
    */
   private Node.@Nullable Join filteringWay(Node.Join join) {
-    double straight = new KeyFilters(cutter, join).rowsDropped();
-    double flipped = new KeyFilters(cutter, Joins.flipped(join)).rowsDropped();
+    double straight = rowsDropped(join);
+    double flipped = rowsDropped(Joins.flipped(join));
     if (cutter.isSmall(join) || straight + flipped == 0) {
       return null;
     }
     return flipped > straight ? Joins.flipped(join) : join;
+  }
+
+  private double rowsDropped(Node.Join join) {
+    return KeyFilters.of(cutter, join).stream().mapToDouble(KeyFilters::rowsDropped).sum();
   }
 
   private Flow proceed(Node.Join join, Flow large, Flow small) {

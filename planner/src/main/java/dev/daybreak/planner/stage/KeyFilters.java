@@ -1,5 +1,6 @@
 package dev.daybreak.planner.stage;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Lets the scans under a join's left side skip rows whose keys its stored right side lacks. */
 final class KeyFilters {
@@ -39,6 +41,9 @@ final class KeyFilters {
   private static final int CACHED_BITS = 1 << 20;
   private static final int MAX_BITS = 1 << 28;
 
+  private static final Set<Function> INEQUALITIES =
+      Set.of(Function.LESS, Function.LESS_EQUAL, Function.GREATER, Function.GREATER_EQUAL);
+
   /** A scan, and its columns that become the join's left keys. */
   private record Target(Node.Scan scan, List<Symbol> keys) {}
 
@@ -46,7 +51,48 @@ final class KeyFilters {
   private final Node.Join join;
   private final List<Target> targets = new ArrayList<>();
 
-  KeyFilters(Cutter cutter, Node.Join join) {
+  /** The filters that are worth making: one of all the keys, or else any of a single key. */
+  static List<KeyFilters> of(Cutter cutter, Node.Join join) {
+    KeyFilters whole = new KeyFilters(cutter, join);
+    Stream<KeyFilters> candidates =
+        whole.targets.isEmpty() && join.keys().size() > 1
+            ? join.keys().stream().map(key -> new KeyFilters(cutter, onlyOn(join, key)))
+            : Stream.of(whole);
+    return candidates.filter(each -> each.rowsDropped() > 0).toList();
+  }
+
+  /**
+   * The left side, with its scans told how far the stored right side's columns reach, where the
+   * join compares with one. So a subquery's value prunes as a constant does.
+   */
+  static Node withinInequalities(Cutter cutter, Node.Join join, Node.Read stored) {
+    Node left = join.left();
+    for (Expr condition : join.residual()) {
+      if (condition instanceof Call(var function, var args, _)
+          && INEQUALITIES.contains(function)
+          && args.getFirst() instanceof Symbol one
+          && args.getLast() instanceof Symbol other) {
+        boolean straight = join.left().outputs().contains(one);
+        Node.Join.Key pair =
+            new Node.Join.Key(straight ? one : other, straight ? other : one, false);
+        boolean above =
+            straight == (function == Function.GREATER || function == Function.GREATER_EQUAL);
+        if (join.left().outputs().contains(pair.left())
+            && join.right().outputs().contains(pair.right())) {
+          KeyFilters filters = new KeyFilters(cutter, onlyOn(join, pair));
+          left = filters.atTargets(left, target -> filters.bounded(target, stored, above, !above));
+        }
+      }
+    }
+    return left;
+  }
+
+  private static Node.Join onlyOn(Node.Join join, Node.Join.Key key) {
+    return new Node.Join(
+        join.kind(), join.left(), join.right(), List.of(key), List.of(), join.outputs());
+  }
+
+  private KeyFilters(Cutter cutter, Node.Join join) {
     this.cutter = cutter;
     this.join = join;
     if (!join.keys().isEmpty() && !join.kind().keepsUnmatchedLeft()) {
@@ -69,15 +115,21 @@ final class KeyFilters {
   }
 
   /** The left side with the filters in it. */
-  Node place(Flow right, Node.Read stored) {
+  Node place(Node left, Flow right, Node.Read stored) {
     Node filter = build(right, stored);
+    return atTargets(
+        left,
+        target -> new Node.KeyFilter(bounded(target, stored, true, true), target.keys(), filter));
+  }
+
+  /** A target's scan may have gained filters since it was found. */
+  private Node atTargets(Node left, java.util.function.Function<Target, Node> change) {
     return Nodes.rewrite(
-        join.left(),
+        left,
         node -> {
           for (Target target : targets) {
             if (node instanceof Node.Scan scan && scan.id() == target.scan().id()) {
-              return new Node.KeyFilter(
-                  bounded(scan, target.keys(), stored), target.keys(), filter);
+              return change.apply(new Target(scan, target.keys()));
             }
           }
           return node;
@@ -117,7 +169,9 @@ final class KeyFilters {
   /**
    * The scan, told the range of the right side's keys where that lets it skip parts of the table.
    */
-  private Node.Scan bounded(Node.Scan scan, List<Symbol> keys, Node.Read stored) {
+  private Node.Scan bounded(Target target, Node.Read stored, boolean byMin, boolean byMax) {
+    Node.Scan scan = target.scan();
+    List<Symbol> keys = target.keys();
     Set<Expr> filters = new LinkedHashSet<>(scan.filters());
     for (int i = 0; i < keys.size(); i++) {
       Symbol key = keys.get(i);
@@ -126,8 +180,12 @@ final class KeyFilters {
       if (!range.equals(StageSummary.Bounds.UNKNOWN)
           && !needsNulls
           && key.type().equals(join.rightKeys().get(i).type())) {
-        filters.add(Exprs.test(Function.GREATER_EQUAL, key, Literal.of(key.type(), range.min())));
-        filters.add(Exprs.test(Function.LESS_EQUAL, key, Literal.of(key.type(), range.max())));
+        if (byMin) {
+          filters.add(Exprs.test(Function.GREATER_EQUAL, key, Literal.of(key.type(), range.min())));
+        }
+        if (byMax) {
+          filters.add(Exprs.test(Function.LESS_EQUAL, key, Literal.of(key.type(), range.max())));
+        }
       }
     }
     Node.Scan narrowed =
@@ -152,7 +210,7 @@ final class KeyFilters {
         }
       }
       case Node.Filter n -> find(n.input(), keys);
-      case Node.KeyFilter n when !n.keys().equals(keys) -> find(n.input(), keys);
+      case Node.KeyFilter n when !n.keys().containsAll(keys) -> find(n.input(), keys);
       case Node.Project n -> {
         List<Expr> sources = Nodes.pick(n.exprs(), n.outputs(), keys);
         if (sources.stream().allMatch(Symbol.class::isInstance)) {

@@ -4,6 +4,7 @@ import static dev.daybreak.storage.source.Widening.isMoment;
 
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
@@ -106,8 +107,31 @@ public final class Pruning {
       case Literal value -> new Bounds(value, value, false, true);
       case Call(var function, var args, var type) when function == Function.CAST ->
           cast(boundsOf(args.getFirst(), statistics), args.getFirst().type(), type);
+      case Call call when coarsensTime(call) ->
+          coarsened(call, boundsOf(call.args().getLast(), statistics));
       case Call _ -> Bounds.UNKNOWN;
     };
+  }
+
+  /** Whether a later moment never gives a smaller result. */
+  private static boolean coarsensTime(Call call) {
+    return (call.function() == Function.DATE_TRUNC
+            || (call.function() == Function.DATE_PART
+                && call.args().getFirst().equals(Literal.of(DatePart.YEAR.name()))))
+        && isMoment(call.args().getLast().type());
+  }
+
+  private static Bounds coarsened(Call call, Bounds moments) {
+    return coarsen(call, moments.min()) instanceof Literal.Exact min
+            && coarsen(call, moments.max()) instanceof Literal.Exact max
+        ? new Bounds(min, max, moments.mayHaveNulls(), moments.mayHaveValues())
+        : Bounds.UNKNOWN;
+  }
+
+  private static @Nullable Literal coarsen(Call call, @Nullable Literal moment) {
+    return moment == null
+        ? null
+        : valueOf(Call.of(call.function(), call.type(), call.args().getFirst(), moment));
   }
 
   /** The bounds of the same values once they are cast. */
@@ -124,8 +148,12 @@ public final class Pruning {
   }
 
   private static @Nullable Literal cast(@Nullable Literal bound, Type to) {
+    return bound == null ? null : valueOf(Call.of(Function.CAST, to, bound));
+  }
+
+  private static @Nullable Literal valueOf(Call constant) {
     try {
-      return bound == null ? null : Constants.evaluate(Call.of(Function.CAST, to, bound));
+      return Constants.evaluate(constant);
     } catch (JobException outOfRange) {
       return null;
     }
