@@ -7,23 +7,48 @@ was whether fast recomputation is enough, or runs must be copied.
 
 ## The contest
 
-`scripts/simulate contest losses 3`; docs/scheduling.md has the table.
+The rivals are at `0d189e6`, and [placement.md](placement.md#the-rivals-on-separate-machines) has the method. `dfa9b28`
+removed the buddy, and `39701a6` the switches for copying nothing or everything.
 
-- **Recompute only.** We expected about 3%, from noticing in seconds, keeping consumers' work and
-  spreading repairs thin. It was 20% (12 to 51). A loss in stage k takes runs of all k stages, each level
-  of the cascade is a one-minute split that cannot start before the last has ended, and meanwhile the
-  whole pool has nothing else to do. On the full night, where other jobs fill those stalls, it was not
-  measured separately.
-- **Copy by expected cost.** 0.0% (0.0 to 0.9), and 1.2% with a rack. The estimate includes the stall, as
-  far as no other job would fill it. It copies every run of this job, and adds about a quarter to the full
-  night's traffic. Kept.
-- **Copy everything.** The same as the last for this job, so its own row was not run to the end. It would
-  double the traffic of a 15-second night to save under 10% of it, and only when workers die.
-- **Early pull with a buddy** was not built. Early pull alone lost on a shared pool (placement.md), and
-  pulled buckets cannot stop a cascade unless the leader tracks them by bucket, which is producers times
-  consumers.
+- **Recompute only.** Notice in seconds, keep the consumers' work, and spread repairs thin.
+- **Early pull with a buddy.** Each home pulls its buckets of every run, and an eighth of the crew pull those
+  that the home made itself. After a loss nothing is remade: each consumer runs where its buckets are. The leader
+  tracks no buckets, and remakes the runs only if a consumer lacks some even there.
+- **Copy by expected cost.** The estimate includes the stall, as far as no other job would fill it.
+- **Copy everything.**
 
-A rack still costs 1.2% because a few runs have both copies in it. The scheduler does not know racks.
+Simulated makespan over the packed time, clean and with losses, and the clean traffic for each byte written:
+
+| | Five-hour job, 1% an hour, 3 seeds | A tenth of the night, 10% an hour, 5 seeds | The same at 50 MB/s |
+|---|---|---|---|
+| Recompute only | 1.009, 1.150, 0.75 | 1.004, 1.067, 0.97 | 1.008, 1.069, 0.97 |
+| Buddy | 1.042, 1.509, 1.13 | 1.003, 1.073, 1.26 | 1.005, 1.063, 1.27 |
+| By expected cost (kept) | 1.009, 1.010, 1.97 | 1.003, 1.017, 1.06 | 1.013, 1.045, 1.06 |
+| Everything | 1.009, 1.010, 1.75 | 1.004, 1.007, 1.94 | 1.016, 1.027, 1.94 |
+
+On eight separate machines, of which three were wiped and replaced:
+
+| | Clean, s | With losses, s | Redone, slot-s | Network, GB | Disk writes, GB | Workers' CPU, s |
+|---|---|---|---|---|---|---|
+| Recompute only | 27.3 (27.1 to 28.1) | 33.6 (32.6 to 33.7) | 29 | 20.8 | 12.4 | 258 |
+| Buddy | 36.1 (35.1 to 36.3) | 42.5 (38.9 to 51.9) | 31 | 32.8 | 30.6 | 298 |
+| Everything | 40.3 (39.3 to 41.0) | 51.1 (46.5 to 51.3) | 11 | 39.0 | 34.5 | 325 |
+
+The last three columns are of the clean night. Expected cost copies nothing in a night so short, so it is the
+first row. The three runs of over 50 s overran their timetable and met a restart of the coordinators. Without them both
+rivals are still slower when clean than recomputing is with its losses.
+
+- We expected recomputing to cost the five-hour job 3%. A loss in stage k takes runs of all k stages, each level of the
+  cascade is a one-minute split that cannot start before the last has ended, and meanwhile the pool has nothing else to do.
+- We expected the buddy to be nearly free. On a shared pool most pulled bytes move again, since a consumer seldom runs
+  at its home. After a loss it must run there, so no idle slot can help, and the five-hour job's tails cost more than
+  its cascades had. Nor does it save the stage in progress, which is most of what a short night loses.
+- Ours neither serves pulled buckets to other workers nor restores the second copy. Both would shorten its tails, and
+  both need the leader to know who has which buckets. Neither would mend its clean night.
+- Copying everything beats expected cost in the simulated night, where disks are free and losses ten times the target. On
+  real machines it costs half as much again.
+
+A rack still costs a little, because a few runs have both copies in it. The scheduler does not know racks.
 
 ## The short night
 

@@ -85,7 +85,17 @@ The limit is placement: a job with a narrow crew reads all of a table on a few w
 come to load most of the smaller tables. Wider crews would move shuffle bytes to save these, and were
 not tried. In one pair of nights, turning sharing off raised the store's CPU from 19.8 to 27.0 s and
 left the pool's the same, at 190 s, though the first ran under the heavier load. Pages that are kept
-need fresh memory, which may eat what the hits save; that was not looked into.
+need fresh memory, and in a long night that ate what the hits saved. Chunks that were pushed out before
+their next use filled the old generation, and at scale 2.5 workers of 4 GB stood still for 11% of the time.
+Three rounds of the night on local files, on three such workers, one run each:
+
+| Chunks are kept | Night, s | Full collections | Pauses, s |
+|---|---|---|---|
+| Always, pushing out the oldest | 58.1 | 30 | 9.1 |
+| While half of the pool is free (chosen, `e983481`) | 55.9 | 11 | 5.9 |
+| Never | 53.9 | 3 | 3.8 |
+
+With the inputs in a store, never keeping them was a tenth slower. The limit made no difference that could be seen there.
 
 Sharing was judged again at 2828be1, in six alternating nights at high priority on MinIO:
 

@@ -1,7 +1,7 @@
 # Where work runs: crews, range width and when to fetch
 
 Simulated figures are from `scripts/simulate contest NAME`; docs/scheduling.md has the current tables.
-Each rival is a value of `Policy`, so the losers can still be run. Real figures are from the benchmark
+Unless a section says otherwise, real figures are from the benchmark
 night on 8 workers of 2 slots, on a machine whose load from other work was 75 to 100. Its makespans
 mean little; its bytes and task counts are sound.
 

@@ -30,7 +30,44 @@ What we had wrong:
   back what it had lent. A trace of the two accounts showed this; the totals did not.
 - A queued task keeps the priority that it was sent with. The victim changed tier every few seconds, and
   its stages waited on tasks that were being overtaken. The last row changed two things at once, so we
-  cannot say which mattered more.
+  cannot say which mattered more. Tasks now follow their job's priority, wherever they are.
+
+## Pausing a task
+
+A short job and a tight deadline suffer from the same thing: at each barrier they wait for slots that
+other jobs have just filled. Three remedies were built.
+
+| Remedy | Small jobs' slowdown, simulated | On real processes | Cost |
+|---|---|---|---|
+| None | 6.6 | | |
+| Everyone's tasks take at most 90 ms while short jobs arrive (120 ms gave 3.0, and 70 ms no more) | 2.2 | 8.7 and 10.5, on a busy machine | 1% of the makespan |
+| Stop the youngest task, for deadlines only (`f11e2ed`, removed by `a3a4d20`) | | | Its work is thrown away |
+| Pause a task between two batches, alone | 3.1 | | None that could be seen |
+| Pause, with the short tasks (kept) | 1.8 | REAL5 | 1% |
+
+The slowdown is the 95th percentile in a two-minute night. A real split takes 70 to 300 ms and cannot be
+shortened by the scheduler, while the model's take 40 ms, which is why the second row did so much worse on real
+processes. The benchmark night took 12.1, 10.9 and 9.7 s with pausing, and 11.5, 10.9 and 10.9 s without,
+alternating on a busy machine.
+
+Operators already asked once a batch whether they had been cancelled, so that is where a task gives way,
+and no operator changed. What needed care:
+
+- **Locks.** A task that builds a shared join table holds a lock that others wait for in their slots. It is
+  not paused then.
+- **Memory.** Only a task's own thread can spill it. So one that holds more than a slot's guarantee goes on as
+  soon as the pool is half full, and is then refused like any other. At most three tasks are started for a slot.
+- **Stale priorities.** A task that had been sent while its job was ordinary could now be paused for ever
+  by the jobs that its own had passed. Eight of twelve simulated nights missed a deadline. The leader now sends the new
+  priority, which also replaced taking queued tasks back.
+- **Order.** At first an urgent job passed the queues whenever one of its own tasks ended. So a later
+  deadline kept a worker full, while the first job's last split waited 900 s for that worker. Urgent jobs now
+  pass in order of rank (`5b7c16f`).
+
+Letting owed teams pause others too was tried, and cut the flooded team's share from 49% to 35%. We did not find out why.
+
+The real slowdowns had also been overstated. `daybreak night` can learn of a job's end up to 200 ms late while it
+watches others, and a small job takes 200 ms. The drill takes both times from the leader.
 
 ## Deadlines
 
@@ -41,30 +78,12 @@ Half of a night's jobs get deadlines that one known schedule meets with 15% to s
 | Earliest first once at risk | 7 (3 to 8) |
 | Deadlines may borrow more than short jobs, and hopeless ones earn no place | 1 (1 to 2) |
 | Deadlines are ordered on the workers too, and may stop a task (`f11e2ed`) | 1 (0 to 1) |
-| Everyone's tasks are kept within the tightest slack (`128742f`) | 0 (0 to 1) |
+| Everyone's tasks are kept within the tightest slack (`128742f`) | One in ten nights, by 2 s |
+| Pausing, as above; a small job keeps its place when its team is ahead; debts to teams that have finished are forgotten | 1 in seeds 1 to 20 |
+| The same, borrowing 35% of the others' remaining work instead of 25% | 1 in seeds 11 to 30 |
+| Borrowing 40% (kept) | DEADL |
 
-We expected the order of jobs to matter. What mattered was the wait at each barrier, for slots that other
-jobs had filled with one-minute tasks. Stopping tasks changed nothing until deadlines were ordered among
-themselves, as the slots were held by the next deadline. One seed in ten still misses one deadline, by 2 s:
-82 s for a job that takes 67 s on an empty pool.
-
-## Short jobs
-
-A short job's slowdown is the same wait, at each of its barriers. Two-minute night, arrivals spread, 95th
-percentile:
-
-| While short jobs are arriving, tasks take at most | Slowdown | Makespan / packed |
-|---|---|---|
-| 0.4 s (no rule) | 6.6 | 1.037 |
-| 120 ms | 3.0 | 1.041 |
-| 90 ms (chosen) | 2.2 | 1.046 |
-| 70 ms | 2.2 | 1.046 |
-
-The first row is of 5 seeds, the others of 9.
-
-**Real processes miss the goal of 3.** With the large jobs submitted four times over and the 56 small ones
-spread through the first 33 s, the slowdown was 4.8 at the median, and 10.5 and 8.7 at the 95th
-percentile (two runs, of 60 and 46 s, on a machine loaded by other work). A real small job takes 0.2 s
-alone and has four or five barriers, while one split of a large job takes 70 to 300 ms and cannot be
-shortened by the scheduler. The model's splits are 40 ms. Meeting the goal needs a worker that can pause
-a task between batches, which was not built.
+We expected the order of jobs to matter. What mattered first was the wait at each barrier. The misses
+that were left were by minutes, and all of one kind: a team with several large deadlines had run out of credit.
+There the two goals conflict, and the limit trades one for the other. Beside a flood with early deadlines, the other
+team's share was at least 49.0% at a limit of 25%, 49.1% at 35% and 48.4% at 45% (6 seeds).
