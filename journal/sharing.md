@@ -43,7 +43,7 @@ other jobs have just filled. Three remedies were built.
 | Everyone's tasks take at most 90 ms while short jobs arrive (120 ms gave 3.0, and 70 ms no more) | 2.2 | 8.7 and 10.5, on a busy machine | 1% of the makespan |
 | Stop the youngest task, for deadlines only (`f11e2ed`, removed by `a3a4d20`) | | | Its work is thrown away |
 | Pause a task between two batches, alone | 3.1 | | None that could be seen |
-| Pause, with the short tasks (kept) | 1.8 | REAL5 | 1% |
+| Pause, with the short tasks (kept) | 1.8 | [2.7 to 5.1](../docs/scheduling.md#on-real-processes) | 1% |
 
 The slowdown is the 95th percentile in a two-minute night. A real split takes 70 to 300 ms and cannot be
 shortened by the scheduler, while the model's take 40 ms, which is why the second row did so much worse on real
@@ -81,7 +81,7 @@ Half of a night's jobs get deadlines that one known schedule meets with 15% to s
 | Everyone's tasks are kept within the tightest slack (`128742f`) | One in ten nights, by 2 s |
 | Pausing, as above; a small job keeps its place when its team is ahead; debts to teams that have finished are forgotten | 1 in seeds 1 to 20 |
 | The same, borrowing 35% of the others' remaining work instead of 25% | 1 in seeds 11 to 30 |
-| Borrowing 40% (kept) | DEADL |
+| Borrowing 40% (kept) | None in seeds 31 to 60, which were not used to choose it |
 
 We expected the order of jobs to matter. What mattered first was the wait at each barrier. The misses
 that were left were by minutes, and all of one kind: a team with several large deadlines had run out of credit.
