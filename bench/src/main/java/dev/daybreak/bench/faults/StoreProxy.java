@@ -16,6 +16,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -49,6 +50,9 @@ final class StoreProxy implements AutoCloseable {
   private static final Pattern CONTENT_LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
   private static final Pattern UPLOAD_ID = Pattern.compile("uploadId=[^& ]+");
   private static final Duration CLOCK_ERROR = Duration.ofHours(30);
+  private static final String SIGNED_AT = "X-Amz-Date: ";
+  private static final DateTimeFormatter SIGNED_AT_LINE =
+      DateTimeFormatter.ofPattern("'" + SIGNED_AT + "'yyyyMMdd'T'HHmmssX");
 
   private final ServerSocket server = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
   private final URI store;
@@ -137,7 +141,8 @@ final class StoreProxy implements AutoCloseable {
       client.write(internalError(head));
       return;
     }
-    if (befalls(Mishap.WRONG_CLOCK)) {
+    // A request that already follows the wrong clock is for the real store to refuse.
+    if (isSignedByTrueClock(head) && befalls(Mishap.WRONG_CLOCK)) {
       client.write(error(head, 403, "RequestTimeTooSkewed", Instant.now().plus(CLOCK_ERROR)));
       return;
     }
@@ -174,6 +179,13 @@ final class StoreProxy implements AutoCloseable {
         reply.transferTo(client);
       }
     }
+  }
+
+  private static boolean isSignedByTrueClock(String head) {
+    return head.lines()
+        .filter(line -> line.startsWith(SIGNED_AT))
+        .map(line -> SIGNED_AT_LINE.parse(line, Instant::from))
+        .anyMatch(signed -> Duration.between(signed, Instant.now()).toHours() == 0);
   }
 
   private static String readHead(InputStream in) throws IOException {
