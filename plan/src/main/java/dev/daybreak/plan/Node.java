@@ -1,5 +1,6 @@
 package dev.daybreak.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.stream.Stream;
@@ -181,6 +182,7 @@ public sealed interface Node {
    * @param bits the filter's size, a power of two
    * @param least null for a Bloom filter; else there is one key, and a bit for each value from this
    */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   record BuildKeyFilter(
       Node input, List<Symbol> keys, int bits, @Nullable Long least, Symbol output)
       implements Unary {

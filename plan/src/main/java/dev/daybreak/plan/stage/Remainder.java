@@ -1,5 +1,6 @@
 package dev.daybreak.plan.stage;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import java.util.List;
@@ -39,6 +40,7 @@ public record Remainder(Node node, List<Input> inputs, long costMicros, int next
    *
    * @param sourceRows null in steps that an earlier version logged
    */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Belief(
       double domain,
       boolean counted,
