@@ -13,7 +13,7 @@ the system and fixed none of it. [The fault check](../docs/fault-check.md) says 
 | An acknowledged job survives any coordinator's crash, and its old, empty or damaged disk | `LOST_JOB` |
 | It ends once. A cancellation wins or comes too late, and its reply says which | `CHANGED_ENDING` |
 | Lost machines, bad disks and a bad store never fail a job. A replaced input fails it by name, or does not change its answer | `UNJUSTIFIED_ENDING`, `WRONG_OUTPUT` |
-| Nor do wrong clocks, damaged uploads, missed deadlines, any number of kills from outside, or two crashes | `UNJUSTIFIED_ENDING` |
+| Nor do wrong clocks, damaged uploads, missed deadlines, any number of kills from outside, or one crash | `UNJUSTIFIED_ENDING` |
 | A task that is paused for urgent work goes on, and a deleted broadcast is fetched again | `LOST_JOB`, `WRONG_OUTPUT` |
 | A repeated key gives the same job | `DUPLICATE_JOB` |
 | Jobs finish while a majority of coordinators and one worker are reachable | `LOST_JOB`, under each night's lasting faults |

@@ -78,14 +78,11 @@ final class Saboteur implements Weather {
   private static final int KILLS_IN_A_ROW = 5;
   private static final int MOST_LIFE_MS = 400;
 
-  /** A third could meet the same split, whose job would then be right to fail. */
-  private static final int MOST_CRASHES_A_NIGHT = 2;
-
   private final Machines machines;
   private final StoreProxy store;
   private final History history;
   private final Random seeds;
-  private int crashesTonight;
+  private boolean crashedTonight;
 
   Saboteur(Machines machines, StoreProxy store, History history, long seed)
       throws IOException, InterruptedException {
@@ -130,7 +127,7 @@ final class Saboteur implements Weather {
     Random random = new Random(seeds.nextLong());
     Thread.sleep(random.nextInt(MOST_CALM_MS));
     history.add(new Fact.Note("lasting faults"));
-    crashesTonight = 0;
+    crashedTonight = false;
     List<Harm> harms = List.of(Harm.WIPE, Harm.PAUSE);
     for (int left = random.nextInt(machines.all(Role.WORKER).size()); left > 0; left--) {
       harm(pick(harms, random), Victim.WORKER, random);
@@ -167,7 +164,9 @@ final class Saboteur implements Weather {
 
   private void crashWorker(Random random) throws IOException, InterruptedException {
     Node worker = pick(machines.all(Role.WORKER), random);
-    if (crashesTonight++ < MOST_CRASHES_A_NIGHT) {
+    // A second crash could meet the same split, whose job may then be right to fail.
+    if (!crashedTonight) {
+      crashedTonight = true;
       history.add(new Fact.Injected("CRASH WORKER", worker.name()));
       machines.crash(worker);
     }

@@ -15,8 +15,10 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultCheckTest {
   @Test
   void aShortNightOfFaultsBreaksNoPromise(@TempDir Path folder) throws Exception {
+    // Jobs this small would otherwise each be one split, and have no runs to lose.
+    var finelyCut = Map.of("DAYBREAK_COORDINATOR_OPTS", "-Ddaybreak.laneRows=4096");
     RealCluster.Result result =
-        new RealCluster(folder, Map.of())
+        new RealCluster(folder, finelyCut)
             .run(
                 "bench",
                 "faults",
