@@ -77,7 +77,7 @@ final class Lanes {
     if (split != NONE) {
       return split;
     }
-    split = ownLane(worker, owners);
+    split = ownLane(splits, worker, owners);
     if (split == NONE) {
       split = endOfAnotherLane(Math.max(1, owners.size()));
     }
@@ -92,7 +92,7 @@ final class Lanes {
     return queue.isEmpty() ? NONE : queue.getFirst();
   }
 
-  private int ownLane(Worker worker, List<Worker> owners) {
+  static int ownLane(Splits splits, Worker worker, List<Worker> owners) {
     int lane = Collections.binarySearch(owners, worker, Worker.BY_NAME);
     if (lane < 0) {
       return NONE;

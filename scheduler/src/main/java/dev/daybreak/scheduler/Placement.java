@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  *
  * <p>Repairs go anywhere, first. Then jobs, by rank, fill their crews' idle slots; any slots that
  * are still idle are lent, within each stage's {@link Reach}; and last the crews' queues are
- * filled, a little ahead of need.
+ * filled, a little ahead of need. {@link SharedScans} have the whole pool as their crew.
  */
 final class Placement {
   /**
@@ -78,7 +78,7 @@ final class Placement {
       int stalled = worker.stalledSlots(state.now);
       for (Iterator<Job> jobs = state.jobs.runnable.iterator(); stalled > 0 && jobs.hasNext(); ) {
         Job job = jobs.next();
-        while (stalled > 0 && handOne(job, worker, stage -> stage.inputs.isEmpty())) {
+        while (stalled > 0 && handOneOfAnyLane(job, worker, stage -> stage.inputs.isEmpty())) {
           stalled--;
         }
       }
@@ -126,12 +126,19 @@ final class Placement {
     }
   }
 
+  private void dealSharedScans(Job job, Collection<Worker> workers, Predicate<Worker> hasRoom) {
+    if (job.runnable.stream().anyMatch(SharedScans::keepsLanes)) {
+      deal(job, workers, hasRoom, SharedScans::keepsLanes);
+    }
+  }
+
   private void fillCrew(Job job, Set<Worker> open) {
     Crew crew = job.crew;
     List<Worker> ready =
         crew.members().size() < open.size()
             ? crew.members().stream().filter(open::contains).toList()
             : open.stream().filter(crew::contains).toList();
+    dealSharedScans(job, open, open::contains);
     deal(job, ready, open::contains, _ -> true);
     if (crew.hasVacancy()) {
       recruit(job, open);
@@ -155,7 +162,7 @@ final class Placement {
     for (Worker worker : firstOf(idle, job)) {
       boolean more = true;
       while (more && idle.contains(worker)) {
-        more = handOne(job, worker, this::soonerAway);
+        more = handOneOfAnyLane(job, worker, this::soonerAway);
       }
     }
   }
@@ -188,6 +195,7 @@ final class Placement {
     if (!job.tier.goesAhead()) {
       return;
     }
+    dealSharedScans(job, state.pool.usable, hasRoom);
     for (Worker worker : state.pool.usable) {
       if (!job.crew.hasVacancy() || !hasWork(job)) {
         return;
@@ -231,6 +239,11 @@ final class Placement {
   }
 
   private boolean handOne(Job job, Worker worker, Predicate<StageState> allowed) {
+    return handOneOfAnyLane(
+        job, worker, stage -> allowed.test(stage) && !SharedScans.passesOver(stage, worker, state));
+  }
+
+  private boolean handOneOfAnyLane(Job job, Worker worker, Predicate<StageState> allowed) {
     if (job.pausedUntil > state.now || !job.mayUse(worker, state.now)) {
       return false;
     }
@@ -272,7 +285,7 @@ final class Placement {
       stage.lanes = new Lanes(stage);
     }
     List<Worker> owners =
-        stage.inputs.isEmpty()
+        stage.inputs.isEmpty() || stage.sharedScan
             ? state.pool.usable
             : stage.inputs.getFirst().pulledBy.isEmpty()
                 ? stage.job.crew.members()

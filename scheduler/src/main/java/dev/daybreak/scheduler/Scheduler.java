@@ -176,6 +176,7 @@ public final class Scheduler {
       if (!job.stages.containsKey(logged.stage().id())) {
         StageState stage = new StageState(job, logged.stage(), logged.digest());
         stage.lastHandedMicros = state.now;
+        stage.sharedScan = SharedScans.suits(stage, state);
         job.stages.put(logged.stage().id(), stage);
         crashes.stageAdded(stage);
       }

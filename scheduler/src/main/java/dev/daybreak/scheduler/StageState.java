@@ -76,6 +76,8 @@ final class StageState {
   Summaries.@Nullable Round summaryRound;
   @Nullable Lanes lanes;
   long lastHandedMicros;
+  boolean sharedScan;
+  long passedOverMicros = Long.MIN_VALUE;
   int earlyPulls;
   List<Worker> pulledBy = List.of();
 
