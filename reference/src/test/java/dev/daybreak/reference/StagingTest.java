@@ -195,6 +195,19 @@ class StagingTest {
   }
 
   @Test
+  void aFilterOfNarrowKeysReachesAWideColumnThatEqualsThem() {
+    table("narrow", "SELECT i::DECIMAL(9, 0) AS n, i % 100 AS part FROM range(3000) t(i)");
+    table(
+        "wide",
+        "SELECT (CASE WHEN i % 9 = 0 THEN 1e30 ELSE i % 3000 END)::DECIMAL(38, 0) AS w FROM range(9000) t(i)");
+    List<Stage> stages =
+        run(
+            "SELECT count(*) AS n FROM (SELECT a.n FROM narrow a LEFT JOIN wide ON a.n = w GROUP BY a.n, w) JOIN narrow b USING (n) WHERE b.part = 7");
+    assertThat(Nodes.find(scanning(stages, "wide").program().root(), Node.KeyFilter.class))
+        .hasSize(1);
+  }
+
+  @Test
   void groupingSetsRepeatGroupsAndNotRows() {
     List<Stage> stages =
         run("SELECT tag, k, count(*) AS n, sum(v + 1) AS v FROM facts GROUP BY CUBE (tag, k)");

@@ -65,7 +65,7 @@ final class JoinStaging {
         other = filters.place(other, first, stored);
       }
     } else if (!first.isWaiting() && stored != null) {
-      other = KeyFilters.withinInequalities(cutter, join, stored);
+      other = KeyRanges.withinInequalities(cutter, join, stored);
     }
     Flow second = distributor.visit(other);
     return ordered.right().equals(join.right())
