@@ -49,6 +49,11 @@ These gave other answers without an error, and were mended:
 | `GROUP BY ALL` with only constants | One row |
 | `ORDER BY a`, with two columns of that name | The first one's order |
 
+A second script called every function that both engines have with random arguments of every type, 9,000
+times. It found five more: `median` of a `TIME` did not interpolate, `regr_intercept(DISTINCT …)` took
+each argument's values apart, `>>` used its left side's width, `trunc` of an infinity to tens was 0,
+and a long negative decimal was one bit off as a double. The tolerance had hidden the last, until `cos` magnified it.
+
 The commonest refusals were then built, and the queries that they made pass are `cases/everyday.sql`
 and `cases/tables.sql`. What is left is mostly rare functions, columns of lists, and time zones as a type.
 

@@ -94,6 +94,7 @@ class SqlCompilerTest {
       WITH RECURSIVE r AS (FROM r) SELECT * FROM r | NOT_SUPPORTED | 16 | reads itself
       SELECT charge FORM scans | SYNTAX_ERROR | 20 | Is "FORM" meant to be FROM?
       SELECT "express" FROM scans | UNKNOWN_NAME | 8 | single quotes
+      SELECT regr_slope(DISTINCT charge, 1) FROM scans | NOT_SUPPORTED | 8 | DISTINCT
       SELECT TOP 3 charge FROM scans | SYNTAX_ERROR | 12 | Write LIMIT
       SELECT 1 FROM lake.prod.scans | UNKNOWN_NAME | 15 | Did you mean "scans"?
       SELECT split(service, '-')[0] FROM shipments | INVALID_ARGUMENT | 8 | count from 1

@@ -198,9 +198,14 @@ final class Casts {
     if (value.fitsLong()) {
       return to.kind() == Kind.FLOAT ? (float) value.low() : (double) value.low();
     }
-    long low = value.low();
-    double unsignedLow = low >= 0 ? (double) low : 2.0 * (double) (low >>> 1 | (low & 1));
-    return narrow(value.high() == -1 ? unsignedLow - 0x1p64 : unsignedLow + value.high() * 0x1p64);
+    return narrow(
+        value.high() == -1
+            ? -unsigned(~value.low()) - 1
+            : unsigned(value.low()) + value.high() * 0x1p64);
+  }
+
+  private static double unsigned(long bits) {
+    return bits >= 0 ? (double) bits : 2.0 * (double) (bits >>> 1 | (bits & 1));
   }
 
   private double narrow(double value) {

@@ -138,7 +138,10 @@ final class RealFunctions {
               digits < 0
                   ? toWhole.applyAsDouble(x / power) * power
                   : toWhole.applyAsDouble(x * power) / power;
-          out.setReal(Double.isFinite(rounded) ? rounded : digits < 0 ? 0 : x);
+          out.setReal(
+              Double.isFinite(rounded)
+                  ? rounded
+                  : digits < 0 && call.function() == Function.ROUND ? 0 : x);
         });
   }
 

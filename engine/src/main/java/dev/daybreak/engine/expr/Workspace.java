@@ -18,22 +18,24 @@ final class Workspace implements AutoCloseable {
   private static final long MAX_BATCH_TEXT_BYTES = 8 << 20;
 
   private final @Nullable TaskScratch scratch;
+  private final Runnable checkCancelled;
   private final List<Result> writers = new ArrayList<>();
   private long textBytes;
   private long tableBytes;
   private boolean severalRows;
 
-  private Workspace(@Nullable TaskScratch scratch) {
+  private Workspace(@Nullable TaskScratch scratch, Runnable checkCancelled) {
+    this.checkCancelled = checkCancelled;
     this.scratch = scratch;
   }
 
   static Workspace of(TaskContext task) {
-    return new Workspace(TaskScratch.of(task));
+    return new Workspace(TaskScratch.of(task), task::checkCancelled);
   }
 
   /** For constants, and for expressions that make no long text. */
   static Workspace uncounted() {
-    return new Workspace(null);
+    return new Workspace(null, () -> {});
   }
 
   int batchRows() {
@@ -48,6 +50,8 @@ final class Workspace implements AutoCloseable {
 
   /** Comes before each evaluation. One of several rows may then fail with LIMIT_EXCEEDED. */
   void begin(int rows) {
+    // A batch that is taken in many parts can last for seconds.
+    checkCancelled.run();
     severalRows = rows > 1;
     if (textBytes > MAX_BATCH_TEXT_BYTES) {
       dropText();

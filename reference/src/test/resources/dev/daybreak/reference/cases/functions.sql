@@ -39,3 +39,6 @@ WITH blank AS (SELECT NULL AS nothing) SELECT coalesce(nothing, 'x'), coalesce(d
 SELECT id, strftime(dt, '%Y-%m') || dayname(dt), coalesce(dt::VARCHAR, 'none') FROM big WHERE dt IS NULL OR year(dt) = 2024;
 SELECT strftime(dt, '%b %Y'), count(*) FROM big GROUP BY 1;
 SELECT id, huge IN (-70, -1, 0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 56), i IN (-64, -1, 0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 63, NULL) FROM big;
+SELECT wide::DOUBLE::VARCHAR, trunc(odd, g) FROM mid;
+SELECT g, fsum(d), regr_intercept(odd, k) FROM mid GROUP BY g;
+SELECT g, median(ts::TIME), min(g >> k) FROM mid GROUP BY g;

@@ -58,3 +58,5 @@ SELECT g, string_agg(code, ','), first(id), last(id), any_value(i) FROM (SELECT 
 SELECT count(*), row_number() OVER () FROM (SELECT * FROM mid ORDER BY ts);
 -- same as SELECT g, max(id) FROM mid GROUP BY g
 SELECT DISTINCT ON (g) g, id FROM (SELECT * FROM mid ORDER BY id DESC);
+-- names
+SELECT CAST(i AS VARCHAR(10)), i::DECIMAL(12,2), (i & 7) + 1, s || s FROM few;

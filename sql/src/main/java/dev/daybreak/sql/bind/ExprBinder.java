@@ -41,7 +41,6 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,20 +53,6 @@ final class ExprBinder {
 
   private static final Set<String> SPECIAL_FUNCTIONS =
       Set.of("cast", "try_cast", "grouping", "grouping_id");
-  private static final Map<SqlKind, Function> COMPARISONS =
-      Map.of(
-          SqlKind.EQUALS,
-          Function.EQUAL,
-          SqlKind.NOT_EQUALS,
-          Function.NOT_EQUAL,
-          SqlKind.LESS_THAN,
-          Function.LESS,
-          SqlKind.LESS_THAN_OR_EQUAL,
-          Function.LESS_EQUAL,
-          SqlKind.GREATER_THAN,
-          Function.GREATER,
-          SqlKind.GREATER_THAN_OR_EQUAL,
-          Function.GREATER_EQUAL);
 
   final Aggregation aggregation;
   final Windows windows;
@@ -77,6 +62,7 @@ final class ExprBinder {
   private final Context context;
   private final SqlText text;
   private final Scope scope;
+  private final Memberships tests;
   private final Map<String, Expr> aliases = new HashMap<>();
 
   /** Where each column was first named outside an aggregate. */
@@ -100,6 +86,7 @@ final class ExprBinder {
     this.context = context;
     this.text = context.text;
     this.scope = scope;
+    this.tests = new Memberships(context, this);
     this.aggregation = new Aggregation(context);
     this.windows = new Windows(context);
     this.windowBinder = new WindowBinder(text, windows, this);
@@ -217,7 +204,7 @@ final class ExprBinder {
     return expr;
   }
 
-  private List<Expr> bindAll(List<SqlNode> nodes) {
+  List<Expr> bindAll(List<SqlNode> nodes) {
     return nodes.stream().map(this::bind).toList();
   }
 
@@ -289,12 +276,12 @@ final class ExprBinder {
               Names.fold(call.getOperator().getName()),
               bindAll(Invocation.chain(call, call.getKind())));
       case EXISTS -> context.subqueries.exists(subquery(call.operand(0)).node());
-      case IN -> in(call.operand(0), call.operand(1));
-      case NOT_IN -> Build.not(in(call.operand(0), call.operand(1)));
-      case SOME -> any(call, ((SqlQuantifyOperator) call.getOperator()).comparisonKind);
+      case IN -> tests.in(call.operand(0), call.operand(1));
+      case NOT_IN -> Build.not(tests.in(call.operand(0), call.operand(1)));
+      case SOME -> tests.any(call, ((SqlQuantifyOperator) call.getOperator()).comparisonKind);
       case ALL ->
           Build.not(
-              any(
+              tests.any(
                   call,
                   ((SqlQuantifyOperator) call.getOperator()).comparisonKind.negateNullSafe()));
       case EQUALS,
@@ -307,9 +294,11 @@ final class ExprBinder {
           IS_NOT_DISTINCT_FROM ->
           call.operand(0).getKind() == SqlKind.ROW
               ? Comparisons.ofRows(
-                  Invocation.of(call).name(), row(call.operand(0)), row(call.operand(1)))
+                  Invocation.of(call).name(),
+                  tests.row(call.operand(0)),
+                  tests.row(call.operand(1)))
               : invoke(call, Invocation.of(call));
-      case LIKE -> like(call);
+      case LIKE -> tests.like(call);
       case ROW ->
           throw text.unsupported(call, "A row of values outside IN, a comparison and COUNT");
 
@@ -439,66 +428,7 @@ final class ExprBinder {
         aggregation.accumulator(Aggregates.isDistinct(call)));
   }
 
-  private Expr in(SqlNode left, SqlNode right) {
-    List<Expr> values = row(left);
-    if (!(right instanceof SqlNodeList)) {
-      return values.size() == 1
-          ? context.subqueries.any(Function.EQUAL, values.getFirst(), subquery(right))
-          : context.subqueries.in(values, subquery(right));
-    }
-    List<SqlNode> list =
-        Invocation.items(right).size() == 1
-            ? Lists.written(Invocation.items(right).getFirst())
-            : null;
-    if (list != null && values.size() == 1) {
-      return Lists.contain(bindAll(list), values.getFirst());
-    }
-    if (values.size() == 1) {
-      return Comparisons.in(values.getFirst(), bindAll(Invocation.items(right)));
-    }
-    return Exprs.connect(
-        Function.OR,
-        Invocation.items(right).stream()
-            .map(item -> text.at(item, () -> Comparisons.ofRows("=", values, row(item))))
-            .toList());
-  }
-
-  /** With ANY or ALL, one test for each pattern. */
-  private Expr like(SqlCall call) {
-    Invocation like = Invocation.of(call);
-    Invocation patterns = call.operand(1) instanceof SqlCall list ? Invocation.of(list) : like;
-    if (!Set.of(Operators.ANY_PATTERN, Operators.ALL_PATTERNS).contains(patterns.name())) {
-      return invoke(call, like);
-    }
-    Expr value = bind(call.operand(0));
-    return Exprs.connect(
-        patterns.name().equals(Operators.ANY_PATTERN) ? Function.OR : Function.AND,
-        bindAll(patterns.args()).stream()
-            .map(pattern -> Functions.call(like.name(), List.of(value, pattern)))
-            .toList());
-  }
-
-  private List<Expr> row(SqlNode node) {
-    return bindAll(node.getKind() == SqlKind.ROW ? Invocation.items(node) : List.of(node));
-  }
-
-  private Expr any(SqlCall call, SqlKind comparison) {
-    Function function = Objects.requireNonNull(COMPARISONS.get(comparison));
-    Expr value = bind(call.operand(0));
-    List<SqlNode> items =
-        call.operand(1) instanceof SqlNodeList list && list.size() == 1
-            ? Lists.written(list.getFirst())
-            : null;
-    return items == null
-        ? context.subqueries.any(function, value, subquery(call.operand(1)))
-        : Exprs.connect(
-            Function.OR,
-            bindAll(items).stream()
-                .map(item -> Comparisons.compare(function, value, item))
-                .toList());
-  }
-
-  private Table subquery(SqlNode query) {
+  Table subquery(SqlNode query) {
     return new QueryBinder(context).bind(query, scope);
   }
 }

@@ -46,7 +46,7 @@ public final class Aggregates {
         Functions.MANY,
         (args, group) -> group.aggregate(AggregateFunction.COUNT, args.all()));
     define(
-        "sum,fsum,kahan_sum,sumkahan",
+        "sum",
         1,
         1,
         (args, group) ->
@@ -70,6 +70,7 @@ public final class Aggregates {
         1,
         1,
         (args, group) -> Functions.call("exp", average(Functions.call("ln", args.get(0)), group)));
+    define("fsum,kahan_sum,sumkahan", 1, 1, (args, group) -> sum(args.real(0), group));
     Statistics.define();
     define("min,any_value,arbitrary", 1, 1, (args, group) -> min(args.get(0), group));
     define(
@@ -148,7 +149,7 @@ public final class Aggregates {
         1,
         1,
         (args, group) ->
-            Coercion.isNumber(args.get(0).type()) || Intervals.isInstant(args.get(0).type())
+            Coercion.isNumber(args.get(0).type()) || Quantiles.isTime(args.get(0).type())
                 ? Quantiles.continuous(args.get(0), HALF, group)
                 : Quantiles.discrete(args.get(0), HALF, group));
     define(
@@ -157,7 +158,7 @@ public final class Aggregates {
         2,
         (args, group) ->
             Quantiles.continuous(
-                Intervals.isInstant(args.get(0).type()) ? args.get(0) : args.number(0),
+                Quantiles.isTime(args.get(0).type()) ? args.get(0) : args.number(0),
                 Quantiles.fraction(args),
                 group));
     define(
@@ -181,6 +182,12 @@ public final class Aggregates {
 
   /** Whether a call takes each of its values only once. */
   public static boolean isDistinct(Invocation call) {
+    // These are made of several kernels, which would each find other values distinct.
+    if (call.distinct() && call.name().matches("regr_.*|weighted_avg|wavg")) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "DISTINCT is not supported in %s. Use a subquery.".formatted(call.name()));
+    }
     return call.distinct() || ALWAYS_DISTINCT.contains(call.name());
   }
 

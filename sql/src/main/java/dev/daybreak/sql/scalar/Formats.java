@@ -23,7 +23,6 @@ final class Formats {
   private static final Pattern PRINTF = Pattern.compile("%(?:%|" + FIELD + ")");
   private static final Pattern BRACES = Pattern.compile("\\{\\{|}}|\\{(?::?+" + FIELD + "})?+");
   private static final int DEFAULT_DIGITS = 6;
-  private static final int DOUBLE_DIGITS = 15;
 
   private Formats() {}
 
@@ -102,7 +101,7 @@ final class Formats {
     if (kind.equals("f")) {
       text =
           fixed(
-              nearestDouble(args.number(index)),
+              args.real(index),
               Build.bigint(
                   part(field, "digits").isEmpty()
                       ? DEFAULT_DIGITS
@@ -123,7 +122,7 @@ final class Formats {
       // DuckDB writes a decimal here as a double.
       boolean asDouble =
           braces && Coercion.isNumber(value.type()) && !Coercion.isWhole(value.type());
-      text = Coercion.to(Type.VARCHAR, asDouble ? nearestDouble(value) : value);
+      text = Coercion.to(Type.VARCHAR, asDouble ? args.real(index) : value);
     }
     boolean leftAligned =
         braces
@@ -133,13 +132,6 @@ final class Formats {
     return part(field, "width").isEmpty()
         ? text
         : padded(text, Long.parseLong(part(field, "width")), leftAligned, flags.contains("0"));
-  }
-
-  /** A cast rounds a long decimal twice. */
-  private static Expr nearestDouble(Expr number) {
-    return Coercion.to(
-        Type.DOUBLE,
-        number.type().precision() > DOUBLE_DIGITS ? Coercion.to(Type.VARCHAR, number) : number);
   }
 
   /** Zeros go after the sign. */

@@ -72,18 +72,7 @@ final class NumberFunctions {
             Function.SHIFT_LEFT,
             ">>,shiftright",
             Function.SHIFT_RIGHT)
-        .forEach(
-            (names, kernel) ->
-                functions.define(
-                    names,
-                    2,
-                    2,
-                    args ->
-                        Call.of(
-                            kernel,
-                            Coercion.common(List.of(args.integer(0), args.integer(1)), false),
-                            args.integer(0),
-                            args.integer(1))));
+        .forEach((names, kernel) -> functions.define(names, 2, 2, args -> ofBits(kernel, args)));
     functions.define(
         "bitwise_not",
         1,
@@ -96,6 +85,11 @@ final class NumberFunctions {
         "lcm", 2, 2, args -> Call.of(Function.LCM, Type.BIGINT, args.integer(0), args.integer(1)));
     functions.define(
         "bit_count", 1, 1, args -> Call.of(Function.BIT_COUNT, Type.TINYINT, args.integer(0)));
+  }
+
+  private static Expr ofBits(Function kernel, Arguments args) {
+    List<Expr> operands = Coercion.unify(List.of(args.integer(0), args.integer(1)));
+    return new Call(kernel, operands, operands.getFirst().type());
   }
 
   private static void defineMathematics(Functions functions) {

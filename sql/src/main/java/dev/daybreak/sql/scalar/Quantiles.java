@@ -44,11 +44,16 @@ final class Quantiles {
     return Aggregates.min(Build.onlyIf(isThere, value), group);
   }
 
+  static boolean isTime(Type type) {
+    return Intervals.isInstant(type) || type.equals(Type.TIME);
+  }
+
   static Expr continuous(Expr value, BigDecimal fraction, Accumulator group) {
-    if (Intervals.isInstant(value.type())) {
-      Expr micros = Intervals.reinterpret(Type.BIGINT, Coercion.to(Type.TIMESTAMP, value));
+    if (isTime(value.type())) {
+      Type type = value.type().equals(Type.TIME) ? Type.TIME : Type.TIMESTAMP;
+      Expr micros = Intervals.reinterpret(Type.BIGINT, Coercion.to(type, value));
       return Intervals.reinterpret(
-          Type.TIMESTAMP, Coercion.to(Type.BIGINT, continuous(micros, fraction, group)));
+          type, Coercion.to(Type.BIGINT, continuous(micros, fraction, group)));
     }
     UnaryOperator<Expr> placeAmong =
         count ->

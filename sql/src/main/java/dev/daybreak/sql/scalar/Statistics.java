@@ -8,7 +8,6 @@ import static dev.daybreak.sql.scalar.Functions.call;
 
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Function;
 import java.util.List;
 
 /** The aggregates that are formulas over sums and variances. */
@@ -63,7 +62,7 @@ final class Statistics {
         2,
         (args, group) ->
             Build.onlyIf(
-                Comparisons.compare(Function.NOT_EQUAL, variance(args, 1, group), Build.real(0)),
+                Build.not(call("isnan", slope(args, group))),
                 Arithmetic.subtract(
                     average(paired(args, 0), group),
                     Arithmetic.multiply(slope(args, group), average(paired(args, 1), group)))));
