@@ -18,6 +18,10 @@ DuckDB's once, and from then on by its hash.
 At the start TPC-DS took 95.6 s against DuckDB's 76.3. Most queries were level or ahead, and the gap was a
 few shapes of plan. The first landing (99d4a59, before its Snappy loop) brought it to 62.2 s.
 
+On a real, cold pool of 4 workers of 2 slots, all 103 at once took the workers 162, 164 and 164 CPU s at the start,
+and 90, 95 and 104 at ac05164, alternately. That difference holds all other work of the same hours too. The
+coordinator took 32 to 37 s either way; in one profile, half of it was the JIT compiler.
+
 ## What was tried
 
 | Change | Query | Before | After | DuckDB |
@@ -70,6 +74,9 @@ On the night they still drop nothing: its scans and shipments cover the same day
 Asking only twice as many scanned rows as keys, where it had been four times, added a useless stage to three
 of its templates. So hashed keys keep four, and only numbers in a narrow range take two.
 
+With no key filters at all the night took 10.8, 11.5 and 10.8 s, against 10.7, 11.4 and 9.6 with them, in
+alternating runs at 436688d. So the useless ones cost nothing that we can see.
+
 ### Copying a side with dense keys
 
 [The earlier contest](moving-rows-for-joins.md) had hashed ids. Dense ones index an array. With one copy built:
@@ -82,8 +89,13 @@ of its templates. So hashed keys keep four, and only numbers in a narrow range t
 | 5 M payments and 2 M users | 272 | 239 |
 
 Each further worker builds its own copy, at about 25 ns a row. So such a side is copied when the other is 4
-times larger for each worker of the crew, against 32 for hashed keys. That 4 is arithmetic from this table, and
-was not contested on a cluster.
+times larger for each worker of the crew, against 32 for hashed keys. The first join was then run on a real pool of
+8 workers of 2 slots, three times each way, alternately:
+
+| Jobs at once | Spread: makespan, s | Workers' CPU, s | **Copy**: makespan, s | Workers' CPU, s |
+|---|---|---|---|---|
+| 24 | 1.98, 1.94, 1.90 | 27.3, 27.3, 26.0 | 1.78, 1.65, 1.68 | 23.4, 21.5, 22.1 |
+| 2 | 0.64, 0.64, 0.63 | 7.0, 6.8, 6.8 | 0.63, 0.46, 0.58 | 6.2, 5.0, 5.5 |
 
 ### Files without distinct counts
 
@@ -108,4 +120,5 @@ TPC-DS and the night did not change. Two of the clicks did: `COUNT(DISTINCT)` by
 
 Besides `RandomQueriesTest` on a fresh seed after each change, a throw-away generator wrote only the shapes
 above. 1,796 of its queries, and 972 more with `EarlyAggregates` and `TopKeys` forced on wherever they are legal,
-gave DuckDB's answers and the same bytes on three pools.
+gave DuckDB's answers and the same bytes on three pools. So did 1,527 more after the last rules. It missed one
+fault that reading found: a bitmap of narrow decimals could reach an equal column of wide ones, and fail the job.
