@@ -11,6 +11,9 @@ in the list. Times are milliseconds for 4 million rows on a busy machine, where 
 | `mode` | 291 | 34 | 38 | It sorted the rows to count each value. `GroupedWindows` makes that an aggregate |
 | Cross join | 203 | 109 | 46 | A whole batch now meets one row at a time, so its columns are not copied |
 | `median` | 229 | 188 | 61 | The two middle rows are picked by one expression, not two |
+| `arg_max` of numbers | 170 | 51 | 44 | Every row was encoded as bytes. Now only those whose key could win are |
+| `GROUP BY strftime(day, …)` | 214 | 99 | 38 to 54 | Text of one date is worked out once a day, and stays a dictionary |
+| Three `DISTINCT` aggregates of few values | 207 | 113 to 229 | 33 | Each row is copied for each, with nulls for the others. A batch of null strings is now coded at once |
 | `max` of few strings | 57 | 18 | 21 | Each dictionary entry is compared once a batch |
 
 Aggregates without keys added every row to one place in memory, so each addition waited for the one before.
@@ -33,6 +36,7 @@ words for any type. A bound that fails to evaluate narrows nothing, since an ear
   DuckDB does not do. That is nearly all of `count(*)`, and of every query on 10,000 rows.
 - **`row_number() OVER ()` and `LIMIT` without an order** must not depend on which rows come first, so
   they order by the remaining columns. DuckDB takes the rows as they come.
+- **Several `DISTINCT` aggregates** share one wide key. A scan for each would have narrow keys, and was not built.
 - **`median` sorts**, where DuckDB selects in an array that it holds in memory. The sort is what lets one
   group be larger than memory, and be shared among machines.
 

@@ -53,7 +53,8 @@ in finding ranges: once among the bounds, and again to turn each row's piece num
 number, where every row tied with a bound and was compared in full. `RangeFinder` now starts from a table
 of the key's top bits, and skips ties where the word is the whole key. That gave 1.30, 1.34 and 1.33.
 The next cost was keeping each piece's first and last rows, whose loop stored to memory for every row to
-avoid a branch. It now branches while few rows pass.
+avoid a branch. It now branches while few rows pass. On a busier machine that gave 1.23, 1.20 and 1.24,
+and 1.34 for a pool's first hot window, whose cutting code is not yet compiled.
 
 What is left is the second move itself. Sampling before the exchange would avoid it, but would put a barrier
 and the cutting on every large window, and was not built.
