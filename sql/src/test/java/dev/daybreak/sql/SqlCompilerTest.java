@@ -95,6 +95,7 @@ class SqlCompilerTest {
       SELECT charge FORM scans | SYNTAX_ERROR | 20 | Is "FORM" meant to be FROM?
       SELECT "express" FROM scans | UNKNOWN_NAME | 8 | single quotes
       SELECT regr_slope(DISTINCT charge, 1) FROM scans | NOT_SUPPORTED | 8 | DISTINCT
+      FROM scans ASOF FULL JOIN shipments ON true | SYNTAX_ERROR | 12 | ASOF
       SELECT TOP 3 charge FROM scans | SYNTAX_ERROR | 12 | Write LIMIT
       SELECT 1 FROM lake.prod.scans | UNKNOWN_NAME | 15 | Did you mean "scans"?
       SELECT split(service, '-')[0] FROM shipments | INVALID_ARGUMENT | 8 | count from 1

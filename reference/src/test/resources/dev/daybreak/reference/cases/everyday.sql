@@ -5,7 +5,7 @@ SELECT id, string_split(s, ',')[2], split(s, ',')[1], str_split(s, ',')[-1], len
 SELECT id, s.upper(), s.trim().lower(), (s || 'a').upper(), k IN [1,2,7], k = ANY([1,7]), k = ANY(ARRAY[1,7]) FROM mid;
 SELECT id, list_contains([1,7], k), format('{} x {}', s, i), printf('%s-%05d', s, i), printf('%.2f', x), format('{:.2f}', x), format('{:,}', i) FROM mid;
 SELECT id, hex(i), to_hex(k), bin(k), sha1(s), bit_length(s), strip_accents(s) FROM mid;
--- same as SELECT id, i // 7, (s LIKE 'a%' OR s LIKE '%c'), printf('%s-%d', s, i), sha256(s), split_part(code, '-', 1), '   ' FROM mid
+-- same as SELECT id, (i // 7)::BIGINT, (s LIKE 'a%' OR s LIKE '%c'), printf('%s-%d', s, i), sha256(s), split_part(code, '-', 1), '   ' FROM mid
 SELECT id, i DIV 7, s LIKE ANY ('a%', '%c'), format_string('%s-%d', s, i), sha2(s, 256), substring_index(code, '-', 1), space(3) FROM mid;
 -- same as SELECT id, 'A', 97, regexp_extract(code, '[0-9]+'), 'b', 'b', round_even(d, 1) FROM mid
 SELECT id, char(65), codepoint('a'), regexp_substr(code, '[0-9]+'), get_json_object('{"a":"b"}', '$.a'), json_extract_scalar('{"a":"b"}', '$.a'), bround(d, 1) FROM mid;
@@ -66,3 +66,7 @@ SELECT g, len(list_distinct(list(k))), list(s ORDER BY id)[-1], list_sort(list(i
 -- same as SELECT g, bool_or(b), bool_or(b) FROM mid GROUP BY g
 SELECT g, some(b), any(b) FROM mid GROUP BY g;
 SELECT g, regr_r2(g, k), sem(g), wavg(d, k), wavg(x, 0), i.sum() FROM mid GROUP BY g;
+-- same as SELECT id, trunc(d / 7)::BIGINT FROM mid
+SELECT id, d DIV 7 FROM mid;
+-- same as FROM generate_series(1, 3)
+FROM unnest(sequence(1, 3));

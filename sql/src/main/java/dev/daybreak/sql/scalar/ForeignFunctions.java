@@ -77,6 +77,7 @@ final class ForeignFunctions {
     functions.define(
         "nanvl", 2, 2, args -> call("if", call("isnan", args.get(0)), args.get(1), args.get(0)));
     functions.define("signum", 1, 1, args -> Coercion.to(Type.DOUBLE, call("sign", args.get(0))));
+    functions.define("div", 2, 2, args -> call("bigint", call("//", args.all())));
     functions.define("e", 0, 0, _ -> Build.real(Math.E));
     functions.define("nan", 0, 0, _ -> Build.real(Double.NaN));
     functions.define("infinity", 0, 0, _ -> Build.real(Double.POSITIVE_INFINITY));

@@ -5,6 +5,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
+import java.util.List;
 
 /**
  * The values of {@code range} or {@code generate_series}, whose step is a constant.
@@ -20,6 +21,16 @@ public record Series(Expr start, Expr stop, Expr step, boolean closed) {
     if (args.size() == 3 && args.get(2).type().interval()) {
       return new Series(
           steppable(args.timestamp(0), args.get(2)), args.timestamp(1), args.get(2), closed);
+    }
+    if (args.function().equals("sequence") && args.size() < 3) {
+      args.expect(2, 3);
+      // Trino and Spark would count down.
+      Expr start =
+          Build.unless(
+              Functions.call(">", args.all()),
+              "A sequence that falls needs its step.",
+              args.integer(0));
+      return of(new Arguments(args.function(), List.of(start, args.get(1), Build.bigint(1))));
     }
     return new Series(
         args.size() == 1 ? Build.bigint(0) : Coercion.to(Type.BIGINT, args.integer(0)),

@@ -142,7 +142,8 @@ public record Invocation(
         && args.getFirst() instanceof SqlCall left
         && left.getKind() == SqlKind.MOD
         && Operators.marked(left.operand(1)).isPresent()) {
-      return plain("//", List.of(left.operand(0), args.get(1)));
+      return plain(
+          Operators.marked(left.operand(1)).orElseThrow(), List.of(left.operand(0), args.get(1)));
     }
     if (name.equals("count")
         && args.size() == 1

@@ -75,6 +75,7 @@ final class Keywords implements SqlBabelParserImplConstants {
           LEADING,
           TRAILING,
           WITHIN,
+          ASOF,
           TABLESAMPLE,
           PIVOT,
           UNPIVOT);

@@ -87,7 +87,7 @@ public final class Operators implements SqlBabelParserImplConstants {
     } else if (in.isWord(-1, "div")
         && endsOperand(-2)
         && (in.kind(0) == LPAREN || endsOperand(0))) {
-      mark(token, PERCENT_REMAINDER, "//");
+      mark(token, PERCENT_REMAINDER, "div");
     } else if ((token.kind == ANY || token.kind == ALL)
         && (in.kind(-2) == LIKE || in.kind(-2) == ILIKE)) {
       out.add(Lexer.token(token, IDENTIFIER, token.kind == ANY ? ANY_PATTERN : ALL_PATTERNS));
