@@ -96,6 +96,9 @@ died, and heap dumps gave three causes:
 | 140 MB of `string_agg` | Forty heaps of text doubled in one batch | A table of long text reserves for its doubling |
 | A `LIMIT` of 900,000 | It doubled while a consumer's last batch kept its old arrays alive | It reserves for that, and the batch is let go first |
 
+A random query over 90,000 rows found one more. Null hashes as zero, so a large `string_agg` group of
+each was spilled to the same partition for ever. An aggregation now spills six levels deep at most.
+
 A sort had the same fault: it doubled to 128 MB, and only then was refused.
 
 A stage that is too large for a slot first failed with `OUT_OF_MEMORY`, which is tried alone three

@@ -18,6 +18,9 @@ final class FinalAggregation implements BatchStream {
 
   private static final long MIN_SPILLED_BYTES = 4 << 20;
 
+  /** Null hashes as zero does, so groups that are still together this deep may never part. */
+  private static final int MAX_DEPTH = 6;
+
   private final AggregateShape shape;
   private final BatchStream input;
   private final TaskContext task;
@@ -57,8 +60,9 @@ final class FinalAggregation implements BatchStream {
       if (memory.tryResize(groups.peakBytesOfNextBatch())) {
         continue;
       }
-      if (groups.size() > MIN_SPILLED_GROUPS
-          || (groups.size() > 1 && groups.retainedBytes() > MIN_SPILLED_BYTES)) {
+      if (depth < MAX_DEPTH
+          && (groups.size() > MIN_SPILLED_GROUPS
+              || (groups.size() > 1 && groups.retainedBytes() > MIN_SPILLED_BYTES))) {
         spill(groups);
         groups = new GroupTable(shape);
       }

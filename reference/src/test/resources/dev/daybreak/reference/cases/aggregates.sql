@@ -41,3 +41,5 @@ SELECT g, mode(k), count(*), sum(x), min(k), max(s) FROM big GROUP BY g;
 SELECT mode(k), count(*), avg(d) FROM zero;
 SELECT g, mode(k), count(DISTINCT s) FROM big GROUP BY ROLLUP (g);
 SELECT g, max(n), sum(n) FROM (SELECT g, count(i) OVER (PARTITION BY g, k) AS n FROM big) GROUP BY g;
+-- Two large groups that no hash separates.
+SELECT nullif(id % 2, 1), length(string_agg(repeat('abcdefghij', 300) || id)) FROM big GROUP BY 1;
