@@ -57,8 +57,64 @@ are lent across crews. The machine was too noisy to tell what narrow crews do to
 scheduler's own choice stands. Copying large join sides would cut bytes too, and costs a quarter more CPU
 on those jobs.
 
+The workers now count these bytes themselves (ad2356e), and `bench/compare` prints them. They confirm the
+figure: 10.1 GB of 13.7 GB written. Narrowing was tried again with a crew of *f* times its job's part of
+all remaining work, one night each at a load of 60 to 90:
+
+| Jobs that are narrowed | GB | Makespan, s | Pool's CPU, s | Small jobs' p95, s |
+|---|---|---|---|---|
+| None | 10.3 | 9.2 | 129 | 1.2 |
+| All but the short ones, *f* = 1 | 9.7 | 9.5 | 129 | 1.4 |
+| All but the short ones, *f* = 0.5 | 8.6 | 9.6 | 127 | 1.6 |
+| All, *f* = 0.7 | 5.5 | 10.9 | 148 | 2.3 |
+| All, to one worker | 4.6 | 11.4 | 140 | 2.6 |
+
+So placement alone can meet the target, at a fifth more makespan on one machine. A job on one worker
+shares fewer scans, and leaves more slots idle. The makespan is the main number, so the target stays
+missed, and [keeping shared scans in their lanes](parquet-scan.md#keeping-pieces-on-their-workers) adds
+another 0.6 GB. A slow network could reverse both choices; neither was measured on one.
+
+Encodings cannot close the gap. These are estimates, and none was built:
+
+| Idea | Would save |
+|---|---|
+| Leave out the key's bits that its bucket implies | 6% of the runs; it needs a routing hash that can be inverted |
+| Sort each block, and store the keys' differences | About as much again, for a sort of every row |
+| A packing for each block, so that a hot key's sums widen only its own | 2% |
+| Share identical sub-plans of concurrent jobs | Little: the large scans all have different filters |
+
+## A second budget
+
+The same method, on a faster processor, with two nights run one after the other. The profiles hold 144 of
+the pool's 175 core-seconds before, and 120 of 139 after. "Before" is 69989e8. "After" is 199e2a7 with
+38aded5, so it has all the changes of those hours, not only those that are named.
+
+| Part | Before | After | What changed it |
+|---|---|---|---|
+| Compilation | 23.4 | 23.2 | |
+| Garbage collection | 2.5 | 2.3 | |
+| Shuffle: pack, store, unpack | 24.3 | 20.4 | [Fewer buckets, longer blocks](cache-misses.md#a-second-pass-for-small-gains) |
+| Shuffle: sockets and messages | 12.2 | 9.1 | The same, and trained JVM caches |
+| Hash tables, aggregates, joins | 20.7 | 18.8 | More of the hash in each slot |
+| Moving columns | 12.0 | 11.8 | |
+| Decompress and decode | 23.0 | 13.7 | A faster Snappy decoder, and [more shared pieces](parquet-scan.md#keeping-pieces-on-their-workers) |
+| The store's client | 4.6 | 3.4 | More shared pieces |
+| Filter and project | 4.0 | 3.4 | |
+| Sort and windows | 6.1 | 5.2 | |
+| Encode | 3.9 | 3.6 | |
+| The rest | 6.8 | 5.2 | |
+
+Those nights took 11.5 and 9.5 s. A second pair, with no profiler, took 11.6 and 10.2 s, and 175 and 152
+core-seconds. The machine's other work moves every row together: a third night of the same "after" build
+took 157, so the rows that fell by under a fifth show little.
+
+We had named the shuffle's three checksums as a cost. Together they take under 1 s. Its copies cost what
+they do because the first touch of a block misses every cache, and removing a copy would only move that miss.
+
 ## What is left
 
-The shuffle is the largest gap. Its bytes are copied into a run's pages, out of them to a socket, into the
-reader's pages and out again, and checksummed three times. Next is compilation, which an ahead-of-time
-compiler would remove; the JDK's cache holds classes and profiles, not code.
+No kernel stands out any more. The largest gap is the young JVM. A quarter of the night on two workers took
+37.9 core-seconds the first time and 28.5 on the same workers afterwards. Compiler options did not close
+that: earlier tier-3 compilation, fewer loop optimisations and shorter delays for cached profiles gained
+nothing, and AVX2 in place of AVX-512 cost a tenth. A cache recorded on the night itself, which the product
+must not ship, gave 31.9. That bounds what any training can do.

@@ -106,6 +106,38 @@ Sharing was judged again at 2828be1, in six alternating nights at high priority 
 
 So it stays. The switch stays too, because the night's figure is wanted both ways.
 
+With 50 ms added to each request, one pair at 9453f9b took 10.9 s shared and 12.1 s separate. The pool's CPU
+was 134 and 143 s, the store's 13 and 17 s, and the workers fetched 10.2 and 17.1 GB.
+
+### Keeping pieces on their workers
+
+Temporary logging showed that workers still fetched 9.4 GB of 3.3 GB of tables. A job's crew finished its
+own lanes and then took everyone else's, while their owners ran other jobs.
+
+| Which scan split a worker takes | GB fetched | Makespan, s | Store's CPU, s |
+|---|---|---|---|
+| Its own lane, then the end of each other lane in turn | 9.4 | 9.8 | 12.7 |
+| Its own lane, then the nearest split to it | 9.2 | 9.8 | 12.5 |
+| The first rule again, alternating with the next | 9.7, 9.3 | 10.8, 10.2 | 14.0, 13.3 |
+| **Its own lane of any job, before any other lane** | 6.5, 6.3 | 9.7, 9.5 | 10.3, 10.2 |
+
+The first two rows are one pair of nights, and the second was a throw-away edit. The last became
+`SharedScans` (38aded5), which was then switched on and off in alternating nights, at a load of 65 to 77:
+
+| | On | Off |
+|---|---|---|
+| Makespan, s | 10.2, 9.6, 9.9 | 11.2, 10.5, 10.6 |
+| With three losses, s | 11.6 | 12.9 |
+| Pool's CPU, s | 143, 141, 143 | 158, 152, 151 |
+| Store's CPU, s | 11, 12, 11 | 16, 15, 15 |
+| GB between workers | 10.2, 10.4, 10.5 | 9.9, 9.8, 9.7 |
+| Small jobs' p95, s (the last two pairs) | 1.4, 2.4 | 1.5, 1.4 |
+
+The first pair and the losses ran before an urgent job could pass the queues of its lanes' owners. The rule
+spreads each such job over the whole pool, which crews exist to avoid, so it is limited to 16 workers and
+to 10 s of work for each. Those limits are reasoning: only eight workers on one machine were measured. The
+simulator's stages name no tables, so it does not exercise the rule.
+
 ## Hiding the store's latency
 
 Reading ahead within a task, and for queued tasks, was meant to be enough. With 50 ms added to each
