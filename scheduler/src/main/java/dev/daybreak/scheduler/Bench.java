@@ -32,7 +32,10 @@ final class Bench {
     Member member = worker.member;
     long last = FIRST_MICROS << member.benchings;
     boolean relapse = state.now - member.benchedUntil < 10 * Micros.MINUTE + last;
-    member.benchings = relapse ? Math.min(MAX_DOUBLINGS, member.benchings + 1) : 0;
+    // One that was put back early, for want of others, still has the fault that it was benched for.
+    if (state.now >= member.benchedUntil) {
+      member.benchings = relapse ? Math.min(MAX_DOUBLINGS, member.benchings + 1) : 0;
+    }
     long micros = FIRST_MICROS << member.benchings;
     member.benched = true;
     member.benchedUntil = state.now + micros;
