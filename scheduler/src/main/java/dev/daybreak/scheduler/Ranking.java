@@ -108,10 +108,7 @@ final class Ranking {
     if (job.deadlineMicros != null && job.forecastMicros > job.deadlineMicros) {
       return Tier.LATE;
     }
-    boolean pacing =
-        job.spanMicros
-                - (Boolean.getBoolean("x.serial") ? job.remainingMicros / state.pool.slots() : 0)
-            >= PACING_FRACTION * backlogMicros / state.pool.slots();
+    boolean pacing = job.spanMicros >= PACING_FRACTION * backlogMicros / state.pool.slots();
     return pacing ? Tier.PACING : Tier.ORDINARY;
   }
 }

@@ -49,13 +49,13 @@ final class Shares {
         // Share cannot be saved up for later, but a debt stands.
         team.lagMicros = Math.min(0, team.lagMicros);
       }
+      judge(team);
     }
     owedMicros =
         jobs.teams().stream()
             .filter(team -> team.jobs > 0)
             .mapToDouble(team -> team.lagMicros)
             .sum();
-    judge();
   }
 
   private static boolean competing(Team team) {
@@ -68,19 +68,10 @@ final class Shares {
   }
 
   /** The allowance shrinks with the work left, so a team ends no later than its share would. */
-  private void judge() {
-    double lags = 0;
-    double weights = 0;
-    for (Team team : jobs.teams()) {
-      lags += team.jobs > 0 ? team.lagMicros : 0;
-      weights += team.jobs > 0 ? team.weight : 0;
-    }
-    double commonLag = Boolean.getBoolean("x.norm") && lags > 0 ? lags / weights : 0;
-    for (Team team : jobs.teams()) {
-      double allowance = OWED_FRACTION * team.remainingMicros;
-      double lag = team.lagMicros - commonLag * team.weight;
-      team.owed = lag > (team.owed ? allowance / 2 : allowance);
-    }
+  private static void judge(Team team) {
+    // It stays owed until it is well clear, so that its jobs do not change places all the time.
+    double allowance = OWED_FRACTION * team.remainingMicros;
+    team.owed = team.lagMicros > (team.owed ? allowance / 2 : allowance);
   }
 
   /** A team that is ahead because of one long job keeps its credit; one that floods does not. */

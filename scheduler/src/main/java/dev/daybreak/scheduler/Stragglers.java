@@ -44,12 +44,11 @@ final class Stragglers {
     // A task that has no slot though one is free is held up by a slow holder of its input.
     boolean underWay = attempt.started || (attempt.queued() && worker.active <= worker.slots);
     long elapsed = state.now - attempt.sinceMicros;
-    boolean trusted = stage.pace.tasks() >= TASKS_BEFORE_JUDGING && attempt.started;
-    long grace = spare && trusted && Boolean.getBoolean("x.dup") ? 40_000 : GRACE_MICROS;
-    if (!underWay || elapsed < grace || !stage.inputsReady()) {
+    if (!underWay || elapsed < GRACE_MICROS || !stage.inputsReady()) {
       return false;
     }
-    double expected = stage.micros(stage.splits.cost(attempt.range)) + grace / 2.0;
+    double expected = stage.micros(stage.splits.cost(attempt.range)) + GRACE_MICROS / 2.0;
+    boolean trusted = stage.pace.tasks() >= TASKS_BEFORE_JUDGING && attempt.started;
     if (elapsed < expected * (spare && trusted ? LATE_WHEN_IDLE : LATE_WHEN_BUSY)) {
       return false;
     }
