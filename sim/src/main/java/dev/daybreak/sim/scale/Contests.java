@@ -28,8 +28,8 @@ public final class Contests {
 
       case "small" -> smallPool(seeds);
       case "sharing" -> sharing(seeds);
-      case "night" -> fullNight(seeds, List.of(WORKERS));
-      case "sizes" -> fullNight(seeds, List.of(1000, 10_000));
+      case "night" ->
+          fullNight(seeds, arguments.length > 2 ? Integer.parseInt(arguments[2]) : WORKERS);
       case "rate" -> rate(seeds);
       case "predict" ->
           predict(
@@ -39,7 +39,7 @@ public final class Contests {
               Double.parseDouble(arguments[4]));
       default ->
           throw new IllegalArgumentException(
-              "The contests are losses, crews, small, sharing, night, sizes, rate and predict.");
+              "The contests are losses, crews, small, sharing, night, rate and predict.");
     }
   }
 
@@ -190,7 +190,7 @@ public final class Contests {
             seed -> Night.run(MachinesNight.of(seed, workers, stores, scale)));
   }
 
-  private static void fullNight(int seeds, List<Integer> pools) {
+  private static void fullNight(int seeds, int workers) {
     var table =
         nights("The full night, losing 1% of workers an hour and one leader", seeds)
             .column("Hours", "%.2f", n -> n.seconds() / 3600)
@@ -198,15 +198,14 @@ public final class Contests {
             .column(
                 "Failover, s", "%.1f", n -> (double) n.tally().failoverMicros.getFirst() / SECOND)
             .column("Scheduler busy, %", "%.2f", Night::percentLeaderBusy)
-            .column("Longest step, ms", "%.0f", n -> n.tally().longestStepNanos / 1e6);
-    for (int workers : pools) {
-      table.row(
-          workers + " workers",
-          seed -> {
-            Scenario night = night(seed, workers, MINUTE);
-            return Night.run(
-                night.withFaults(night.losses(), List.of((long) night.packedMicros() / 3)));
-          });
-    }
+            .column("Longest step, ms", "%.0f", n -> n.tally().longestStepNanos / 1e6)
+            .column("Holders named, millions", "%.0f", n -> n.tally().holdersNamed / 1e6);
+    table.row(
+        workers + " workers",
+        seed -> {
+          Scenario night = night(seed, workers, MINUTE);
+          return Night.run(
+              night.withFaults(night.losses(), List.of((long) night.packedMicros() / 3)));
+        });
   }
 }

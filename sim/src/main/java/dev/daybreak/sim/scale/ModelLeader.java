@@ -173,6 +173,9 @@ final class ModelLeader {
         tally.failoverMicros.add(time.now() - diedAt);
         diedAt = null;
       }
+      if (message instanceof ToWorker.Holders told) {
+        tally.holdersNamed += told.holders().size();
+      }
       if (worker.alive) {
         worker.receive(message);
       }

@@ -19,6 +19,7 @@ final class Tally {
   long tasks;
   long splits;
   long messages;
+  long holdersNamed;
   long schedulerNanos;
   long longestStepNanos;
   SlotTime slotTime = SlotTime.NONE;
