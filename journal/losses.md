@@ -54,8 +54,7 @@ A rack still costs a little, because a few runs have both copies in it. The sche
 
 Nothing is copied there, so three late losses cost their recomputation and the lost slots. The model says
 1.18 times the packed time against 1.04, with 7% of slot time redone. One real night with three losses
-redid 17 of 387 slot-seconds. Finishing jobs one after another keeps that low, since a finished job has
-nothing at risk.
+redid 17 of 387 slot-seconds. The rest of the cost was [the replacements' cold start](cold-workers.md).
 
 ## Blame
 

@@ -49,7 +49,8 @@ worker that the job touches.
 Young collections that copied 100 to 200 MB took 300 to 700 ms, and the same ones later took 10 to 40 ms.
 The time was the kernel's, giving the old generation its pages for the first time. `AlwaysPreTouch`
 moves that to the start (0.2 to 0.7 s for 3.5 GB with huge pages). `up` leaves it off when its workers
-would take over half of the machine's memory, so that an idle test cluster stays small.
+would take over half of the machine's memory, so that an idle test cluster stays small, and for
+[a replacement](cold-workers.md).
 
 ## Result
 
