@@ -32,8 +32,8 @@ words for any type. A bound that fails to evaluate narrows nothing, since an ear
 
 ## What is still slow, and why
 
-- **A job has about 10 ms of fixed cost** in one process: planning, threads, and syncing the output, which
-  DuckDB does not do. That is nearly all of `count(*)`, and of every query on 10,000 rows.
+- **A job has 4 to 10 ms of fixed cost** in one process: planning, threads, and syncing the output, which
+  DuckDB does not do. That is most of `count(*)`, and of every query on 10,000 rows.
 - **`row_number() OVER ()` and `LIMIT` without an order** must not depend on which rows come first, so
   they order by the remaining columns. DuckDB takes the rows as they come.
 - **Several `DISTINCT` aggregates** share one wide key. A scan for each would have narrow keys, and was not built.
