@@ -31,6 +31,11 @@ final class ModelLeader {
   /** From a submission to its first stage, and from the last stage to the commit. */
   private static final long CEREMONY = 40 * MILLI;
 
+  private static final int SUPPORTED_WORKERS = 1000;
+
+  /** A real leader's events pile up while it steps. In a pool beyond that size it is never idle. */
+  private static final long BATCHING_PER_WORKER = 10;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final ModelPool pool;
@@ -129,7 +134,8 @@ final class ModelLeader {
       events.add(event);
       if (!stepDue) {
         stepDue = true;
-        time.after(ModelPool.LATENCY, this::step);
+        int beyond = Math.max(0, pool.scenario.workers() - SUPPORTED_WORKERS);
+        time.after(ModelPool.LATENCY + beyond * BATCHING_PER_WORKER, this::step);
       }
     }
   }
