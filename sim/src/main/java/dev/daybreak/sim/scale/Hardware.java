@@ -7,21 +7,27 @@ package dev.daybreak.sim.scale;
  * @param networkBytesPerSecond of each worker, each way
  * @param microsPerByte of a core, to send or to receive
  * @param requestMicros of a core at each end, for one request to a peer
- * @param connectionMicros the same, the first time that a worker asks that peer
- * @param storeBytesPerSecond of each of the stores, of which one holds any one object
+ * @param readBytesPerSecond of each of the stores, of which one holds any one object
+ * @param uploadBytesPerSecond likewise
  */
 record Hardware(
     int cores,
     double networkBytesPerSecond,
     double microsPerByte,
     double requestMicros,
-    double connectionMicros,
     int stores,
-    double storeBytesPerSecond) {
+    double readBytesPerSecond,
+    double uploadBytesPerSecond) {
 
   /** Only slots and network cards limit anything. */
   static Hardware ample(double networkBytesPerSecond) {
     return new Hardware(
-        Integer.MAX_VALUE, networkBytesPerSecond, 0, 0, 0, 1, Double.POSITIVE_INFINITY);
+        Integer.MAX_VALUE,
+        networkBytesPerSecond,
+        0,
+        0,
+        1,
+        Double.POSITIVE_INFINITY,
+        Double.POSITIVE_INFINITY);
   }
 }

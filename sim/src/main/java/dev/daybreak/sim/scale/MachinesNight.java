@@ -51,7 +51,7 @@ final class MachinesNight {
       List<StageSpec> stages = stages(scale * parts.get(i), i % 3 == 0, pool);
       jobs.add(new JobSpec("j" + i, "t" + i % 30, random.nextLong(4 * SECOND), null, 1, stages));
     }
-    var hardware = new Hardware(1, 1.25e9, 0.0052, 200, 0, stores, 900e6);
+    var hardware = new Hardware(1, 1.25e9, 0.0052, 200, stores, 900e6, 370e6);
     return Scenario.of(seed, workers, SLOTS, jobs).on(hardware);
   }
 

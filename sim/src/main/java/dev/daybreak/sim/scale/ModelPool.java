@@ -86,11 +86,11 @@ final class ModelPool {
   }
 
   /** Books the store that holds this object, and returns how long the bytes take. */
-  long storeMicros(int object, double bytes) {
+  long storeMicros(int object, double bytes, double bytesPerSecond) {
     int store = Math.floorMod(object, storesBusyUntil.length);
     storesBusyUntil[store] =
         Math.max(storesBusyUntil[store], time.now())
-            + (long) (bytes / scenario.hardware().storeBytesPerSecond() * Timeline.SECOND);
+            + (long) (bytes / bytesPerSecond * Timeline.SECOND);
     return storesBusyUntil[store] - time.now();
   }
 

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,7 +70,6 @@ final class ModelWorker {
   private final Scenario scenario;
   private final Hardware hardware;
   private final ModelCores cores;
-  private final Set<ModelWorker> peers = new HashSet<>();
   private final Map<Long, Task> tasks = new LinkedHashMap<>();
   private final Map<StageId, Set<Range>> runs = new LinkedHashMap<>();
   private final Map<ModelStage, Pulled> pulled = new HashMap<>();
@@ -227,14 +225,9 @@ final class ModelWorker {
   /** Workers serve about as much as they fetch, so the one that fetches pays for both ends. */
   private double fetchCoreMicros(Task task) {
     ModelStage input = inputOf(task);
-    int known = peers.size();
-    if (hardware.connectionMicros() > 0) {
-      peers.addAll(input.bytesHeld.keySet());
-    }
     return 2
         * (remoteBytes(input, unfetchedPart(task)) * hardware.microsPerByte()
-            + input.bytesHeld.size() * hardware.requestMicros()
-            + (peers.size() - known) * hardware.connectionMicros());
+            + input.bytesHeld.size() * hardware.requestMicros());
   }
 
   /** Books the network for a part of every run of a stage, and returns how long that takes. */
@@ -350,7 +343,9 @@ final class ModelWorker {
 
   private void useStore(Task task, int object, Runnable then) {
     double bytes = (double) task.stage.spec.splitStoreBytes() * task.order.run().range().size();
-    transfer(pool.storeMicros(object, bytes), bytes * hardware.microsPerByte(), then);
+    double speed =
+        task.stage.number == 0 ? hardware.readBytesPerSecond() : hardware.uploadBytesPerSecond();
+    transfer(pool.storeMicros(object, bytes, speed), bytes * hardware.microsPerByte(), then);
   }
 
   /** Waits for the network, and then pays for the bytes on this worker's cores. */
