@@ -160,7 +160,8 @@ final class LeaderConnection {
         new StringBuilder("No leader answered for %d s.".formatted(patience.toSeconds()));
     troubles.forEach((url, trouble) -> message.append("\n  " + url + ": " + trouble));
     return new UnreachableException(
-        message + "\nThe request may have taken effect. Check that most of the coordinators are running and can reach the store.");
+        message
+            + "\nThe request may have taken effect. Check that most of the coordinators are running and can reach the store.");
   }
 
   private static SSLSocketFactory trusting(Path authority) {
