@@ -56,7 +56,7 @@ unique, which no footer could promise. The lower one is a full aggregate, not a 
 
 The price is that an argument is computed for rows that the join would have dropped, and could fail on one.
 `Safety` allows only functions that cannot fail, and arithmetic whose types rule out an overflow, or whose
-columns' ranges leave a thousandfold margin. Types alone would refuse `price * (1 - rebate)`, which DuckDB's
+columns' ranges, known of every row, leave a thousandfold margin. Types alone would refuse `price * (1 - rebate)`, which DuckDB's
 rules keep at 18 digits.
 
 The rule needed better counts of groups. Seven columns of one customer table had been multiplied together,

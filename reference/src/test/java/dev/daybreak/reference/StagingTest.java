@@ -55,7 +55,7 @@ class StagingTest {
 
   /** Half of the facts have the key 7, and a fifth have none. */
   @BeforeAll
-  static void makeTables() {
+  static void makeTables() throws IOException {
     duck = DuckDb.open();
     table(
         "facts",
@@ -71,6 +71,13 @@ class StagingTest {
         "hours",
         "SELECT i AS id, TIMESTAMP '2020-01-01' + to_hours(i) AS seen FROM range(60000) t(i)");
     table("tags", "SELECT i::INTEGER AS tag, 'tag ' || i AS label FROM range(20) t(i)");
+    table("outlier", "SELECT -1 AS tag, 9000000000000000000 AS v");
+    // No footer tells of the text file's row.
+    Path mixed = Files.createDirectory(dir.resolve("mixed"));
+    duck.execute("COPY (SELECT tag, v FROM facts) TO " + DuckDb.quote(mixed.resolve("a.parquet")));
+    duck.execute("COPY outlier TO " + DuckDb.quote(mixed.resolve("b.csv")));
+    duck.execute("CREATE TABLE mixed AS SELECT tag, v FROM facts UNION ALL FROM outlier");
+    TABLES.put("mixed", TableSpec.of(mixed.toString()));
   }
 
   @AfterAll
@@ -137,6 +144,21 @@ class StagingTest {
         "SELECT name, max((tag * 200)::TINYINT) AS a FROM facts JOIN owners ON tag = region WHERE name LIKE '%00' GROUP BY name");
     run(
         "SELECT name, max(tag * 2000000000) AS a FROM facts JOIN owners ON tag = region WHERE name LIKE '%01' GROUP BY name");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          v * 2          | (SELECT tag, v FROM facts UNION ALL SELECT -1, v FROM outlier)
+          v * 2          | mixed
+          whole::INTEGER | (SELECT tag, (v * 2)::DECIMAL(10, 0) AS whole FROM facts UNION ALL SELECT -1, 9999999999::DECIMAL(10, 0))
+          """)
+  void onlyARangeThatIsKnownOfEveryRowRulesOutAnOverflow(String argument, String rows) {
+    run(
+        "SELECT name, max(%s) AS a FROM %s JOIN owners ON tag = region AND k < 300 GROUP BY name"
+            .formatted(argument, rows));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Literal;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param distinct the number of distinct values, or 0 if unknown
  * @param averageBytes a value's size in memory
+ * @param bounded true if the bounds are no estimate, but known of every row; otherwise null
  */
 public record ColumnStats(
-    @Nullable Literal min, @Nullable Literal max, long distinct, double averageBytes) {}
+    @Nullable Literal min,
+    @Nullable Literal max,
+    long distinct,
+    double averageBytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean bounded) {}

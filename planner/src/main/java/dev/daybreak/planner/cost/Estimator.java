@@ -57,6 +57,7 @@ public final class Estimator {
               Objects.requireNonNullElse(belief.sourceRows(), belief.tableRows()),
               Double.NaN,
               Double.NaN,
+              Double.NaN,
               belief.bytes()));
     }
     stages.put(stage.stage(), new Estimate(Math.max(1, stage.estimatedRows()), columns));
@@ -216,12 +217,13 @@ public final class Estimator {
   private static Estimate concatenated(List<Symbol> outputs, List<Estimate> parts) {
     Map<Symbol, Spread> columns = new HashMap<>();
     for (Symbol output : outputs) {
+      List<Spread> spreads = parts.stream().map(part -> part.column(output)).toList();
       columns.put(
           output,
-          parts.stream()
-              .map(part -> part.column(output))
+          spreads.stream()
               .max(Comparator.comparingDouble(Spread::domain))
-              .orElseThrow());
+              .orElseThrow()
+              .withMagnitude(spreads.stream().mapToDouble(Spread::magnitude).reduce(0, Math::max)));
     }
     return new Estimate(parts.stream().mapToDouble(Estimate::rows).sum(), columns);
   }

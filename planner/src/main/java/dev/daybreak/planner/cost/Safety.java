@@ -12,7 +12,7 @@ import java.util.stream.DoubleStream;
  * Tells the expressions that may be computed for rows which the query would not have given them.
  */
 public final class Safety {
-  /** Footers may have been read for only some files, so the others' values get this much room. */
+  /** Magnitudes are rounded, so a result must fit with room to spare. */
   private static final double HEADROOM = 100;
 
   private Safety() {}
@@ -37,9 +37,12 @@ public final class Safety {
   private static boolean isWidening(Type from, Type to) {
     return from.exact()
         && (to.floating()
-            || (to.exact()
-                && from.wholeDigits() <= to.wholeDigits()
-                && from.scale() <= to.scale()));
+            || (to.exact() && from.wholeDigits() <= fullDigits(to) && from.scale() <= to.scale()));
+  }
+
+  /** An integer type holds only some of the numbers that have its most digits. */
+  private static int fullDigits(Type type) {
+    return type.wholeDigits() - (type.integral() ? 1 : 0);
   }
 
   private static boolean fits(Call call, Estimate rows) {
@@ -47,7 +50,6 @@ public final class Safety {
     boolean byTypes =
         call.type().kind() == Type.Kind.DECIMAL
             && 2 * magnitude(call, new Estimate(1, Map.of())) <= limit;
-    // An integer type holds only some of the numbers that have its most digits.
     return byTypes || (call.type().exact() && magnitude(call, rows) * HEADROOM < limit / 10);
   }
 
@@ -61,10 +63,7 @@ public final class Safety {
     double known =
         switch (expr) {
           case Literal literal -> Math.abs(Spread.number(literal)) * unit;
-          case Symbol symbol -> {
-            Spread spread = rows.column(symbol);
-            yield Math.max(Math.abs(spread.min()), Math.abs(spread.max())) * unit;
-          }
+          case Symbol symbol -> rows.column(symbol).magnitude() * unit;
           case Call call -> {
             DoubleStream args = call.args().stream().mapToDouble(arg -> magnitude(arg, rows));
             yield switch (call.function()) {

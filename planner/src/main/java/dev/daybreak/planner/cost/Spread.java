@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableRows the rows of the table that it came from
  * @param sourceRows how many rows of that table may still be the source of its values
  * @param min NaN if unknown, and likewise the maximum
+ * @param magnitude no value is further from zero, which is certain; NaN if unknown
  * @param bytes a value's size in memory
  */
 public record Spread(
@@ -24,6 +25,7 @@ public record Spread(
     double sourceRows,
     double min,
     double max,
+    double magnitude,
     double bytes) {
   private static final double STRING_BYTES = 24;
 
@@ -33,6 +35,7 @@ public record Spread(
         false,
         rows,
         rows,
+        Double.NaN,
         Double.NaN,
         Double.NaN,
         type.bytes() ? STRING_BYTES : Long.BYTES);
@@ -51,6 +54,7 @@ public record Spread(
         rows,
         min,
         max,
+        Boolean.TRUE.equals(stats.bounded()) ? Math.max(Math.abs(min), Math.abs(max)) : Double.NaN,
         bytes);
   }
 
@@ -64,12 +68,19 @@ public record Spread(
   }
 
   Spread withDomain(double values) {
-    return new Spread(Math.max(1, values), counted, tableRows, sourceRows, min, max, bytes);
+    return new Spread(
+        Math.max(1, values), counted, tableRows, sourceRows, min, max, magnitude, bytes);
+  }
+
+  Spread withMagnitude(double most) {
+    return new Spread(domain, counted, tableRows, sourceRows, min, max, most, bytes);
   }
 
   /** After it has passed through an operator that gives only so many rows. */
   Spread within(double rows) {
-    return rows < sourceRows ? new Spread(domain, counted, tableRows, rows, min, max, bytes) : this;
+    return rows < sourceRows
+        ? new Spread(domain, counted, tableRows, rows, min, max, magnitude, bytes)
+        : this;
   }
 
   /** How many values it may still have. */
@@ -79,6 +90,6 @@ public record Spread(
 
   Spread withRange(double low, double high, double share) {
     return new Spread(
-        Math.max(1, domain * share), counted, tableRows, sourceRows, low, high, bytes);
+        Math.max(1, domain * share), counted, tableRows, sourceRows, low, high, magnitude, bytes);
   }
 }

@@ -23,6 +23,7 @@ final class ColumnSurvey {
   private long bytes;
   private long mostDistinct;
   private long summedDistinct;
+  private boolean allBounded = true;
   private boolean allCounted = true;
   private boolean saturated = true;
 
@@ -38,6 +39,7 @@ final class ColumnSurvey {
     if (bounds.max() != null && (max == null || Constants.compare(bounds.max(), max) > 0)) {
       max = bounds.max();
     }
+    allBounded &= (bounds.min() != null && bounds.max() != null) || !bounds.mayHaveValues();
     long distinct = chunk.distinct() > 0 ? chunk.distinct() : bySize(chunk, bounds, chunkRows);
     rows += chunkRows;
     bytes += chunk.uncompressedLength();
@@ -58,12 +60,13 @@ final class ColumnSurvey {
         : 0;
   }
 
-  ColumnStats stats(long tableRows) {
+  ColumnStats stats(long tableRows, boolean ofEveryFile) {
     double averageBytes = Long.BYTES;
     if (type.bytes()) {
       averageBytes = rows == 0 ? GUESSED_STRING_BYTES : STRING_VIEW_BYTES + (double) bytes / rows;
     }
-    return new ColumnStats(min, max, distinct(tableRows), averageBytes);
+    return new ColumnStats(
+        min, max, distinct(tableRows), averageBytes, ofEveryFile && allBounded ? true : null);
   }
 
   private long distinct(long tableRows) {

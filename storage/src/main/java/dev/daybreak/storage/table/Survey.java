@@ -172,7 +172,8 @@ final class Survey {
     }
     List<Field> bounded = stored.stream().limit(MAX_BOUNDS / Math.max(1, groupCount)).toList();
     Map<String, ColumnStats> stats = new LinkedHashMap<>();
-    surveys.forEach((name, survey) -> stats.put(name, survey.stats(rows)));
+    surveys.forEach(
+        (name, survey) -> stats.put(name, survey.stats(rows, footers.size() == files.size())));
     return new PinnedTable(schema, files, rows, stats, Layout.pack(layout, stored, bounded));
   }
 

@@ -19,7 +19,7 @@ class ColumnSurveyTest {
     ColumnSurvey survey = new ColumnSurvey(Type.VARCHAR);
     survey.add(
         new Footer.Chunk(4, bytes, bytes, CompressionCodec.UNCOMPRESSED, bounds, 0), bounds, ROWS);
-    return survey.stats(ROWS).distinct();
+    return survey.stats(ROWS, true).distinct();
   }
 
   @Test
