@@ -12,6 +12,8 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.storage.DuckFiles;
 import dev.daybreak.storage.Reading;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,15 @@ class DuckDbParquetTest {
           TIMESTAMP_MS '1969-12-31 23:59:59.999' f, TIMESTAMP_NS '2020-01-01 01:02:03.000004' g,
           'b'::ENUM('a', 'b') h, '{"a": 1}'::JSON i, INTERVAL 90 MINUTE j""";
     files.assertSame(Reading.of(files.write("odd.parquet", query, "FORMAT parquet")).csv(), query);
+  }
+
+  @Test
+  void readsNullsInTheShortBatchesOfAVeryWideTable() {
+    String query =
+        IntStream.range(0, 2100)
+            .mapToObj(column -> "nullif(i %% 7, %d) AS c%d".formatted(column % 7, column))
+            .collect(Collectors.joining(", ", "SELECT ", " FROM range(100) t(i)"));
+    files.assertSame(Reading.of(files.write("wide.parquet", query, "FORMAT parquet")).csv(), query);
   }
 
   @Test

@@ -20,7 +20,8 @@ final class Presence {
   private int present;
 
   Presence(int batchRows) {
-    positions = new int[batchRows];
+    // They are filled a word of rows at a time, also in a shorter batch.
+    positions = new int[Math.ceilDiv(batchRows, Long.SIZE) * Long.SIZE];
     nullRows = new int[batchRows];
     words = new long[batchRows / Long.SIZE + 2];
     valuesBefore = new int[words.length];
