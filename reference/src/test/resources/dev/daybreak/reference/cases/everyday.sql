@@ -18,6 +18,8 @@ SELECT id, try(s::INT), try(huge + 1), try(ln(x)), i::SIGNED, CAST(i AS CHARACTE
 SELECT id, CAST(i AS FLOAT(10)), CAST(i AS FLOAT(53)), CAST(i AS NVARCHAR), CAST(i AS BPCHAR), CAST(i AS INT64), CAST(i AS INT32) FROM mid;
 -- same as SELECT id, CASE g WHEN 1 THEN 'a' WHEN 2 THEN 'b' ELSE 'c' END, CASE WHEN b THEN 1 END, i IS NOT DISTINCT FROM k, g::TINYINT, ts, ts AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo' FROM mid
 SELECT id, decode(g, 1, 'a', 2, 'b', 'c'), if(b, 1), equal_null(i, k), CAST(g AS BYTE), ts::TIMESTAMP_NTZ, from_utc_timestamp(ts, 'Europe/Oslo') FROM mid;
+-- same as SELECT id, CASE WHEN g = 1 THEN 1.5 END, CASE WHEN g IS NULL THEN 1.5 ELSE d END, d, coalesce(NULL::DECIMAL(12, 2), 0) FROM mid
+SELECT id, decode(g, 1, 1.5, NULL), decode(g, NULL, 1.5, d), nanvl(d, NULL), zeroifnull(NULL::DECIMAL(12, 2)) FROM mid;
 SELECT id, CAST(ts AS TIMESTAMP(6)), CAST(ts AS TIMESTAMP WITHOUT TIME ZONE), ts::TIMESTAMP WITHOUT TIME ZONE, DECIMAL '1.5', DOUBLE '1.5', BIGINT '15' FROM mid;
 SELECT id, REAL '1.5', BOOLEAN 't', VARCHAR 'x', dt + INTERVAL (g || ' days'), dt + CASE WHEN b THEN INTERVAL 1 MONTH ELSE INTERVAL 1 YEAR END, ts - dt > INTERVAL 1 MONTH FROM mid;
 SELECT id, epoch_ms(ts - dt), age(ts, dt)::VARCHAR, date_part('year', age(ts, dt)), month(age(ts, dt)), day(age(ts, dt)), hour(age(ts, dt)) FROM mid;

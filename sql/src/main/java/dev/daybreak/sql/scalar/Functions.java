@@ -99,8 +99,15 @@ public final class Functions {
             ? args.stream().allMatch(Literals::isUntypedNull)
             : result.type().kind() == Type.Kind.DECIMAL
                 && !result.type().equals(Coercion.HUGEINT)
+                && !isChoice(result)
                 && args.stream().anyMatch(Functions::isConstantNull);
     return forgets ? Literals.NULL : result;
+  }
+
+  /** Such a result can have a value though an argument has none. */
+  private static boolean isChoice(Expr result) {
+    return result instanceof Call call
+        && (call.function() == Function.CASE || call.function() == Function.COALESCE);
   }
 
   private static boolean isConstantNull(Expr value) {
