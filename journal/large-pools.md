@@ -2,7 +2,7 @@
 
 We expected the leader to be the limit, and planned to share jobs out among coordinators if it was. It
 never was. Its first run against 1,000 light workers scheduled 630,000 splits a second at 6 µs a task,
-and on 558 real machines we never saw it busy. Everything below broke somewhere else.
+and on 600 real machines its loop used 8 s of CPU in a night of 111 s. Everything below broke somewhere else.
 [docs/scaling.md](../docs/scaling.md) has the figures as they stand.
 
 ## 300,000 splits: summaries on the heap
@@ -22,8 +22,7 @@ At scale 1.25, on 32 cores that already had a load of 90, the night had not fini
 Workers went silent and rejoined 2,800 times, and the folders grew to about 50 GB and filled the disk. No
 worker died. We stopped it without finding out what the bytes were. The likely cause is broadcasts:
 each of 200 workers keeps its own copy until the job ends, and an 8 MB key filter for each of 40 jobs
-is 64 GB. The planner prices a broadcast for a job's crew, but an idle pool lends every worker. That is
-not fixed.
+is 64 GB. The planner prices a broadcast for a job's crew, but an idle pool lent every worker.
 
 At scale 0.25 on a quieter machine, 200 workers ran the night twice with no false suspicion, and the
 loss of ten changed no byte. At scale 0.05 the night ended before half of them held a run, so the
@@ -31,7 +30,7 @@ benchmark killed nobody, and refused to pass.
 
 ## 558 machines: the store collapsed
 
-We asked for 600 workers and could get 558, so the run on 1,000 was never made. We also skipped the
+We asked for 600 workers and could get 558. We skipped the
 rehearsal on 100, for time, and paid for it here: 30 workers had shown nothing.
 
 In 145 s no job finished. Each worker had about 14 reads in flight, 8,000 in all, on a store that
@@ -46,7 +45,7 @@ handed over, 25 times, to coordinators that could not either.
 | A window on each process's reads, grown by quick reads and halved by slow ones | Kept (3bd3709) |
 
 With the window the servers we looked at held about 3,000 sockets, the leader stayed, and all 80 answers
-were right in 179 s. Uploads have no window, and in a later night the leader still handed over once.
+were right in 179 s. Uploads had no window yet, and in a later night the leader still handed over once.
 
 ## 558 machines: everyone talks to everyone
 
@@ -63,15 +62,93 @@ worker had spent about 18 s of CPU fetching and serving, and 3 s in its slots. T
   minutes rather than one (b556211). **This change has not been measured on a large pool:** the workers
   were not restarted with it.
 
-The work per worker is still 8% of that on 30 machines, against a goal of 80%. The night is too small
-for such a pool (13 GB, or a second or two of work for each core), and the data could not be larger on the
-machine that made it. The design has a part in it too: crews bound a job's shuffle only while the pool
-is busy. The next thing to try is to lend a job a worker only for enough work to pay for its
-connections and broadcasts.
+The work per worker was 8% of that on 30 machines. The night was too small for such a pool (13 GB), and
+the data could not be larger on the machine that made it. The design had a part in it too: crews bounded a
+job's shuffle only while the pool was busy. In the faulty night the store, striped with no parity, damaged
+one job's upload and answered 503 to every call about it from then on.
 
-## The faulty night
+## A store and data that grow with the pool
 
-28 workers were killed and wiped 60 and 75 s in. The leader was to be killed at 90 s, but had handed
-over at 63 s because of the store, so the kill hit a follower. 79 jobs ended by 143 s, no later than in
-the clean night, which says only that the pool had slots to spare. The store, striped with no parity,
-damaged the 80th job's upload and answered 503 to every call about it from then on.
+| Option | Verdict |
+|---|---|
+| One MinIO cluster | Every byte crosses the network twice, and it had damaged an upload. Dropped |
+| A full copy on each server | Not tried: 80 GB does not fit, and all outputs would go to one |
+| Several endpoints in the product | Not built: only this benchmark would use them |
+| Independent servers, and a router on each machine | Kept (2af8793). A four-core server gave up to 900 MB/s, and the router took 3% of a worker's CPU |
+
+DuckDB could not answer a night of scale 30 on those machines. So the data is made in parts that share no
+key, and digests of their answers add up. Forty servers made scale 30 and its answers in 69 s. The price is
+that the hottest key has a tenth of a part's scans, not of all.
+
+The first check of this found a wrong *expected* answer. On 32 threads and tiny tables, DuckDB 1.5.1 gave no
+rows for 5 of 1,120 jobs, and for none of 1,120 with its join filters off. They are now off (d462a0e), except
+where DuckDB is being timed.
+
+## How wide a stage should run
+
+A task asks every holder of its input, so requests grow with the square of the width while the work stays the
+same. A stage now gets only so many workers that each slot has 2 ms of work for each peer (31133df), and the
+stager cuts splits and prices broadcasts for that width. [placement.md](placement.md) has the contest: on 105
+machines the night took 27 s with the bound and 37 s without.
+
+The first rule counted only the planner's CPU time. It gave a stage that merely moves 1 GB a handful of
+workers, so bytes now count too (b040597). A job's span counts its width as well, or the jobs that end the
+night are not seen to. A pool of up to eight workers is never narrowed.
+
+## 105 machines: healthy workers were benched
+
+The leader logged "cannot fetch" 114 times in seven nights, and one job's tail took 27 s. We guessed at TCP
+incast. The workers' logs said that direct memory had run out. Netty's TLS handler keeps up to 16 reads
+before it compacts its buffer, a read nearly always ends inside a record, and 24 busy peers with reads of
+256 KiB made 96 MB. It now compacts after each (8b2ef1f). No such error was logged after that, and the next
+seven nights had 9 benchings. Those were peers that were silent for 4 s, so the limit now grows with the
+number of peers (4831c93). It still ran out 19 times in four later nights, three of them at scale 10.5, for no reason that we found.
+
+At scale 10.5 four uploads also failed to reach their store, so uploads got a window as reads have (24a4e65).
+
+## Taking tasks back fetched their input again
+
+The model found this one. On 600 workers it moved 681 GB for 387 GB of runs, and took 36 to 53 s. A large pool
+always has an idle slot, so queued tasks were taken back 14,000 times a night, each after asking for its input.
+
+| Which queued tasks that read other stages may be taken back | Simulated night, s | Moved, GB |
+|---|---|---|
+| All | 52.8 (35.5 to 53.2) | 681 |
+| Each at most once | 32.2 | 500 |
+| Only from workers whose slots are all running | 31.9 | 450 |
+| None | 28.1 | 381 |
+
+Splits of 15 s do gain from it, so a pool of over 64 workers takes back only tasks whose work is 20 times their
+fetch (735edeb). The real 600 workers then moved 424 to 456 GB for 417 GB of runs.
+
+## 600 machines: one store at a time collapsed
+
+The cold night took 96 s and the next 111 s. A third was unfinished at 115 s. Thirty-eight stores sent most of their 12 GB within 20 s,
+and two crawled at 270 MB/s while every job waited for them. We took them for bad machines and began to move
+their parts, but in the next night another store did the same. It had 1,078 sockets with data queued, 900 MB of
+TCP buffers, round trips of 2 s and 86,000 packets dropped at its interface, with its cores mostly idle. Once a
+store lags, every worker's window fills with reads for it, which makes it lag more.
+
+| Option | Result |
+|---|---|
+| Small send buffers | Worse: eight stores collapsed, to 140 MB/s. That night also began with all 80 jobs at once |
+| At most 48 or 96 requests at once, with the rest turned away | A collapsed store went from 150 to 810 MB/s within a second. The night took 68 s. Kept (771bb20) |
+| A read window for each server | Not built: the product sees one endpoint |
+
+So the read window protects a store that is slow as a whole, but not one slow server behind a common endpoint.
+
+## What is left on 600
+
+A worker does 26% of the work that it does on 30. 78 jobs end by 46 s, and the last by 68 s. Its output is
+3.2 GB for one server, whose upload alone took 11 s before the limit on requests. We did not get the stages'
+times after it, and suspect that uploads which are turned away lose time in backing off. Even 46 s would be only
+39%. In the one night that we profiled, the month jobs' second stages took about 20 s each with most slots idle,
+and the same showed on 105 workers at scale 10.5. **We have not found why.** Try first: time a task's fetch by
+holder, since serving reads runs from disk on the network thread.
+
+The faulty night took 1.23 times as long, though under 1% of the pool's slot time was redone or discarded. The
+three reported nights ran while other machines were being added to the same network.
+
+We then asked for 1,000 machines in all. 994 came up, but that took 8.5 minutes instead of the 5 that we had
+allowed, and used the last of the run's budget. The machines were given back with no night run on them, and
+with the results of the checks unread. Collect results before any step that cannot be interrupted.

@@ -8,9 +8,9 @@ mean little; its bytes and task counts are sound.
 ## Crews, or every job on all workers
 
 A fixed width does not suit both a lone small job, which should have the pool, and a burst of 56, which
-should have a worker each. So a job's width is its part of the work of its rivals, times two.
+should have a worker each. So a job's width is its part of the work of its rivals.
 
-On the full night (one seed) crews did not win:
+In the first model, which charged nothing for requests, crews did not win. On the full night (one seed):
 
 | | Makespan / packed | Network per byte written | Jobs touched by a loss | Small jobs' slowdown |
 |---|---|---|---|---|
@@ -18,15 +18,32 @@ On the full night (one seed) crews did not win:
 | All workers | 1.008 | 1.30 | 6.2 | 3.1 |
 
 We expected a loss to touch most jobs without crews. It does not, because jobs run mostly one after
-another, and that bounds the damage by itself. Crews are kept for what the model does not charge: each
-holder of a stage is one more connection and one more request for each task. That is a judgement, not
-a measurement, and it costs small jobs time. Wider crews for small jobs are the next thing to try.
+another, and that bounds the damage by itself. On loopback the two could not be told apart either: pool CPU
+was 192 and 191 s with crews and 190 s without. A first rule, which counted every job as a rival of a short
+one, moved 0.62 of the bytes written against 0.80, but made small jobs 6.5 times as slow as on an empty pool.
 
-On the benchmark's shape crews neither gain nor lose time: 1.039 times the packed time against 1.036.
-They move 0.80 of the bytes written against 0.88. The first rule, which counted every job as a rival of
-a short one, moved 0.62, but made small jobs 6.5 times as slow as on an empty pool. We gave the bytes
-back for the latency. On real processes, pool CPU was 192 and 191 s with crews and 190 s without, so
-on loopback the difference cannot be seen. Crews were not compared on separate machines.
+Separate machines decided it: 105 one-core workers of eight slots at scale 5.25, warm, with the designs
+taking turns on one pool. "Reach" is the bound on a stage's workers that [large-pools.md](large-pools.md)
+explains. The first column is at `31133df` and the second at `b040597`, each with a switch patched in.
+
+| | Night, s | Night after the fix to TLS, s | Moved between workers, GB |
+|---|---|---|---|
+| All workers | 59.1 | | 81 |
+| Crews | 36.6 | | 83 |
+| All workers, within the reach | 30.0 | 29.8 | 88, 80 |
+| Crews, within the reach | 27.0 | 25.8, 25.3 | 80, 73, 75 |
+| The same, with large jobs' crews only their part of all the work | 27.8 | 26.3, 24.5 | 73, 71, 71 |
+
+These are few runs, and the 24.5 s also had a lower threshold for pacing jobs. The first two rows suffered
+most from failed fetches, so they overstate the gain of the reach. Crews won both times that they met all
+workers within it, by 10 and 14%. The narrower crews tied, moved the least, and were kept. The model of those
+machines sees no difference between crews and all workers on 600 (28.1 and 27.8 s), so it did not decide this.
+
+The loser is `Policy.withCrewSpread` at `4e6b39e`, and `d13094f` removed it.
+
+On the 8-worker night, narrowing short jobs too cut the bytes moved from 10.3 to 5.5 GB. But the night took
+10.9 s against 9.2 and small jobs twice as long (one run each), because fewer scans were shared. So short jobs
+keep their wider crews.
 
 ## The rivals on separate machines
 
