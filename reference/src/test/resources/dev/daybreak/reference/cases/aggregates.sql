@@ -43,3 +43,10 @@ SELECT g, mode(k), count(DISTINCT s) FROM big GROUP BY ROLLUP (g);
 SELECT g, max(n), sum(n) FROM (SELECT g, count(i) OVER (PARTITION BY g, k) AS n FROM big) GROUP BY g;
 -- Two large groups that no hash separates.
 SELECT nullif(id % 2, 1), length(string_agg(repeat('abcdefghij', 300) || id)) FROM big GROUP BY 1;
+-- A null that is made of columns is a key of GROUP BY ALL, and one that is written out is none.
+SELECT d + NULL FROM mid GROUP BY ALL;
+SELECT CASE WHEN b THEN NULL END, count(*) FROM zero GROUP BY ALL;
+WITH c AS (SELECT NULL AS z, id FROM mid) SELECT z FROM c GROUP BY ALL;
+SELECT * FROM (SELECT NULL AS z FROM mid) GROUP BY ALL;
+SELECT NULL, max(NULL), CASE WHEN sum(i) > 0 THEN NULL END, count(*) FROM zero WHERE b GROUP BY ALL;
+SELECT g, d + NULL, NULL, count(*) FROM mid GROUP BY ALL;

@@ -71,6 +71,7 @@ final class ExprBinder {
   private boolean mayUnnest;
   private @Nullable Node unnested;
   private boolean afterGrouping;
+  private int columnsNamed;
   private int aggregateDepth;
   private int depth;
 
@@ -162,6 +163,11 @@ final class ExprBinder {
     return context.subqueries.inputsOf(expr).stream().anyMatch(aggregation::isResult);
   }
 
+  /** How often a column has been named outside an aggregate so far. */
+  int columnsNamed() {
+    return columnsNamed;
+  }
+
   boolean usesSubquery(Expr expr) {
     return Exprs.symbols(expr).stream().anyMatch(context.subqueries::isResult);
   }
@@ -244,6 +250,7 @@ final class ExprBinder {
                             .toList()));
     if (aggregateDepth == 0) {
       mentions.putIfAbsent(value, name);
+      columnsNamed++;
     }
     return value;
   }

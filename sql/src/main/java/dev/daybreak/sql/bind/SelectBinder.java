@@ -152,9 +152,11 @@ final class SelectBinder {
               .map(Column::value)
               .filter(
                   value ->
-                      !exprs.usesAggregate(value)
-                          && !exprs.usesWindow(value)
-                          && !context.subqueries.inputsOf(value).isEmpty())
+                      Literals.isUntypedNull(value)
+                          ? outputs.hasNullOfColumns()
+                          : !exprs.usesAggregate(value)
+                              && !exprs.usesWindow(value)
+                              && !context.subqueries.inputsOf(value).isEmpty())
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
     return new GroupingSets(key -> exprs.requirePerRow(outputs.key(key), key, "GROUP BY"))

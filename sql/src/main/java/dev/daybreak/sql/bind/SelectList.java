@@ -2,6 +2,7 @@ package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.ColumnNames;
 import dev.daybreak.sql.syntax.Dialect;
@@ -31,6 +32,7 @@ final class SelectList {
   private final ExprBinder exprs;
   private final List<Column> columns = new ArrayList<>();
   private final Map<SqlNode, Expr> written = new LinkedHashMap<>();
+  private boolean hasNullOfColumns;
 
   SelectList(SqlText text, List<Column> from, ExprBinder exprs) {
     this.text = text;
@@ -42,7 +44,22 @@ final class SelectList {
     return columns;
   }
 
+  /** Whether an output is written in terms of columns, though it is bound to a plain null. */
+  boolean hasNullOfColumns() {
+    return hasNullOfColumns;
+  }
+
   void add(SqlNode item) {
+    int first = columns.size();
+    int named = exprs.columnsNamed();
+    bind(item);
+    hasNullOfColumns |=
+        columns.subList(first, columns.size()).stream()
+            .filter(column -> Literals.isUntypedNull(column.value()))
+            .anyMatch(column -> exprs.columnsNamed() > named || from.contains(column));
+  }
+
+  private void bind(SqlNode item) {
     List<SqlNode> parts = Invocation.items(item);
     switch (item) {
       case SqlIdentifier star when star.isStar() -> columns.addAll(expand(star));
