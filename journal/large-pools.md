@@ -121,6 +121,10 @@ always has an idle slot, so queued tasks were taken back 14,000 times a night, e
 Splits of 15 s do gain from it, so a pool of over 64 workers takes back only tasks whose work is 20 times their
 fetch (735edeb). The real 600 workers then moved 424 to 456 GB for 417 GB of runs.
 
+Before the run the model predicted 18.9 s on 30 workers and 28.5 s on 600. They took 17.9 and 68.1 s. Giving it
+the stores' upload rate, as measured on 105, moved the second only to 32.3 s. A cost for each new connection was
+built and removed: warm nights pay none, and in cold ones we could not tell it from compiling.
+
 ## 600 machines: one store at a time collapsed
 
 The cold night took 96 s and the next 111 s. A third was unfinished at 115 s. Thirty-eight stores sent most of their 12 GB within 20 s,
