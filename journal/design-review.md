@@ -49,9 +49,9 @@ Three things surprised, and stay:
   client, and the fault check does the rest.
 - Of the 60 largest repeats that a clone detector found, most share only a shape, such as a switch
   over a sealed type. The three stand-in planners of the tests and simulators share an interface's
-  boilerplate. They stay, because a common base would need a cycle of modules, or test code in the product.
-- `-Ddaybreak.separateScans`, and the scheduler's `Policy`, select designs that lost. They serve the
-  comparisons in the benchmarks and the simulator.
+  boilerplate. A common base would need a cycle of modules, or test code in the product.
+- `-Ddaybreak.separateScans` selects a design that lost. It serves a comparison in the benchmarks.
+  The scheduler's `Policy` did so too, and now holds only assumptions about the pool.
 
 ## Caveats that stand in for a fix
 
@@ -81,3 +81,40 @@ Twenty-eight queries aimed at code that looked fragile: quantiles and `mode` und
 sets, negated `ANY` and `ALL`, `IGNORE NULLS` in frames, and the edges of string and date functions.
 One answer differed from DuckDB's where it had no choice: `'1-1-1'` is a date there, and not here.
 The UI sets users' text only as text or as attributes.
+
+## A second reading
+
+Another model, which had also written none of the code, read every change to the main Java code from
+`be10f5e` to `f976430`, as a diff: about 11,000 new lines. It read the build scripts' changes and the
+tests that lost or changed a line. It did not read the new tests, or the benchmarks' Python and shell.
+
+Four faults were found. Each was reproduced first, and now has a test.
+
+| Found | Now | Commit |
+|---|---|---|
+| `decode(g, 1, 1.5, NULL)` was null in every row. So were `nanvl` and `zeroifnull` of a decimal beside a constant null. A rule for DuckDB's decimal arithmetic on a null applied to every function but a listed few | It skips any result that is a `CASE` or `COALESCE` | `9dc7541` |
+| `GROUP BY ALL` lost a key that binds to a plain null, such as `d + NULL` or a subquery's `NULL AS z`. With no other key, it gave a row for each input row | Such a column is a key | `f976430` |
+| An early aggregate overflowed on a row that the join drops. `Safety` took estimates for proofs: a union had one branch's range, and a table that of the footers that were read. It also took `DECIMAL(10,0)` to fit an `INTEGER` | A column has a certain magnitude beside its estimated range, only if every file and row group gave bounds | `e91c050` |
+| A scan of over 2,048 Parquet columns failed at its first null. Its batches have under 64 rows, and positions are filled 64 at a time | The array is a whole number of words | `5083131` |
+
+`Safety` could have dropped ranges altogether, but would then refuse `price * (1 - rebate)`. The price of
+the mend is that a table of over 2,048 files, or one with a text file, is aggregated early only where
+the types alone rule out an overflow. The night's 80 optimized plans at scale 1.25 are the same as before.
+
+About 160 other queries aimed at the new rewrites, key filters, range joins, hot windows and syntax gave
+DuckDB's answers, or differed where its choice is free or the manual says so. So did six over 4,000
+columns, and 884 of 900 random queries of a fresh seed; in the other 16 one engine or both failed.
+The commit protocol, the witness, blame and paused tasks were only read, and showed no fault.
+
+These stay:
+
+- A job whose output is in a missing bucket is acknowledged, since a `HEAD` of the key cannot tell that
+  from a missing key. Its upload is opened as soon as it is witnessed, so it fails then, and not after its work.
+- A split that makes the kernel kill its worker is never charged, so its job may not end. And a split
+  fails after two crashes, not three, if one worker is left.
+- The witness keeps two small objects for each change of leader, for ever.
+- A 500 or 503 with an error code is taken to mean that the store will not complete that upload later.
+  This matters only if the abort fails too.
+- `SnappyDecoder` has two fast loops of one shape, for speed. The clone detector's other 23 pairs share only a shape.
+- `StandInPlanning` is now the base of the three stand-in planners. It is in the product, and only tests
+  and simulators use it.
