@@ -101,8 +101,9 @@ Four faults were found. Each was reproduced first, and now has a test.
 the mend is that a table of over 2,048 files, or one with a text file, is aggregated early only where
 the types alone rule out an overflow. The night's 80 optimized plans at scale 1.25 are the same as before.
 
-About 160 other queries aimed at the new rewrites, key filters, range joins, hot windows and syntax gave
-DuckDB's answers, or differed where its choice is free or the manual says so. So did six over 4,000
+About 150 other queries aimed at the new rewrites, key filters, range joins, hot windows and syntax gave
+DuckDB's answers, but for free choices, stated differences, and three that DuckDB refuses.
+So did six over 4,000
 columns, and 884 of 900 random queries of a fresh seed; in the other 16 one engine or both failed.
 The commit protocol, the witness, blame and paused tasks were only read, and showed no fault.
 
