@@ -156,3 +156,16 @@ three reported nights ran while other machines were being added to the same netw
 We then asked for 1,000 machines in all. 994 came up, but that took 8.5 minutes instead of the 5 that we had
 allowed, and used the last of the run's budget. The machines were given back with no night run on them, and
 with the results of the checks unread. Collect results before any step that cannot be interrupted.
+
+## 10,000 simulated workers
+
+The run used not to finish. Each consumer was sent its own copy of a stage's holders; they now share one list
+(6b2c255). Then 85% of the time went on `Lineage.replan`: while a stage has a late task, every task that ends
+has the lineage worked out again, over all of the job's tasks that are out. The modelled leader took a step for nearly
+every event, which a real one cannot. With 90 ms of events in a step the night ends, in 7.5 minutes of CPU time.
+
+It takes 1.18 times its packed time, which is only 16 minutes of splits of 15 s. What would break first is the
+leader. Its scheduler alone is 30% busy, and its longest step is 4.4 s, longer than the 3 s that a worker may be
+silent. It also names 1.7 billion holders, 38 times as many as on 1,000 workers, and the model does not charge for
+encoding them: that is 1.6 million a second. A design for such a pool would name holders as a set of numbers, and
+repair the lineage in place. Neither is needed for 1,000.
