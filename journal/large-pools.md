@@ -28,6 +28,9 @@ At scale 0.25 on a quieter machine, 200 workers ran the night twice with no fals
 loss of ten changed no byte. At scale 0.05 the night ended before half of them held a run, so the
 benchmark killed nobody, and refused to pass.
 
+With the bound on a stage's workers, below, scale 1.25 passes in 43 s with 11 GB of disk and no worker going
+silent (a0dd053). One try before that was stopped after 37 s, because other work had left too little memory.
+
 ## 558 machines: the store collapsed
 
 We asked for 600 workers and could get 558. We skipped the
