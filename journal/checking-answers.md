@@ -36,8 +36,8 @@ generator's weakness: it writes only the shapes that we thought of.
 
 ## Queries as analysts write them
 
-A model wrote about 1,300 queries from its memory of DuckDB, Trino and Spark, without looking at what
-we take, and a script compared each with DuckDB. Of the first 927, 445 agreed and 375 were refused.
+A model wrote about 1,270 queries and expressions from its memory of DuckDB, Trino and Spark, aiming at
+the edges of what we take, and a script compared each with DuckDB. Of the first 936, 445 agreed and 375 were refused.
 These gave other answers without an error, and were mended:
 
 | Query | What we gave |
@@ -49,7 +49,7 @@ These gave other answers without an error, and were mended:
 | `GROUP BY ALL` with only constants | One row |
 | `ORDER BY a`, with two columns of that name | The first one's order |
 
-A second script called every function that both engines have with random arguments of every type, 9,000
+A second script called every function that both engines have with random arguments of every type, 14,000
 times. It found five more: `median` of a `TIME` did not interpolate, `regr_intercept(DISTINCT …)` took
 each argument's values apart, `>>` used its left side's width, `trunc` of an infinity to tens was 0,
 and a long negative decimal was one bit off as a double. The tolerance had hidden the last, until `cos` magnified it.
@@ -72,6 +72,7 @@ Each disagreement was read before the generator was steered away from it. So the
 | `try(k * k)` inside a `CASE` | 37, or -1 | A square |
 | `OVER (w ROWS 1 PRECEDING)`, where `w` takes its partition from another window | Rows of other partitions | Those of its own |
 | `(a, b) NOT IN (…)` where the subquery has any null | Null for every row | True if a known value differs |
+| `count(*)` of a correlated `SELECT max(…) … UNION ALL …` that no row passes. It was 2 of 20,000 queries of seed 5081 | 0 | 2, as it gives with a constant in place of the outer column |
 | `round(7.0, -1)` | 0 | 10 |
 | `round` of the least `BIGINT` to hundreds | …775700 | …775800 |
 | `var_pop(x + 1e9)` | Differs from `var_pop(x)` in the tenth digit | The same value |

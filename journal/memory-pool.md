@@ -69,11 +69,12 @@ wide, deep, long in text, or with hundreds of joins, windows or grouping sets. E
 | Version | Died | Refused | Finished |
 |---|--:|--:|--:|
 | Before | 19 | 4 | 11 |
-| With scratch counted and cut | 0 | 5 | 29 |
+| With all the changes below (db72c5e) | 0 | 7 | 27 |
 
-One of the 29 had 300 `count(DISTINCT)`s, and was stopped after 100 s, since its work grows with their
-square. It finishes with 60. The five need megabytes for each of hundreds of values in one row, 98,000
-parts, 2,000 window calls, or one group of over 16 MiB.
+One query had 300 `count(DISTINCT)`s at first. Its work grows with their square, so it was stopped after
+100 s and cut to 60. Five of the seven need megabytes for each of hundreds of values in one row, 98,000
+parts, 2,000 window calls, or groups of tens of MiB of text. The other two scan 1,500 columns in four
+tasks at once, which overruns the pool. A cluster tries such a task again, and one process does not.
 
 | Option | Outcome |
 |---|---|
@@ -100,6 +101,13 @@ A random query over 90,000 rows found one more. Null hashes as zero, so a large 
 each was spilled to the same partition for ever. An aggregation now spills six levels deep at most.
 
 A sort had the same fault: it doubled to 128 MB, and only then was refused.
+
+After those changes both workers lived, with peaks of 509 and 506 MiB. Of the 33, 29 finished and four
+failed with their cause. All 30 small jobs finished, but the slowest took 98 s, since every slot was held
+by a task too large to pause. Beside four greedy jobs, most took 0.3 s and the slowest 11 s. We did not
+build the remedy, which is to refuse a wanted task's next request so that it spills and can pause.
+
+The new rule also costs the ordinary night on such workers: two to four tasks fail and run again.
 
 A stage that is too large for a slot first failed with `OUT_OF_MEMORY`, which is tried alone three
 times. Both workers then stood draining for a trial, and other teams' jobs waited a minute. It is now

@@ -29,6 +29,7 @@ final class RandomQueries {
   private static final Map<String, Integer> TABLE_ROWS =
       ImmutableMap.of("big", 3000 * Warehouse.SCALE, "mid", 120, "few", 9, "zero", 1);
   private static final int MAX_ROWS = 40_000 * Warehouse.SCALE;
+  private static final int GROUPED_SHAPES = 35;
   private static final Pattern HOLE = Pattern.compile("<([a-z]+)>");
   private static final Pattern LINK = Pattern.compile("\\{link}");
   private static final List<String> KINDS =
@@ -96,10 +97,12 @@ final class RandomQueries {
 
   private Rows query(int depth, int maxRows, List<String> kinds, List<Column> outer, boolean last) {
     if (depth == 0 || !chance(15)) {
-      return select(depth, maxRows, kinds, outer, last);
+      return select(depth, maxRows, kinds, outer, last, 0);
     }
-    Rows left = select(depth - 1, maxRows, kinds, outer, false);
-    Rows right = select(depth - 1, maxRows, kinds, outer, false);
+    // Under a set operation, DuckDB 1.5 loses the row of a correlated aggregate over no rows.
+    int leastShape = outer.isEmpty() ? 0 : GROUPED_SHAPES;
+    Rows left = select(depth - 1, maxRows, kinds, outer, false, leastShape);
+    Rows right = select(depth - 1, maxRows, kinds, outer, false, leastShape);
     // DuckDB 1.5 cannot run INTERSECT ALL or EXCEPT ALL for each outer row.
     String operation =
         outer.isEmpty()
@@ -112,7 +115,12 @@ final class RandomQueries {
   }
 
   private Rows select(
-      int depth, int maxRows, List<String> kinds, List<Column> outer, boolean last) {
+      int depth,
+      int maxRows,
+      List<String> kinds,
+      List<Column> outer,
+      boolean last,
+      int leastShape) {
     Rows from = from(depth, maxRows);
     Scope local = new Scope(from.columns, from.count, depth);
     Scope scope =
@@ -126,8 +134,8 @@ final class RandomQueries {
     }
     List<String> values = new ArrayList<>();
     String tail = "";
-    int shape = random.nextInt(100);
-    if (shape < 35) {
+    int shape = random.nextInt(leastShape, 100);
+    if (shape < GROUPED_SHAPES) {
       tail = grouped(kinds, local, values, last);
     } else {
       String window = shape < 55 ? window(local) : null;
@@ -154,7 +162,9 @@ final class RandomQueries {
             .collect(Collectors.joining(", "));
     // Under DISTINCT, DuckDB 1.5 loses the row of a correlated aggregate over no rows.
     boolean distinct =
-        chance(10) && !list.contains("/* rounded */") && (outer.isEmpty() || shape >= 35);
+        chance(10)
+            && !list.contains("/* rounded */")
+            && (outer.isEmpty() || shape >= GROUPED_SHAPES);
     String on = columns.getFirst().name;
     boolean firstOfEach = !distinct && !last && outer.isEmpty() && chance(6);
     String sql =
@@ -198,7 +208,8 @@ final class RandomQueries {
         keys.isEmpty()
             ? ""
             : "\nGROUP BY "
-                + (hasWindow ? "{keys}" : pick(GRAMMAR.get("grouping")))
+                + pick(GRAMMAR.get("grouping"))
+                    .replace("ALL", hasWindow ? "{keys}" : "ALL")
                     .replace("{keys}", String.join(", ", keys))
                     .replace("{key}", pick(List.copyOf(keys)));
     return groupBy
@@ -268,7 +279,8 @@ final class RandomQueries {
   }
 
   private Rows lateral(Rows left, int depth, int maxRows) {
-    Rows inner = select(depth - 1, Math.max(1, maxRows / left.count), kinds(), left.columns, false);
+    Rows inner =
+        select(depth - 1, Math.max(1, maxRows / left.count), kinds(), left.columns, false, 0);
     Rows right =
         aliased(
             new Rows(

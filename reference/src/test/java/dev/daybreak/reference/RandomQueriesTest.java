@@ -99,13 +99,13 @@ class RandomQueriesTest {
       }
     }
     System.out.println("Random queries: " + verdicts);
+    if (ClusterRun.isWanted()) {
+      cluster.check();
+    }
     assertThat(verdicts.count(Verdict.WRONG)).isZero();
     assertThat(verdicts.count(Verdict.AGREE_BUT_FOR_TYPES)).isLessThanOrEqualTo(COUNT / 100);
     assertThat(verdicts.count(Verdict.AGREE)).isGreaterThan(COUNT * 3 / 4);
     assertThat(verdicts.count(Verdict.ONLY_DAYBREAK_FAILS)).isLessThanOrEqualTo(COUNT / 25);
-    if (ClusterRun.isWanted()) {
-      cluster.check();
-    }
   }
 
   @Test

@@ -92,7 +92,7 @@ class SmallHeapTest {
     }
     assertThat(log)
         .content()
-        .contains("The frames of STRING_AGG pass", "MiB for its expressions and columns");
+        .contains("LIMIT_EXCEEDED The frames of STRING_AGG pass", "LIMIT_EXCEEDED One stage needs");
     try (Warehouse warehouse = Warehouse.overFiles(tables, outputs)) {
       for (int i = 0; i < QUERIES.size(); i++) {
         Answer actual = Answer.read(warehouse.db, outputs.resolve(i + ".parquet"));
@@ -126,7 +126,7 @@ class SmallHeapTest {
           try {
             Reference.run(sql, tables, args[1] + "/hopeless.parquet", stores, options);
           } catch (JobException e) {
-            System.out.println(e.getMessage());
+            System.out.println(e.code() + " " + e.getMessage());
           }
         }
       }
