@@ -34,6 +34,10 @@ overflows is ever computed depends on the plan. One-sided failures are counted, 
 TPC-H and TPC-DS, once they ran under this comparison, found nothing. The last three lines show the
 generator's weakness: it writes only the shapes that we thought of.
 
+The grammar was then widened with lateral, band and many-key joins, `DISTINCT ON`, ordered aggregates,
+windows over groups and intervals. Three fresh seeds of 20,000 gave two, no and one different answer, and
+each time DuckDB contradicted itself. Over 90,000 rows, 1 of 1,700 found [an endless spill](memory-pool.md#scratch).
+
 ## Queries as analysts write them
 
 A model wrote about 1,270 queries and expressions from its memory of DuckDB, Trino and Spark, aiming at
@@ -73,6 +77,7 @@ Each disagreement was read before the generator was steered away from it. So the
 | `OVER (w ROWS 1 PRECEDING)`, where `w` takes its partition from another window | Rows of other partitions | Those of its own |
 | `(a, b) NOT IN (…)` where the subquery has any null | Null for every row | True if a known value differs |
 | `count(*)` of a correlated `SELECT max(…) … UNION ALL …` that no row passes. It was 2 of 20,000 queries of seed 5081 | 0 | 2, as it gives with a constant in place of the outer column |
+| A `DECIMAL(27, 4)` of -0.0005 `IN` a subquery that gives 0.00 as a `DECIMAL(38, 2)`. The generator still writes this, once in 20,000 queries of seed 7349 | true | false, as its own `=` says |
 | `round(7.0, -1)` | 0 | 10 |
 | `round` of the least `BIGINT` to hundreds | …775700 | …775800 |
 | `var_pop(x + 1e9)` | Differs from `var_pop(x)` in the tenth digit | The same value |
