@@ -36,7 +36,7 @@ final class CrewSizes {
             case SHORT -> Math.min(similarMicros, shortMicros) / SPARE;
             case OWED -> Math.min(similarMicros, owedMicros) / SPARE;
             case PACING -> pacingMicros;
-            case ORDINARY -> allMicros;
+            case ORDINARY, FLOODING -> allMicros;
           };
       double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
       double useful = job.remainingMicros / (MIN_SLOT_MICROS * pool.slotsPerWorker());

@@ -93,6 +93,9 @@ final class Ranking {
 
   private Tier tier(Job job, boolean atRisk, double shortLimit) {
     job.small = job.sizeMicros() <= shortLimit;
+    if (job.small && shares.floods(job.team)) {
+      return Tier.FLOODING;
+    }
     boolean mayGoAhead = job.small && shares.hasCreditForShortJobs(job.team, backlogMicros);
     if (atRisk) {
       // A team's one large job must not cost it the deadline of a small one.

@@ -19,6 +19,11 @@ final class Shares {
   /** The part of the night that a team's short jobs may take whatever it owes. */
   private static final double SHORT_ALLOWANCE = 0.03;
 
+  /** A team with this many jobs at once may be ahead by only this part of the time used so far. */
+  private static final int FLOOD_JOBS = 16;
+
+  private static final double FLOOD_LEAD = 0.02;
+
   private final Jobs jobs;
   private double usedMicros;
 
@@ -74,6 +79,18 @@ final class Shares {
     team.owed = team.lagMicros > (team.owed ? allowance / 2 : allowance);
   }
 
+  /**
+   * The other limits rest on estimates of the work that is left, which can be several times off.
+   */
+  boolean floods(Team team) {
+    return team.jobs >= FLOOD_JOBS && borrowedMicros(team) > FLOOD_LEAD * usedMicros + 1;
+  }
+
+  /** What it took from teams that have finished since can harm nobody any more. */
+  private double borrowedMicros(Team team) {
+    return Math.min(-team.lagMicros, owedMicros - team.lagMicros);
+  }
+
   /** A team that is ahead because of one long job keeps its credit; one that floods does not. */
   boolean hasCreditForShortJobs(Team team, double backlogMicros) {
     double borrowed = Math.min(-team.lagMicros, (double) team.shortMicros);
@@ -83,8 +100,7 @@ final class Shares {
 
   /** A deadline may borrow for as long as the others' work that is left can repay them. */
   boolean hasCreditForDeadlines(Team team, double backlogMicros) {
-    // What it took from teams that have finished since can harm nobody any more.
-    double borrowed = Math.min(-team.lagMicros, owedMicros - team.lagMicros);
-    return borrowed <= DEADLINE_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
+    return borrowedMicros(team)
+        <= DEADLINE_CREDIT_FRACTION * (backlogMicros - team.remainingMicros) + 1;
   }
 }

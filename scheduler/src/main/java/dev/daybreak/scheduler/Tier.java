@@ -12,7 +12,9 @@ enum Tier {
   LATE,
   /** It will decide when the night ends. The longest goes first. */
   PACING,
-  ORDINARY;
+  ORDINARY,
+  /** It is one of many small jobs with which its team has got ahead of its share. */
+  FLOODING;
 
   private static final int PRIORITIES = 64;
 
@@ -32,7 +34,7 @@ enum Tier {
     return switch (this) {
       case DEADLINE, LATE -> (double) Deadlines.deadline(job);
       case PACING -> -job.spanMicros;
-      case SHORT, OWED, ORDINARY -> job.remainingMicros;
+      case SHORT, OWED, ORDINARY, FLOODING -> job.remainingMicros;
     };
   }
 
@@ -42,7 +44,7 @@ enum Tier {
     return firstPriority()
         + switch (this) {
           case DEADLINE -> Math.min(job.rank, PRIORITIES - 1);
-          case SHORT, OWED, ORDINARY -> sizeClass;
+          case SHORT, OWED, ORDINARY, FLOODING -> sizeClass;
           case LATE, PACING -> 0;
         };
   }
