@@ -268,8 +268,13 @@ public final class Scheduler {
       case ToLeader.RunsCopied answer -> copies.copied(worker, answer);
       case ToLeader.Register register -> {
         // It answers an invitation that crossed with another, and is the newer inventory.
+        // Tasks may have been sent since it was made, so their jobs must still be dropped there.
+        List<Job> sent = List.copyOf(worker.jobs);
         sessions.end(worker.member, "registered anew");
         receive(worker.member, register);
+        if (worker.member.live() instanceof Worker again) {
+          sent.forEach(job -> job.keptOn(again));
+        }
       }
     }
   }

@@ -16,6 +16,12 @@ class SimulationTest {
     }
   }
 
+  /** A worker answers two invitations, and is sent tasks between its answers. */
+  @Test
+  void aWorkerThatRegistersTwiceKeepsNothing() {
+    assertThat(Simulation.run(42714, null).jobsSucceeded()).isPositive();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     for (long seed = 1; seed <= 100; seed++) {
