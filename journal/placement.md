@@ -41,7 +41,11 @@ machines sees no difference between crews and all workers on 600 (28.1 and 27.8 
 
 The loser is `Policy.withCrewSpread` at `4e6b39e`, and `d13094f` removed it.
 
-On the 8-worker night, narrowing short jobs too cut the bytes moved from 10.3 to 5.5 GB. But the night took
+On the 8-worker night the reach does nothing, and the narrower crews cost nothing that we could see. In three
+alternating pairs at `31f0f85`, on a busy machine, they took 9.9, 9.9 and 10.8 s against 11.9, 10.2 and 9.9 s, and with
+losses 13.0, 12.8 and 12.7 s against 14.0, 13.5 and 12.6 s. Both moved 10.1 to 10.6 GB in the clean nights.
+
+On earlier code, narrowing short jobs too cut the bytes moved from 10.3 to 5.5 GB. But the night took
 10.9 s against 9.2 and small jobs twice as long (one run each), because fewer scans were shared. So short jobs
 keep their wider crews.
 
