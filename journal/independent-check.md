@@ -56,9 +56,20 @@ two `MISSING_OUTPUT`s.
 | 5 | `LEFT_BEHIND` | As 2, with a change of leader. The manual listed this as a rare limit, but the same stall causes both | d9f0be9: a new leader sweeps every inherited job again | The same proxy, with the leader killed: 1, then 0 |
 | 6 | `CHANGED_ENDING`, and behind it a **duplicate output** | Success was reported before the witness held it. When every coordinator then lost its disk, the job went back to `committing`; if its output had been consumed and deleted, it was published again | 571d985: report success only once it is witnessed | Wait for success, wipe all coordinators, delete the output: published again in 3 of 6 tries before, and 0 of 16 after |
 | 7 | `UNJUSTIFIED_ENDING`, in one run of `FaultCheckTest` in CI | S3Proxy served a replaced input's bytes despite `If-Match`, and the job failed with `BAD_DATA` | cac72e8: compare the reply's ETag, and look again before blaming the data | Not seen again in the last run on S3Proxy |
-| 8 | `UNJUSTIFIED_ENDING`, on separate machines | As the leader's clock jumped by 30 hours, three submissions were refused for good with `ACCESS_DENIED`. The store's 403 to a `HEAD` has no body to say that the clock is the cause | dfea4d3: try again when the SDK sees that the clock is wrong | **Still open.** With that change, 15 jumps gave four such refusals. No acknowledged job was harmed |
+| 8 | `UNJUSTIFIED_ENDING`, on separate machines | As the leader's clock jumped by 30 hours, three submissions were refused for good with `ACCESS_DENIED`. The store's 403 to a `HEAD` has no body to say that the clock is the cause | dfea4d3 asked the SDK, and 15 jumps still gave four refusals. f8a1160 mends [the cause](wrong-clocks.md) | On separate machines, 46 jumps of each coordinator's clock and 21 of each worker's, by minutes to days: no such refusal in 15,095 jobs. Then 42 spells of a wrong clock in the proxy |
+| 9 | None: a stall, found by listing the jobs that took longest after a fault | A coordinator with an empty disk took 50 s to rejoin. It lost the race for the next testimony, and then walked through the leader's backlog one at a time. The leader was paused meanwhile, so nothing ran for 29 s | b8cf59b, made for another reason: go to the newest | Two later runs, of 10 and 7 minutes, logged 32 and 21 looks at a bad disk, against 356 in 26 minutes |
+| 10 | A split that exhausts the heap, by hand (`-Xmx100m`) | The job failed in 3.4 s with the cause, but left three of four workers dead, and nothing restarts those of `up`. A smaller pool would have had none | 060f52f: one suspect at a time, and the second crash fails the job if a third would take the last worker | `BlameTest` only |
+| 11 | `NODE_FAILED` | Two usable workers both had damaged runs. Benching one put the other back early, and each return doubled its term: from 2 s to 34 minutes within 27 s | 486dd65: double only after a term that was served | `BenchTest` |
+| 12 | Runs left behind, in the simulator's seed 42,714 | One coordinator led two terms on one link. It took a worker's answer to the first for its answer to the second, and sent it tasks. The real answer, made before those arrived, replaced the session, so the worker was never told to drop that job | 98387b4: the new session keeps the old one's jobs | That seed is a test, and the 100,000 were run again |
+| 13 | `LEFT_BEHIND`, on separate machines | The workers were cut off from the store for 45 s with a part on its way. Afterwards the job succeeded, and 0.25 s later MinIO wrote that part again, of 168 kB, and listed the upload once more. Presumably the first connection's bytes had waited in the kernel, where the worker cannot hold them back | **Still open.** Closing a timed-out connection with a reset should discard them | No reader sees it. The manual lists it as a limit |
 
-The eighth was later reproduced on one machine, and [its cause](wrong-clocks.md) found and mended.
+Four `UNJUSTIFIED_ENDING`s in the run with seed 35 looked like the eighth again, and were the check's own
+fault. Its wrong clock also refused requests that were signed by that very clock, which no store does, so
+their 403 was rightly believed. They came within 2 s of that fault, and not again once it was mended.
+
+Seed 42 also gave 2,510 `UNJUSTIFIED_ENDING`s, all refusals at admission within 15 s. Half of the workers
+had full disks while the other half were cut off, so promise 4 allows them, though the judge does not. The
+reason gave the disks as up to 433% full. The next run kept those two faults apart.
 
 The sixth needs a fault within milliseconds of a success, and a client that asks again at once. The
 hour did not meet it; two shorter runs did, once each. It was nearly missed, as one line among
@@ -76,6 +87,23 @@ Two things are allowed by the promises, but may surprise. With 4 MB of disk a wo
 could not fit took 150 s to fail, and two small ones were refused meanwhile because the disks were
 full. And if no leader answers for 60 s, `night` gives up on the jobs that it has not yet submitted,
 as the interface asks.
+
+## Tests that were changed
+
+Each change to an existing fault test since be10f5e was read, to see whether it had become less strict.
+
+| Test | Verdict |
+|---|---|
+| `BlameTest`, a split that kills its workers | **Weaker, by design.** Five deaths with no report used to fail the job. Now only reported crashes do, so a split that draws the kernel's out-of-memory killer never ends. The manual lists this limit |
+| `FaultCheckTest`, which nobody had touched | **Had become weaker.** Since small jobs run as one split, its faults had few runs to destroy. It now cuts its jobs finely. Its seed also draws other faults now, since kinds were added |
+| `NightTest`, losing workers and the leader | As strict. The faults now always land, on the workers that hold most. Jobs may by then be waiting to upload, so a loss in mid-shuffle is left to the fault check |
+| `CommitTest`, a commit that cannot be aborted | As strict. It now fails where it waited, and new cases hold that it waits while a call may be under way |
+| `S3FaultsTest` | The clock's case now uses real HTTP, and is stricter. A 500 with a code is now taken as final, which is a new assumption on the store. The check breaks it on purpose, and saw no harm |
+| `WitnessTest`, a writer's own repeated write | As strict. It needs one doubtful write more to reach the same state |
+| `WorkerTest`, a leftover spill file | As strict. The new name has the prefix of every real spill file |
+| `CrashTest`, three workers for two | Needed for three crashes, since with the last worker at stake two now fail a job. The design's invariant 8 says three |
+| The simulator | Stricter on leftover uploads, of which none is now excused. It lets urgent tasks start beyond the slots, up to three a slot |
+| `RandomQueries`, no correlated aggregate under a set operation | Justified: where no row matches, DuckDB 1.5.1 loses the row of `max` under `UNION ALL`, and Daybreak rightly keeps it. It also leaves out grouped queries there, which DuckDB may get right |
 
 ## The runs
 
@@ -101,12 +129,32 @@ first run of all, with seed 1, ended when the machine's disk filled, and was rep
 | cac72e8 | 13, scale 0.01, S3Proxy | 466 | 83 | 3,818, 691 | 0 |
 | 1e480f7 | 14 | 254 | 33 | 792, 162 | 0 |
 | 1e480f7 | 22, separate machines | 193 | 12 | 2,840, 605 | Finding 8, four times |
+| **4c5f3bf** | **31, nights of 120 s** | **3,637** | **435** | **14,176, 3,256** | **0** |
+| 4c5f3bf | 32, scale 0.01, separate machines, clocks only | 318 | 222 | 12,980, 2,115 | 0 |
+| 4c5f3bf | 34, separate machines, restarted with wrong clocks | 224 | 7 | 3,418, 685 | 0 |
+| 71251f8 | 33, scale 0.03 | 629 | 76 | 2,958, 730 | 0 |
+| 3267d5d | 35, scale 0.2, 320 MB workers | 1,049 | 141 | 625, 225 | Finding 11, and four of the check's own |
+| 5c8035f | 36, scale 0.01, most faults of the three newest kinds in the store | 689 | 128 | 5,076, 1,097 | 0 |
+| 51cc294 | 37, scale 0.02, cut finely | 904 | 129 | 4,757, 1,008 | 0 |
+| db72c5e | 42, scale 0.1, separate machines | 640 | 25 | 10,807, 4,586 | Finding 13, once, and the refusals above |
+| 3dd0740 | 44, scale 0.03, cut finely; stopped for a newer commit | 118 | 19 | 616, 131 | 0 |
 
-The hour made 223,690 reads, and saw no wrong, partial, duplicate or missing output and no lost job.
-**It ran before every fix above**, and before damaged coordinator disks, live wipes and lasting faults
-joined the check (from seed 5 on). Later commits have only the shorter runs.
+The two hours made 223,690 and 200,722 reads, and saw no wrong, partial, duplicate or missing output and
+no lost job. The first ran before every fix above, and the second before fixes 9 to 12. Damaged
+coordinator disks, live wipes and lasting faults joined the check with seed 5. Crashes, repeated kills,
+deadlines, wrong clocks, damaged uploads and writes after an error joined with seed 33.
 
-The separate machines were virtual: three coordinators and 14 workers, then 12 (twice), with mutual TLS and
+Seeds 32 and 34 had three coordinators and four workers. Seed 34 lost power on all coordinators and on
+all workers, and had one-way partitions, full disks and slow ones.
+
+Seeds 42 and 46 had three coordinators and twelve workers, with mutual TLS and one MinIO, and 25 faults
+from a fixed list: ten partitions, five of them one-way; power lost twice on all coordinators and twice
+on half of the workers; two workers and a coordinator destroyed and replaced; a wiped and a paused leader;
+full disks, slow disks, and a slow, lossy worker; and clock jumps on all coordinators and six workers.
+In seed 42 the only gaps of over 7 s between successes, of 46, 18 and 13 s, began when all workers or a
+majority of coordinators lost the store, or all coordinators their power. Afterwards no worker had a file.
+
+For seeds 21 and 22 the separate machines were also virtual: three coordinators and 14 workers, then 12 (twice), with mutual TLS and
 one MinIO. Their faults came from a fixed list, injected from outside: partitions between workers,
 between coordinators, and from the store, some of them one-way; power lost on one or all coordinators
 and on workers; destroyed workers and a destroyed coordinator, replaced by empty machines; a wiped
