@@ -32,6 +32,17 @@ What we had wrong:
   its stages waited on tasks that were being overtaken. The last row changed two things at once, so we
   cannot say which mattered more. Tasks now follow their job's priority, wherever they are.
 
+### The model's estimates were too good
+
+On real processes the same rules gave the quiet team 39, 34, 43 and 36%. Its account was right, but it was not owed
+until it had lent over half of what it needed in all. Its jobs had not begun, and were estimated at about five times their
+size, where the model errs by 1.5. Every limit is a part of some estimate.
+
+So one limit now uses only time that has been spent: a team with 16 jobs or more may lead by 2% of it, and beyond that its
+small jobs go last (`2879cc8`). docs/scheduling.md has the result. The count keeps the rule out of an ordinary night, in
+which running jobs one after another puts some team far ahead all the time. Mending the estimates would be better, and was not
+done. A flood of fewer, larger jobs still meets only the old limits.
+
 ## Pausing a task
 
 A short job and a tight deadline suffer from the same thing: at each barrier they wait for slots that
