@@ -56,6 +56,15 @@ Nothing is copied there, so three late losses cost their recomputation and the l
 1.18 times the packed time against 1.04, with 7% of slot time redone. One real night with three losses
 redid 17 of 387 slot-seconds. The rest of the cost was [the replacements' cold start](cold-workers.md).
 
+## A night of two minutes
+
+Five losses and a leader's death on 32 workers first cost 1.03 times the clean night (114.9 s against 111.1, medians of three,
+`0dbf3ab`). That flattered us. Those workers shared four machines, whose network left half of the slots idle, and repairs ran in
+the gaps. On 32 machines the same drill costs 1.20 ([the figures](../docs/scheduling.md#on-real-processes)). Only 170 of 5,400
+slot-seconds are redone, and the workers' CPU time grows by 7%. Idle slot time grows by 1,500 s, so most of the cost is a stall, as
+it was in the five-hour job. We did not find out whether it is the cascades, the new leader, or cold replacements on one core. One
+death with no replacement cost about 4%, on another pool.
+
 ## Blame
 
 [Telling a crash from a kill](crash-or-kill.md) has that decision.

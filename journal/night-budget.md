@@ -111,6 +111,20 @@ took 157, so the rows that fell by under a fifth show little.
 We had named the shuffle's three checksums as a cost. Together they take under 1 s. Its copies cost what
 they do because the first touch of a block misses every cache, and removing a copy would only move that miss.
 
+## On eight machines
+
+The night at scale 2.5 on eight two-core virtual machines, a warm worker of two slots on each, with inputs in local files
+(db72c5e; `bench/drill`'s `warm`, three times after a first). CPU time was not divided by kind of thread, and leaves out the
+tunnels that carried the traffic on the same cores.
+
+| Makespan, s | Workers' CPU, s | Useful slot-s | Waiting | Idle | Between workers, GB | Disk writes, GB |
+|---|---|---|---|---|---|---|
+| 24.8 | 228 | 309 | 20 | 68 | 21.2 | 12.6 |
+| 23.9 | 212 | 296 | 21 | 66 | 21.5 | 17.0 |
+| 26.1 | 207 | 275 | 19 | 125 | 21.7 | 16.2 |
+
+With the inputs in one MinIO server instead, earlier code read about 40 GB from it for each night, and took 43 to 86 s.
+
 ## What is left
 
 No kernel stands out any more. The largest gap is the young JVM. A quarter of the night on two workers took

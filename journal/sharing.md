@@ -39,7 +39,7 @@ until it had lent over half of what it needed in all. Its jobs had not begun, an
 size, where the model errs by 1.5. Every limit is a part of some estimate.
 
 So one limit now uses only time that has been spent: a team with 16 jobs or more may lead by 2% of it, and beyond that its
-small jobs go last (`2879cc8`). docs/scheduling.md has the result. The count keeps the rule out of an ordinary night, in
+small jobs go last (`2879cc8`). The same pool of two workers then gave 48.4, 48.8 and 48.5%. The count keeps the rule out of an ordinary night, in
 which running jobs one after another puts some team far ahead all the time. Mending the estimates would be better, and was not
 done. A flood of fewer, larger jobs still meets only the old limits.
 
@@ -54,7 +54,7 @@ other jobs have just filled. Three remedies were built.
 | Everyone's tasks take at most 90 ms while short jobs arrive (120 ms gave 3.0, and 70 ms no more) | 2.2 | 8.7 and 10.5, on a busy machine | 1% of the makespan |
 | Stop the youngest task, for deadlines only (`f11e2ed`, removed by `a3a4d20`) | | | Its work is thrown away |
 | Pause a task between two batches, alone | 3.1 | | None that could be seen |
-| Pause, with the short tasks (kept) | 1.8 | [2.7 to 5.1](../docs/scheduling.md#on-real-processes) | 1% |
+| Pause, with the short tasks (kept) | 1.8 | [3.1 on one machine, 9.4 on eight](../docs/scheduling.md#on-real-processes) | 1% |
 
 The slowdown is the 95th percentile in a two-minute night. A real split takes 70 to 300 ms and cannot be
 shortened by the scheduler, while the model's take 40 ms, which is why the second row did so much worse on real
@@ -79,6 +79,10 @@ Letting owed teams pause others too was tried, and cut the flooded team's share 
 
 The real slowdowns had also been overstated. `daybreak night` can learn of a job's end up to 200 ms late while it
 watches others, and a small job takes 200 ms. The drill takes both times from the leader.
+
+Pausing does not reach the goal of 3. On one machine, many of the slowest small jobs came in the first two seconds, with the
+burst of large ones. On separate machines we believe that their fetches wait behind those of large jobs, since replies on
+a connection come in order. Connections of their own for urgent tasks are the next thing to try.
 
 ## Deadlines
 
