@@ -16,6 +16,12 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ToWorker {
   /**
+   * This long after a task was cancelled or its job dropped, its part is no longer on its way to
+   * the store. The worker has either heard, or stopped because it hears nothing.
+   */
+  long PARTS_STOP_MICROS = 2_000_000;
+
+  /**
    * Starts a session, unless the worker has seen a higher term. The worker answers at once with
    * {@link ToLeader.Register}; the leader sends nothing more until then. It comes again in the same
    * term when the leader has given the worker up as silent.

@@ -33,6 +33,7 @@ final class Attempt {
   boolean recalled;
 
   boolean cancelled;
+  long cancelledMicros;
 
   /** The version of each input at which it was last told to ask the holders again. */
   final Map<StageState, Integer> askedAgainAt = new HashMap<>();

@@ -143,6 +143,7 @@ final class Attempts {
       count(attempt, -1);
       attempt.recalled = true;
       attempt.cancelled = true;
+      attempt.cancelledMicros = state.now;
       count(attempt, 1);
       writeOff(attempt);
       state.outbox.send(attempt.worker, new ToWorker.CancelTask(attempt.id));

@@ -26,6 +26,7 @@ public final class Scheduler {
   private final Runs runs;
   private final Attempts attempts;
   private final Accounts accounts;
+  private final LateParts lateParts;
   private final Summaries summaries;
   private final Adoption adoption;
   private final Liveness liveness;
@@ -59,7 +60,8 @@ public final class Scheduler {
     bench = new Bench(state, attempts);
     blame = new Blame(state, bench, new DiskPressure(state, runs, bench));
     crashes = new Crashes(state, attempts, blame);
-    summaries = new Summaries(state, runs, bench);
+    lateParts = new LateParts(state);
+    summaries = new Summaries(state, runs, bench, lateParts);
     missingInputs = new MissingInputs(state, runs, attempts, bench);
     ranking = new Ranking(state);
     placement = new Placement(state, attempts, new RangeWidth(state, ranking));
@@ -331,6 +333,7 @@ public final class Scheduler {
     copies.forgetUnanswerable();
     draining.advance();
     summaries.giveUpOverdue();
+    lateParts.lookAgain();
     attempts.blocked().forEach(attempt -> state.jobs.touch(attempt.job()));
     if (state.now >= nextReview) {
       nextReview =

@@ -37,16 +37,22 @@ final class Summaries {
   private final State state;
   private final Runs runs;
   private final Bench bench;
+  private final LateParts lateParts;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
 
-  Summaries(State state, Runs runs, Bench bench) {
+  Summaries(State state, Runs runs, Bench bench, LateParts lateParts) {
     this.runs = runs;
     this.bench = bench;
+    this.lateParts = lateParts;
     this.state = state;
   }
 
   void askIfComplete(StageState stage) {
-    if (!stage.wanted || stage.reported || stage.summaryRound != null || !stage.satisfied()) {
+    if (!stage.wanted
+        || stage.reported
+        || stage.summaryRound != null
+        || !stage.satisfied()
+        || lateParts.holdBack(stage)) {
       return;
     }
     Round round = new Round(stage);

@@ -7,9 +7,6 @@ import static dev.daybreak.scheduler.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.OutputFormat;
-import dev.daybreak.plan.stage.Program;
-import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.ToLeader;
@@ -17,7 +14,6 @@ import dev.daybreak.scheduler.Rig.Held;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -206,11 +202,7 @@ class BlameTest {
   @Test
   void anUploadThatTakesNoPartForAMinuteIsGivenUp() {
     Rig rig = new Rig(2, 2);
-    Stage scan = Rig.scan(0, 1);
-    var layout = new Sink.Layout(OutputFormat.CSV, List.of(), List.of());
-    var program =
-        new Program(scan.program().root(), new Sink.Upload(layout, false, null), Map.of());
-    rig.submit("job", new Stage(0, "", program, scan.splits(), 1, 0));
+    rig.submit("job", Rig.upload());
     long began = rig.now;
     for (int i = 0; i < 100 && rig.commands(Command.StageFailed.class).isEmpty(); i++) {
       List.copyOf(rig.tasks).forEach(task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));

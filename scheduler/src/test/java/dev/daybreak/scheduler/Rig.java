@@ -5,6 +5,7 @@ import static dev.daybreak.scheduler.Micros.SECOND;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
@@ -83,6 +84,13 @@ final class Rig {
 
   static Stage scan(int id, int splits) {
     return stage(id, splits, _ -> List.of());
+  }
+
+  /** A stage that uploads one part. */
+  static Stage upload() {
+    var layout = new Sink.Layout(OutputFormat.CSV, List.of(), List.of());
+    var program = new Program(NOTHING, new Sink.Upload(layout, false, null), Map.of());
+    return new Stage(0, "", program, scan(0, 1).splits(), 1, 0);
   }
 
   /** A stage in which split i reads bucket i of all of another. */

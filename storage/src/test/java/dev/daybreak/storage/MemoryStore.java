@@ -4,6 +4,7 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.PartPermit;
 import dev.daybreak.storage.store.StoreException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -69,7 +70,11 @@ public final class MemoryStore implements ObjectStore {
 
   @Override
   public String uploadPart(
-      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
+      String url,
+      String uploadId,
+      int partNumber,
+      Iterable<ByteBuffer> content,
+      PartPermit permit) {
     throw new UnsupportedOperationException();
   }
 

@@ -16,6 +16,7 @@ import dev.daybreak.storage.output.Chunk;
 import dev.daybreak.storage.output.ChunkWriter;
 import dev.daybreak.storage.output.OutputEncoder;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.PartPermit;
 import dev.daybreak.storage.store.StoreException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -136,12 +137,25 @@ final class OutputParts {
               .lendDuring(
                   () ->
                       store.uploadPart(
-                          target.url(), target.uploadId(), task.firstSplit() + 1, part));
+                          target.url(),
+                          target.uploadId(),
+                          task.firstSplit() + 1,
+                          part,
+                          this::permit));
       return summary(
           new long[1], new long[1], new StageSummary.Result(task.firstSplit(), part.bytes(), etag));
     } catch (StoreException e) {
       throw e.asJobException();
     }
+  }
+
+  private PartPermit.State permit() {
+    // An order to cancel is obeyed before it renews the lease, so the lease is read first.
+    boolean countedOn = context.slot().isCountedOn();
+    if (context.isCancelled()) {
+      return PartPermit.State.REVOKED;
+    }
+    return countedOn ? PartPermit.State.GRANTED : PartPermit.State.SUSPENDED;
   }
 
   private static OutputEncoder encoder(Sink.Layout layout) {

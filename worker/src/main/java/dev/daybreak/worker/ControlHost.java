@@ -4,6 +4,7 @@ import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.control.WorkerControl;
@@ -20,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: nothing blocks under the lock, or a slow disk would delay heartbeats.
  */
 final class ControlHost implements Host {
+  private final Lease lease;
   private final Consumer<Throwable> onBug;
   private final Meter meter = new Meter();
   private @Nullable WorkerControl control;
   private Consumer<Command> commands = _ -> {};
 
-  ControlHost(Consumer<Throwable> onBug) {
+  ControlHost(Lease lease, Consumer<Throwable> onBug) {
+    this.lease = lease;
     this.onBug = onBug;
   }
 
@@ -45,6 +48,11 @@ final class ControlHost implements Host {
       try {
         meter.count(event);
         control.step(event).forEach(this::execute);
+        if (event instanceof Event.Received(long link, ToWorker message) && control.obeys(link)) {
+          lease.heard(message);
+        } else if (!control.hasLeader()) {
+          lease.end();
+        }
       } catch (RuntimeException | Error bug) {
         // Half a step leaves a state that no invariant describes. A dead worker is harmless.
         stop();

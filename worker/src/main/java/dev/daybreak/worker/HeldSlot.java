@@ -22,15 +22,17 @@ final class HeldSlot implements Slot {
   private final long task;
 
   private final SlotGate gate;
+  private final Lease lease;
   private final Consumer<Event> events;
   private volatile int priority;
   private @Nullable SlotClock clock;
   private volatile @Nullable Thread holder;
 
-  HeldSlot(long task, int priority, SlotGate gate, Consumer<Event> events) {
+  HeldSlot(long task, int priority, SlotGate gate, Lease lease, Consumer<Event> events) {
     this.task = task;
     this.priority = priority;
     this.gate = gate;
+    this.lease = lease;
     this.events = events;
   }
 
@@ -67,6 +69,11 @@ final class HeldSlot implements Slot {
     held.pause();
     await(gate.giveWay(task, priority), mayWait);
     held.resume();
+  }
+
+  @Override
+  public boolean isCountedOn() {
+    return lease.isHeld();
   }
 
   void setPriority(int priority) {

@@ -31,6 +31,7 @@ final class Slots implements AutoCloseable {
   private final FileStore store;
   private final Computation computation;
   private final Consumer<Event> events;
+  private final Lease lease;
   private final SlotGate gate;
   private final ExecutorService threads;
   private final Map<Long, Started> running = new ConcurrentHashMap<>();
@@ -40,10 +41,12 @@ final class Slots implements AutoCloseable {
       MemoryPool memory,
       FileStore store,
       Computation computation,
+      Lease lease,
       Consumer<Event> events) {
     this.memory = memory;
     this.store = store;
     this.computation = computation;
+    this.lease = lease;
     this.events = events;
     gate = new SlotGate(count);
     threads =
@@ -52,7 +55,7 @@ final class Slots implements AutoCloseable {
   }
 
   void start(Command.Start start) {
-    HeldSlot slot = new HeldSlot(start.work().task(), start.priority(), gate, events);
+    HeldSlot slot = new HeldSlot(start.work().task(), start.priority(), gate, lease, events);
     TaskContext context = memory.openTask(store.spillFolder(), slot);
     running.put(start.work().task(), new Started(context, slot));
     threads.execute(

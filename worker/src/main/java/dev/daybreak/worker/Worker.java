@@ -41,7 +41,8 @@ public final class Worker implements AutoCloseable {
   private static final int SUMMARIES_AT_ONCE = 64;
 
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
-  private final ControlHost host = new ControlHost(this::fail);
+  private final Lease lease = new Lease(System::nanoTime);
+  private final ControlHost host = new ControlHost(lease, this::fail);
   private final LeaderLinks leader = new LeaderLinks(host::post);
   private final Broadcasts broadcasts = new Broadcasts();
   private final Deque<Runnable> closers;
@@ -75,7 +76,7 @@ public final class Worker implements AutoCloseable {
         Math.clamp(config.poolBytes() / POOL_BYTES_PER_CONNECTION, LEAST_CONNECTIONS, 1024);
     peers = new PeerClient(self, config.credentials(), store, broadcasts, connections, host::post);
     closers.push(peers::close);
-    slots = new Slots(config.slots(), memory, store, computation, host::post);
+    slots = new Slots(config.slots(), memory, store, computation, lease, host::post);
     closers.push(slots::close);
     chores =
         Executors.newSingleThreadScheduledExecutor(

@@ -22,7 +22,7 @@ class HeldSlotTest {
 
   private final SlotGate gate = new SlotGate(1);
   private final List<Event> events = new ArrayList<>();
-  private final HeldSlot slot = new HeldSlot(7, ORDINARY, gate, events::add);
+  private final HeldSlot slot = new HeldSlot(7, ORDINARY, gate, new Lease(() -> 0), events::add);
   private final MemoryPool pool = new MemoryPool(POOL_BYTES, 1);
   private final TaskContext task = pool.openTask(Path.of("unused"), slot);
 

@@ -6,15 +6,13 @@ import dev.daybreak.api.JobState;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.protocol.ToWorker;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what one job may leave in the store, and when it can be swept away. */
 final class Cleanup {
-  /** A part that lands after its upload's abort can stay in the store, so workers stop first. */
-  private static final long PARTS_LAND_MICROS = 2_000_000;
-
   private static final long SECOND_SWEEP_MICROS = 30_000_000;
 
   /** Calls to open an upload whose id is not in the log. Earlier leaders count for one. */
@@ -68,7 +66,8 @@ final class Cleanup {
         ended.state() != JobState.SUCCEEDED
             && !ended.steps().isEmpty()
             && (staging == null || staging.hasLayout());
-    return mayBeUploading ? PARTS_LAND_MICROS : 0;
+    // A part that lands after its upload's abort can stay in the store, so workers stop first.
+    return mayBeUploading ? ToWorker.PARTS_STOP_MICROS : 0;
   }
 
   void sweepsAt(long micros) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.protocol.ToWorker;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ final class Commit {
     Moment now();
 
     void run(Errand errand);
+
+    void runAfter(long pauseMicros, Errand errand);
 
     /** Runs the errand after a pause that grows with the number of failures. */
     void runAfterFailures(Errand errand, int failures);
@@ -106,7 +109,8 @@ final class Commit {
   void gone(Upload upload) {
     if (!upload.equals(handled) && !upload.publishable()) {
       handled = upload;
-      context.run(
+      context.runAfter(
+          ToWorker.PARTS_STOP_MICROS,
           new Errand.Settle(
               job, url, requireNonNull(upload.id()), TAKES_NO_PARTS, mayAbandon(upload)));
     }

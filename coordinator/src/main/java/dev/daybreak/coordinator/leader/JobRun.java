@@ -323,7 +323,8 @@ final class JobRun implements Commit.Context {
     runAfter(Math.min(pause, LAST_RETRY_MICROS), errand);
   }
 
-  private void runAfter(long pauseMicros, Errand errand) {
+  @Override
+  public void runAfter(long pauseMicros, Errand errand) {
     errandsOut++;
     if (errand instanceof Errand.Clean) {
       cleanup.sweepsAt(leader.now().micros() + pauseMicros);

@@ -38,4 +38,9 @@ public interface Slot {
    * @param mayWait is asked now and then; once it says no, the task is next in line
    */
   void giveWay(BooleanSupplier mayWait);
+
+  /** Whether whoever gave the task out is known to count on it still. Any thread may ask. */
+  default boolean isCountedOn() {
+    return true;
+  }
 }

@@ -124,6 +124,10 @@ public final class TaskContext implements AutoCloseable {
     cancelled = true;
   }
 
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
   /**
    * Called by every loop that can run long without asking its input for a batch. It is also where
    * the task gives way to more urgent work.

@@ -4,6 +4,7 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.PartPermit;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.ByteArrayOutputStream;
@@ -172,7 +173,8 @@ final class Store {
     }
 
     @Override
-    public String uploadPart(String url, String id, int number, Iterable<ByteBuffer> content) {
+    public String uploadPart(
+        String url, String id, int number, Iterable<ByteBuffer> content, PartPermit permit) {
       byte[] part = content.iterator().next().array();
       return call(
           () -> {

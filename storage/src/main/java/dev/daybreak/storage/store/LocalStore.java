@@ -176,7 +176,11 @@ final class LocalStore implements ObjectStore {
 
   @Override
   public String uploadPart(
-      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
+      String url,
+      String uploadId,
+      int partNumber,
+      Iterable<ByteBuffer> content,
+      PartPermit permit) {
     try {
       return new LocalUpload(pathOf(url), uploadId).writePart(creator, partNumber, content);
     } catch (NoSuchFileException e) {

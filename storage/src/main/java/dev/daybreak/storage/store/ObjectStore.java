@@ -57,8 +57,16 @@ public interface ObjectStore {
    *
    * @param content heap buffers, which are left unchanged. It is iterated several times, and each
    *     buffer is used up before the next is asked for
+   * @param permit the call may wait while it is suspended, and fail once it is revoked
    */
-  String uploadPart(String url, String uploadId, int partNumber, Iterable<ByteBuffer> content);
+  String uploadPart(
+      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content, PartPermit permit);
+
+  /** Stores a part of an upload that nobody else will end. */
+  default String uploadPart(
+      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
+    return uploadPart(url, uploadId, partNumber, content, PartPermit.ALWAYS);
+  }
 
   /**
    * Publishes parts 1 to n in one atomic step. After any failure, call {@link #abortUpload} and

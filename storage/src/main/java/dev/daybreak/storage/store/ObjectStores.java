@@ -86,8 +86,12 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   @Override
   public String uploadPart(
-      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
-    return storeOf(url).uploadPart(url, uploadId, partNumber, content);
+      String url,
+      String uploadId,
+      int partNumber,
+      Iterable<ByteBuffer> content,
+      PartPermit permit) {
+    return storeOf(url).uploadPart(url, uploadId, partNumber, content, permit);
   }
 
   @Override

@@ -24,6 +24,7 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -35,7 +36,7 @@ import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.Part;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
-import software.amazon.awssdk.services.s3.model.UploadPartResponse;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /** An S3-compatible store, through the AWS SDK. */
 final class S3Store implements ObjectStore {
@@ -54,6 +55,7 @@ final class S3Store implements ObjectStore {
 
   private final @Nullable S3Settings settings;
   private final Duration stallTimeout;
+  private final SdkHttpClient http;
   private final S3Client client;
   private final CallWindow reads;
   private final CallWindow uploads;
@@ -62,21 +64,25 @@ final class S3Store implements ObjectStore {
   S3Store(@Nullable S3Settings settings) {
     this.settings = settings;
     stallTimeout = settings == null ? S3Settings.DEFAULT_STALL_TIMEOUT : settings.stallTimeout();
-    client = connect(settings, stallTimeout, stallTimeout);
+    http = PartRequest.resettable(connections(stallTimeout));
+    client = connect(http);
     uploads = new CallWindow(MAX_CONNECTIONS, stallTimeout);
     reads = new CallWindow(MAX_CONNECTIONS, stallTimeout);
   }
 
-  private static S3Client connect(
-      @Nullable S3Settings settings, Duration connecting, Duration silence) {
+  private SdkHttpClient connections(Duration silence) {
+    return Apache5HttpClient.builder()
+        .maxConnections(MAX_CONNECTIONS)
+        .expectContinueEnabled(false)
+        .connectionTimeout(stallTimeout)
+        .socketTimeout(silence)
+        .build();
+  }
+
+  private S3Client connect(SdkHttpClient connections) {
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(MAX_CONNECTIONS)
-                    .expectContinueEnabled(false)
-                    .connectionTimeout(connecting)
-                    .socketTimeout(silence))
+            .httpClient(connections)
             .forcePathStyle(true)
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -91,6 +97,7 @@ final class S3Store implements ObjectStore {
     try {
       return builder.build();
     } catch (SdkClientException e) {
+      connections.close();
       throw new StoreException(
           Kind.REFUSED, "Cannot set up S3. Set AWS_REGION. " + e.getMessage(), e);
     }
@@ -260,26 +267,31 @@ final class S3Store implements ObjectStore {
 
   @Override
   public String uploadPart(
-      String url, String uploadId, int partNumber, Iterable<ByteBuffer> content) {
+      String url,
+      String uploadId,
+      int partNumber,
+      Iterable<ByteBuffer> content,
+      PartPermit permit) {
     long bytes = sizeOf(content);
     S3Location at = S3Location.parse(url);
-    S3Calls.Attempt<UploadPartResponse> upload =
-        () ->
-            client.uploadPart(
-                request ->
-                    request
-                        .bucket(at.bucket())
-                        .key(at.key())
-                        .uploadId(uploadId)
-                        .partNumber(partNumber)
-                        .overrideConfiguration(timeoutFor(bytes)),
-                RequestBody.fromContentProvider(
-                    () ->
-                        new PartStream(
-                            streamOf(content.iterator()), bytes, () -> firstParts(url, uploadId)),
-                    bytes,
-                    BINARY));
-    return S3Calls.repeatable(url, () -> uploads.run(bytes, upload)).eTag();
+    var request =
+        UploadPartRequest.builder()
+            .bucket(at.bucket())
+            .key(at.key())
+            .uploadId(uploadId)
+            .partNumber(partNumber)
+            .overrideConfiguration(timeoutFor(bytes))
+            .build();
+    return S3Calls.repeatable(
+        url,
+        () -> {
+          var part = new PartRequest(url, permit, () -> firstParts(url, uploadId));
+          var body =
+              RequestBody.fromContentProvider(
+                  () -> part.body(streamOf(content.iterator()), bytes), bytes, BINARY);
+          part.awaitPermit();
+          return uploads.run(bytes, () -> part.send(() -> client.uploadPart(request, body).eTag()));
+        });
   }
 
   @Override
@@ -290,7 +302,8 @@ final class S3Store implements ObjectStore {
       return;
     }
     // The SDK sets a socket's timeout for a whole client, not for a request.
-    try (S3Client patient = connect(settings, stallTimeout, JOINING_TIMEOUT)) {
+    try (SdkHttpClient slow = connections(JOINING_TIMEOUT);
+        S3Client patient = connect(slow)) {
       complete(patient, url, uploadId, partEtags, condition);
     }
   }
@@ -371,6 +384,7 @@ final class S3Store implements ObjectStore {
 
   void close() {
     client.close();
+    http.close();
   }
 
   private static <T> T conditionally(String url, Condition condition, Supplier<T> write) {

@@ -97,6 +97,11 @@ public final class WorkerControl {
     return out.hasLeader();
   }
 
+  /** Whether this is the link to the newest leader. */
+  public boolean obeys(long link) {
+    return out.obeys(link);
+  }
+
   /** Whether no job, task or file is left. */
   public boolean isEmpty() {
     return holdings.jobNames().isEmpty() && tasks.count() == 0 && blobs.count() == 0;
