@@ -33,8 +33,8 @@ final class Demo implements Callable<Integer> {
   @Option(names = "--stay", description = "Keep the cluster and its web UI up until Ctrl-C.")
   boolean stay;
 
-  @Option(names = "--scale", description = "Of the data; 1 is 100 million rows (default: 0.02).")
-  double scale = 0.02;
+  @Option(names = "--scale", description = "Of the data; 1 is 100 million rows (default: 0.1).")
+  double scale = 0.1;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -79,16 +79,18 @@ final class Demo implements Callable<Integer> {
 
   private static boolean runNight(RealCluster cluster, Workload night)
       throws IOException, InterruptedException {
+    // The night lasts a second or two, so the slow first request is made before it.
+    Client client = cluster.client();
+    client.nodes();
     Process process =
         cluster
             .command(
                 "night", night.nightFile(), "--data", BUCKET + "/data", "--output", BUCKET + "/out")
             .inheritIO()
             .start();
-    Client client = cluster.client();
     Optional<NodeStatus> victim = Optional.empty();
     while (victim.isEmpty() && process.isAlive()) {
-      Thread.sleep(50);
+      Thread.sleep(10);
       victim =
           client.nodes().stream()
               .filter(node -> node.storedBytes() > 0 && node.tasksRunning() > 0)
@@ -106,8 +108,8 @@ final class Demo implements Callable<Integer> {
     }
     boolean succeeded = process.waitFor() == Exit.SUCCESS;
     Terminal.print(
-        "On the way, %s was killed and wiped, with %d tasks running and %s of finished work."
-            .formatted(lost.name(), lost.tasksRunning(), Words.bytes(lost.storedBytes())));
+        "On the way, %s was killed and wiped, while busy and holding %s of finished work."
+            .formatted(lost.name(), Words.bytes(lost.storedBytes())));
     return succeeded;
   }
 
