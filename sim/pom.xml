@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-testkit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
       <artifactId>daybreak-coordinator</artifactId>
     </dependency>
     <dependency>

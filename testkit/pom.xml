@@ -7,9 +7,13 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>daybreak-testkit</artifactId>
-  <description>An embedded S3 store and DuckDB, for tests and the demo.</description>
+  <description>An embedded S3 store, DuckDB and a stand-in planner, for tests, simulators and the demo.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-api</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.gaul</groupId>
       <artifactId>s3proxy</artifactId>

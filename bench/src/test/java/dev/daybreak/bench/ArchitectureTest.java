@@ -37,7 +37,7 @@ class ArchitectureTest {
           entry("api", List.of("plan")),
           entry("coordinator", List.of("api", "scheduler", "wire", "sql", "planner", "storage")),
           entry("cli", List.of("coordinator", "worker", "reference")),
-          entry("testkit", List.of()),
+          entry("testkit", List.of("api")),
           entry("bench", List.of("cli", "testkit")));
 
   /** Events in, commands out: the simulator runs these as they are. */

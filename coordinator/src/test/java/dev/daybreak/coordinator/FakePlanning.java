@@ -1,7 +1,7 @@
 package dev.daybreak.coordinator;
 
 import dev.daybreak.api.Submission;
-import dev.daybreak.coordinator.leader.StandInPlanning;
+import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
@@ -15,6 +15,7 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.testkit.StandInPlanning;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Plans every job as one stage of two splits, and then the upload of one part. */
-public final class FakePlanning extends StandInPlanning {
+public final class FakePlanning extends StandInPlanning implements Planning {
   @Override
   public Query compile(Submission submission, Instant at) {
     Select select = super.compile(submission, at).select();

@@ -1,4 +1,4 @@
-/** A real S3 service and DuckDB, started inside a test or the demo. */
+/** What tests, simulators and the demo share: an S3 service, DuckDB and a stand-in planner. */
 @NullMarked
 package dev.daybreak.testkit;
 

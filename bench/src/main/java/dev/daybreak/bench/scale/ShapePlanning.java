@@ -1,6 +1,6 @@
 package dev.daybreak.bench.scale;
 
-import dev.daybreak.coordinator.leader.StandInPlanning;
+import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Remainder;
@@ -12,12 +12,13 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.testkit.StandInPlanning;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Plans a {@link JobShape} in place of SQL. It is all that differs from a real coordinator. */
-final class ShapePlanning extends StandInPlanning {
+final class ShapePlanning extends StandInPlanning implements Planning {
   private static final long FILE_BYTES = 128 << 20;
 
   @Override

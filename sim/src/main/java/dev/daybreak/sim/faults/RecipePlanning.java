@@ -3,7 +3,7 @@ package dev.daybreak.sim.faults;
 import static dev.daybreak.sim.Timeline.MILLI;
 import static java.util.Objects.requireNonNull;
 
-import dev.daybreak.coordinator.leader.StandInPlanning;
+import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Remainder;
@@ -14,6 +14,7 @@ import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.sim.faults.Recipe.Operator;
+import dev.daybreak.testkit.StandInPlanning;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Cuts recipes into stages, one for each operator. It cuts differently each time that it is asked,
  * as a real stager may, so a decision that is used before it is logged shows as a wrong answer.
  */
-final class RecipePlanning extends StandInPlanning {
+final class RecipePlanning extends StandInPlanning implements Planning {
   private static final Sink BY_KEY = new Sink.Hash(List.of(), Recipe.KEYS);
 
   private final World world;

@@ -1,4 +1,4 @@
-package dev.daybreak.coordinator.leader;
+package dev.daybreak.testkit;
 
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.Node;
@@ -16,9 +16,10 @@ import java.util.Map;
 
 /**
  * Planning without SQL, for simulators, load tests and unit tests. A subclass cuts stages that have
- * no operators, and may read a job's text as it likes.
+ * no operators, and may read a job's text as it likes. This class has every method of the
+ * coordinator's {@code Planning}, which the subclass declares: that module's tests use this one.
  */
-public abstract class StandInPlanning implements Planning, Stager {
+public abstract class StandInPlanning implements Stager {
   protected static final Node NOTHING = new Node.Values(List.of(), List.of());
   protected static final Sink UPLOAD =
       new Sink.Upload(new Sink.Layout(OutputFormat.CSV, List.of(), List.of()), false, null);
@@ -32,7 +33,6 @@ public abstract class StandInPlanning implements Planning, Stager {
     return query.select().names().getFirst();
   }
 
-  @Override
   public Query compile(Submission submission, Instant at) {
     var select = new Select(NOTHING, List.of(), List.of(submission.sql()), List.of(), 0);
     return new Query(select, Map.of(), OutputFormat.CSV);
@@ -43,17 +43,14 @@ public abstract class StandInPlanning implements Planning, Stager {
     return new Remainder(NOTHING, List.of(), 0, 0, 0);
   }
 
-  @Override
   public Stager stager() {
     return this;
   }
 
-  @Override
   public String explain(Query query) {
     return textOf(query);
   }
 
-  @Override
   public String explain(Stage stage) {
     return stage.label();
   }
