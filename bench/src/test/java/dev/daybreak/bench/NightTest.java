@@ -106,14 +106,15 @@ class NightTest {
     Process running;
     try (var _ = store.holdParts()) {
       running = startNight(output, "parquet");
-      List<String> holders;
-      while ((holders = holdersFullestFirst(client)).size() < 2) {
+      List<String> holders = holdersFullestFirst(client);
+      while (holders.size() < 2) {
         assertThat(running.isAlive()).isTrue();
         Thread.sleep(10);
+        holders = holdersFullestFirst(client);
       }
       List<ClusterFile.Node> workers = new ArrayList<>(cluster.nodes(Role.WORKER));
       List<String> emptiestFirst = holders.reversed();
-      workers.sort(Comparator.comparing(worker -> -emptiestFirst.indexOf(worker.name())));
+      workers.sort(Comparator.comparingInt(worker -> -emptiestFirst.indexOf(worker.name())));
       for (ClusterFile.Node worker : workers.subList(0, lost)) {
         cluster.lose(worker);
       }

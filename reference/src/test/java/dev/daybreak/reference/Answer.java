@@ -143,7 +143,8 @@ record Answer(List<String> columns, List<List<String>> rows) {
         floating =
             floating.thenComparing(
                 row -> row.get(column),
-                Comparator.nullsLast(Comparator.comparing(text -> (float) number(text) + 0f)));
+                Comparator.nullsLast(
+                    Comparator.comparingDouble(text -> (float) number(text) + 0f)));
       } else {
         exact =
             exact.thenComparing(

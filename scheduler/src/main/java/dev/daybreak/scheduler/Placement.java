@@ -224,7 +224,7 @@ final class Placement {
     double localBytes = (double) stage.inputBytes / stage.splits.count() / crew.size();
     // The crew may be busy with longer tasks of other jobs, so no wait is trusted for long.
     long waited = state.now - stage.lastHandedMicros;
-    return Math.max(waitMicros, waited) >= state.policy.moveMicros(localBytes);
+    return Math.max(waitMicros, (double) waited) >= state.policy.moveMicros(localBytes);
   }
 
   private boolean hasWork(Job job) {

@@ -122,7 +122,7 @@ final class StageState {
 
   /** The slot time that work of this estimated cost is expected to take. */
   double micros(long cost) {
-    return cost * pace.rate(job.rate(), meanSplitCost());
+    return cost * pace.rate(job.rate(), (double) meanSplitCost());
   }
 
   long meanSplitCost() {

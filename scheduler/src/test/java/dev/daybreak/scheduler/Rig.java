@@ -191,8 +191,10 @@ final class Rig {
 
   /** Finishes tasks, oldest first, for as long as there is one that passes the test. */
   void finishWhile(Predicate<Held> wanted) {
-    for (Optional<Held> next; (next = tasks.stream().filter(wanted).findFirst()).isPresent(); ) {
+    Optional<Held> next = tasks.stream().filter(wanted).findFirst();
+    while (next.isPresent()) {
       finish(next.get());
+      next = tasks.stream().filter(wanted).findFirst();
     }
   }
 

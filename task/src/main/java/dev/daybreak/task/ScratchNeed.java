@@ -83,7 +83,7 @@ record ScratchNeed(long perRow, long fixed) {
 
   private static ScratchNeed window(Node.Window window) {
     return columns(window, 2 * VALUE_BYTES)
-        .plus(fullArrays(ARRAYS_PER_WINDOW_CALL * (1 + window.calls().size())));
+        .plus(fullArrays(ARRAYS_PER_WINDOW_CALL * (1L + window.calls().size())));
   }
 
   /** A column that only passes through takes no array. */

@@ -181,6 +181,7 @@ class TransportTest {
     assertThat(server.opened).isEmpty();
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A void promise has no result.
   private void assertClosedBy(ByteBuf bytes) throws InterruptedException {
     connect(
         ours,

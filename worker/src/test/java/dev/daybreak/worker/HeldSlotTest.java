@@ -81,6 +81,7 @@ class HeldSlotTest {
   }
 
   /** An urgent task takes the slot, and keeps it until the paused one has gone to the front. */
+  @SuppressWarnings("ThreadPriorityCheck") // It only spins.
   private CompletableFuture<Void> whenPaused(Runnable action) {
     return gate.join(9, URGENT)
         .begun

@@ -39,6 +39,6 @@ final class Waiting {
   }
 
   static double secondsSince(long nanos) {
-    return (System.nanoTime() - nanos) / 1_000_000 / 1e3;
+    return Duration.ofNanos(System.nanoTime() - nanos).toMillis() / 1e3;
   }
 }

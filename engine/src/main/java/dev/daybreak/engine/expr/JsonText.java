@@ -73,9 +73,8 @@ final class JsonText {
       return false;
     }
     for (long position = 0; !parser.nextValue().isStructEnd(); position++) {
-      if (step instanceof Literal.Text key
-          ? key.value().equals(parser.currentName())
-          : ((Literal.Exact) step).value().longValue() == position) {
+      if ((step instanceof Literal.Text key && key.value().equals(parser.currentName()))
+          || (step instanceof Literal.Exact index && index.value().longValue() == position)) {
         return true;
       }
       parser.skipChildren();

@@ -49,6 +49,7 @@ final class LongResult {
   }
 
   /** The rows in which some argument is null. It may be an argument's own array. */
+  @SuppressWarnings("ShortCircuitBoolean") // The loop has no branch.
   boolean @Nullable [] anyNull(Column[] args, int rows) {
     boolean[] union = null;
     for (Column arg : args) {

@@ -40,7 +40,8 @@ record RangeTest(int position, long min, long max) implements Predicate.Test {
   }
 
   RangeTest intersect(RangeTest other) {
-    return new RangeTest(position, Math.max(min, other.min), Math.min(max, other.max));
+    return new RangeTest(
+        position, /* min= */ Math.max(min, other.min), /* max= */ Math.min(max, other.max));
   }
 
   @Override

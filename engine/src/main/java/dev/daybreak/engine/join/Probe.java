@@ -80,6 +80,7 @@ final class Probe implements BatchStream {
     return rightMatched == null ? null : nextRightRows(rightMatched);
   }
 
+  @SuppressWarnings("ShortCircuitBoolean") // The loop has no branch.
   private void startBatch() {
     Batch batch = left.next();
     current = batch;

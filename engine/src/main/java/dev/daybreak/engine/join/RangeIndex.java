@@ -73,7 +73,7 @@ final class RangeIndex {
   private static boolean hasLargeKeys(JoinTable table) {
     long pairs = 0;
     for (int key = 1; key < table.firstOfKey.length; key++) {
-      long rows = table.firstOfKey[key] - table.firstOfKey[key - 1];
+      long rows = (long) table.firstOfKey[key] - table.firstOfKey[key - 1];
       pairs += rows * rows;
     }
     return pairs > (long) MIN_ROWS_OF_KEY * table.rowCount;

@@ -57,6 +57,7 @@ final class RadixSort {
     insertionSort(values, unsorted, to);
   }
 
+  @SuppressWarnings("ReferenceEquality") // It asks which of two arrays has the result.
   private void fromLowestDigit(
       long[] values, long[] scratch, int from, int to, int lowBits, int bits, int passes) {
     long[] source = values;

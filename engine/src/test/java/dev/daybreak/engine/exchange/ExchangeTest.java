@@ -144,7 +144,7 @@ class ExchangeTest {
 
     assertEquals(1, summary.hotKeys().size());
     assertEquals("c1 = 1970-02-01, c2 = 'x'", summary.hotKeys().getFirst().key());
-    assertEquals(10_000, summary.hotKeys().getFirst().rows(), 2000.0);
+    assertEquals(10_000, (double) summary.hotKeys().getFirst().rows(), 2000.0);
     assertEquals(
         15, Arrays.stream(summary.bucketRows()).filter(n -> Math.abs(n - 5625) < 400).count());
   }

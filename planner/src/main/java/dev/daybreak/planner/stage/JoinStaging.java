@@ -96,7 +96,7 @@ final class JoinStaging {
     if (large.isWaiting()) {
       boolean keep =
           small.stored() != null
-              || cutter.isSmall(small.node()) && cutter.isSmall(large.node())
+              || (cutter.isSmall(small.node()) && cutter.isSmall(large.node()))
               || staysInPlace(join, small);
       return waiting(
           join, large.node(), keep ? small.node() : storeRight(join, small, everyKey(join)));

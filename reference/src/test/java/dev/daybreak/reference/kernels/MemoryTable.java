@@ -93,8 +93,7 @@ record MemoryTable(List<Field> fields, List<List<Literal>> rows, boolean diction
         sql, Map.of("t", new TableSchema(fields, 0)), Environment.at(Instant.EPOCH));
   }
 
-  /** A query's rows as text, in the order of its ORDER BY. */
-  /** For a query that does not spill. */
+  /** A query's rows as text, in the order of its ORDER BY. It must not spill. */
   List<List<String>> run(Select select) {
     try (TaskContext task = new MemoryPool(1 << 30, 1).openTask(Path.of("unused"))) {
       return run(select, task);

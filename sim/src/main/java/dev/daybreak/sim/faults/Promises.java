@@ -2,6 +2,7 @@ package dev.daybreak.sim.faults;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.FormatMethod;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.coordinator.log.Change;
@@ -47,6 +48,7 @@ final class Promises {
     this.world = world;
   }
 
+  @FormatMethod
   void require(boolean holds, String format, Object... arguments) {
     if (!holds) {
       first = first != null ? first : new Violation(format.formatted(arguments));

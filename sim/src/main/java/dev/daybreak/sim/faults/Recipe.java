@@ -74,7 +74,7 @@ record Recipe(int number, List<Operator> operators, Flaw flaw, int flawedRecord)
         }
       }
       int broadcast = index > 0 && world.chance(0.25) ? world.random.nextInt(index) : -1;
-      unread.remove((Integer) broadcast);
+      unread.remove(Integer.valueOf(broadcast));
       unread.add(index);
       operators.add(
           new Operator(

@@ -117,7 +117,7 @@ public final class Contests {
                     .map(
                         at ->
                             new Scenario.Loss(
-                                (long) scenario.packedMicros() * at / 100,
+                                ((long) scenario.packedMicros()) * at / 100,
                                 at % 8,
                                 false,
                                 2 * SECOND))

@@ -63,7 +63,7 @@ final class TextBuffer implements ValueBuffer {
         entries[found++] = at;
         slots[slot] = (short) found;
       }
-      codes[i] = slots[slot] - 1;
+      codes[i] = slots[slot] - 1L;
     }
     return found;
   }

@@ -66,7 +66,7 @@ final class ColumnSurvey {
       averageBytes = rows == 0 ? GUESSED_STRING_BYTES : STRING_VIEW_BYTES + (double) bytes / rows;
     }
     return new ColumnStats(
-        min, max, distinct(tableRows), averageBytes, ofEveryFile && allBounded ? true : null);
+        min, max, distinct(tableRows), averageBytes, (ofEveryFile && allBounded) ? true : null);
   }
 
   private long distinct(long tableRows) {

@@ -86,7 +86,8 @@ record CsvHeader(char delimiter, boolean padded, List<String> names, long end) {
   private static char chooseDelimiter(TextWindow text) {
     char splitsHeader = 0;
     boolean splitsOnlyTheRest = false;
-    for (char candidate : DELIMITERS.toCharArray()) {
+    for (int i = 0; i < DELIMITERS.length(); i++) {
+      char candidate = DELIMITERS.charAt(i);
       List<Integer> counts = fieldCounts(text, candidate);
       if (!counts.isEmpty() && counts.getFirst() > 1) {
         if (Set.copyOf(counts).size() == 1) {

@@ -181,7 +181,7 @@ final class JsonRecords implements Records {
       try {
         ByteBuffer rest =
             UTF_8.newEncoder().encode(CharBuffer.wrap(characters, at, start + length - at));
-        values.append(rest.array(), 0, rest.limit());
+        values.append(rest.array(), rest.arrayOffset(), rest.limit());
       } catch (CharacterCodingException e) {
         throw new MalformedException("a string holds half of a surrogate pair");
       }

@@ -22,6 +22,7 @@ public record RunFile(Path path, RunIndex index) {
   public record Labelled(RunFile run, ByteBuffer label) {}
 
   /** Reads and verifies all of a file but its blocks, or throws {@link CorruptRunException}. */
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer is its whole array.
   public static Labelled load(Path path) {
     try (FileChannel channel = FileChannel.open(path)) {
       long trailerStart = channel.size() - TRAILER_BYTES;

@@ -113,6 +113,7 @@ class RunFileTest {
     return ByteBuffer.wrap(text.getBytes(UTF_8));
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // Each block wraps an array.
   private Path write(List<Block> blocks) {
     try (RunWriter writer = new RunWriter(dir.resolve("run"))) {
       blocks.forEach(b -> writer.append(b.bucket, 1, b.bytes.array(), 0, b.bytes.limit()));

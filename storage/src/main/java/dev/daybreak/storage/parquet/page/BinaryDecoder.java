@@ -130,12 +130,13 @@ final class BinaryDecoder implements PlainDecoder {
 
   private void readTwosComplement(byte[] bytes, int start, int length, int row) {
     if (length <= Long.BYTES) {
-      low[row] = length == 0 ? 0 : bigEndian(bytes, start) >> (Long.BYTES - length) * Byte.SIZE;
+      low[row] = length == 0 ? 0 : bigEndian(bytes, start) >> ((Long.BYTES - length) * Byte.SIZE);
       high[row] = low[row] >> 63;
       return;
     }
     int excess = Math.max(0, length - 2 * Long.BYTES);
-    high[row] = bigEndian(bytes, start + excess) >> (2 * Long.BYTES - length + excess) * Byte.SIZE;
+    high[row] =
+        bigEndian(bytes, start + excess) >> ((2 * Long.BYTES - length + excess) * Byte.SIZE);
     low[row] = bigEndian(bytes, start + length - Long.BYTES);
     for (int i = 0; i < excess; i++) {
       require(bytes[start + i] == high[row] >> 63, TOO_LARGE);

@@ -36,7 +36,7 @@ final class ByteCursor {
 
   /** An unsigned number of up to four bytes. */
   int fixed(int width) {
-    return (int) (LittleEndian.getLong(array, take(width)) & ((1L << width * Byte.SIZE) - 1));
+    return (int) (LittleEndian.getLong(array, take(width)) & ((1L << (width * Byte.SIZE)) - 1));
   }
 
   long varint() {

@@ -171,7 +171,7 @@ final class SnappyDecoder {
   private long number(int bytes) {
     require(bytes <= inEnd - read, Decompressor.DAMAGED);
     read += bytes;
-    return getLong(in, read - bytes) & ((1L << bytes * Byte.SIZE) - 1);
+    return getLong(in, read - bytes) & ((1L << (bytes * Byte.SIZE)) - 1);
   }
 
   private void literal(long length) {
