@@ -20,7 +20,10 @@ public enum AggregateFunction {
   COVAR_POP,
   /** NaN if either argument is constant. */
   CORR,
-  /** Of a value and a key, the value with the least key; of several, the least. */
+  /**
+   * Of a value and a key, the value with the least key; of several, the least. Any further
+   * arguments break ties before the value does, with nulls last.
+   */
   ARG_MIN,
   /** The value with the greatest key; of several, the greatest. */
   ARG_MAX,

@@ -14,6 +14,7 @@ import dev.daybreak.planner.rewrite.EarlyAggregates;
 import dev.daybreak.planner.rewrite.FilterOrder;
 import dev.daybreak.planner.rewrite.GroupedWindows;
 import dev.daybreak.planner.rewrite.JoinOrder;
+import dev.daybreak.planner.rewrite.OrderedEnds;
 import dev.daybreak.planner.rewrite.Pushdown;
 import dev.daybreak.planner.rewrite.RankFilters;
 import dev.daybreak.planner.rewrite.RollUps;
@@ -52,6 +53,7 @@ public final class Optimizer {
     node = ColumnPruning.apply(node, needed);
     node = ColumnPruning.apply(Nodes.rewrite(node, UnusedJoins::rewrite), needed);
     Estimator estimator = new Estimator(tables, node);
+    node = Nodes.rewrite(node, each -> OrderedEnds.rewrite(each, estimator, ids));
     node = Nodes.rewrite(node, each -> EarlyAggregates.rewrite(each, estimator, ids));
     node = Nodes.rewrite(node, each -> FilterOrder.rewrite(each, estimator));
     node = Nodes.rewrite(node, each -> TopKeys.rewrite(each, estimator, ids));

@@ -92,6 +92,16 @@ class StagingTest {
         .satisfies(stage -> assertThat(stage.splits()).hasSize(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"v, id", "v DESC, id DESC", "k NULLS FIRST, id", "k DESC, v DESC NULLS FIRST, id"})
+  void theEndsOfFewGroupsNeedNoSort(String order) {
+    String sql =
+        "SELECT tag, first(k ORDER BY %s) AS a, last(id ORDER BY %s) AS b, max(v) AS c FROM facts GROUP BY tag";
+    assertThat(run(sql.formatted(order, order)))
+        .allMatch(stage -> Nodes.find(stage.program().root(), Node.Window.class).isEmpty());
+  }
+
   @Test
   void aSmallSideIsCopiedAndTheLargeOneStaysWhereItIs() {
     List<Stage> stages =
@@ -172,6 +182,20 @@ class StagingTest {
   void theBestKeysOfALimitFilterItsScan(String sql) {
     assertThat(run(sql))
         .anyMatch(stage -> !Nodes.find(stage.program().root(), Node.KeyFilter.class).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LIMIT 5",
+        "ORDER BY id DESC LIMIT 5 OFFSET 9",
+        "WHERE id > 99 ORDER BY id LIMIT 5"
+      })
+  void aLimitInTheStoredOrderSkipsRowGroups(String tail) {
+    assertThat(run("SELECT * FROM facts " + tail))
+        .flatMap(stage -> Nodes.find(stage.program().root(), Node.Scan.class))
+        .singleElement()
+        .matches(scan -> scan.filters().size() == (tail.startsWith("WHERE") ? 2 : 1));
   }
 
   @ParameterizedTest

@@ -29,9 +29,7 @@ public interface Accumulator {
       case VAR_SAMP, VAR_POP -> Moments.variance(function == AggregateFunction.VAR_SAMP);
       case COVAR_SAMP, COVAR_POP -> Moments.covariance(function == AggregateFunction.COVAR_SAMP);
       case CORR -> Moments.correlation();
-      case ARG_MIN, ARG_MAX ->
-          new ValueAtExtreme(
-              function == AggregateFunction.ARG_MAX, argTypes.get(0), argTypes.get(1));
+      case ARG_MIN, ARG_MAX -> new ValueAtExtreme(function == AggregateFunction.ARG_MAX, argTypes);
       case STRING_AGG, STRING_AGG_DESC ->
           new JoinedStrings(function == AggregateFunction.STRING_AGG_DESC, argTypes);
     };

@@ -43,7 +43,7 @@ final class JoinedStrings implements Accumulator {
 
   JoinedStrings(boolean descending, List<Type> argTypes) {
     boolean hasKey = argTypes.size() > 2;
-    keyed = hasKey ? new KeyedValues(argTypes.get(2), descending, Type.VARCHAR) : null;
+    keyed = hasKey ? new KeyedValues(argTypes.subList(2, 3), descending, Type.VARCHAR) : null;
     reversed = descending && !hasKey;
   }
 
@@ -60,9 +60,7 @@ final class JoinedStrings implements Accumulator {
   public void addValues(int[] groups, Column[] args, int count) {
     separators.addStates(groups, args[1], count);
     StringColumn column =
-        keyed == null
-            ? gatherer.flatten(args[0], count)
-            : keyed.encode(args[2], true, args[0], count);
+        keyed == null ? gatherer.flatten(args[0], count) : keyed.encode(args, true, count);
     for (int row = 0; row < count; row++) {
       if (!column.isNull(row)) {
         add(groups[row], column.bytes(), column.starts()[row], column.lengths()[row]);

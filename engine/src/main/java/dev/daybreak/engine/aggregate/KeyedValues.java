@@ -9,40 +9,52 @@ import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.WideColumn;
 import dev.daybreak.plan.Type;
+import java.util.List;
 
 /**
- * Writes a key and a value as one string of bytes, which sorts by the key, with null last, and then
- * by the value. So aggregates that order by one argument can treat both as a single string.
+ * Writes keys and a value as one string of bytes, which sorts by each key, with null last, and then
+ * by the value. So aggregates that order by some arguments can treat all as a single string.
  *
  * <p>A number is big-endian, with its sign flipped. In a string key, each zero byte is followed by
  * 255, and two zeros end it. A string value comes last, as it is.
  */
 final class KeyedValues {
-  private final Type keyType;
+  private final List<Type> keyTypes;
   private final Type valueType;
   private final long keyFlip;
   private final StateWriter writer = new StateWriter();
-  private final Gatherer keyGatherer = new Gatherer();
+  private final Gatherer[] keyGatherers;
   private final Gatherer valueGatherer = new Gatherer();
   private final Scratch scratch = new Scratch();
 
-  KeyedValues(Type keyType, boolean descending, Type valueType) {
-    this.keyType = keyType;
+  KeyedValues(List<Type> keyTypes, boolean descending, Type valueType) {
+    this.keyTypes = keyTypes;
+    keyGatherers = keyTypes.stream().map(_ -> new Gatherer()).toArray(Gatherer[]::new);
     this.valueType = valueType;
     this.keyFlip = descending ? -1 : 0;
   }
 
-  /** The result is null where the value is, and where the key is unless null keys are kept. */
-  StringColumn encode(Column keys, boolean keepsNullKeys, Column values, int count) {
-    Column flatKeys = keyType.bytes() ? keyGatherer.flatten(keys, count) : keys;
+  /**
+   * Of a value, which is the first argument, and keys, which are the last. The result is null where
+   * the value is, and where the first key is unless null keys are kept.
+   */
+  StringColumn encode(Column[] args, boolean keepsNullKeys, int count) {
+    Column values = args[0];
+    Column[] keys = new Column[keyTypes.size()];
+    for (int i = 0; i < keys.length; i++) {
+      Column key = args[args.length - keys.length + i];
+      keys[i] = keyTypes.get(i).bytes() ? keyGatherers[i].flatten(key, count) : key;
+    }
     Column flatValues = valueType.bytes() ? valueGatherer.flatten(values, count) : values;
     boolean[] nulls = scratch.nulls(count);
     writer.begin(count);
     for (int row = 0; row < count; row++) {
-      nulls[row] = values.isNull(row) || (keys.isNull(row) && !keepsNullKeys);
+      nulls[row] = values.isNull(row) || (keys[0].isNull(row) && !keepsNullKeys);
       if (!nulls[row]) {
-        writer.put(keys.isNull(row) ? 1 : 0, 1);
-        put(flatKeys, keyType, row, keyFlip);
+        for (int i = 0; i < keys.length; i++) {
+          writer.put(keys[i].isNull(row) ? 1 : 0, 1);
+          put(keys[i], keyTypes.get(i), row, keyFlip);
+        }
         if (flatValues instanceof StringColumn text) {
           writer.put(text, row);
         } else {
@@ -96,7 +108,15 @@ final class KeyedValues {
   }
 
   private int valueStart(StringColumn encoded, int row) {
-    int at = encoded.starts()[row] + 1;
+    int at = encoded.starts()[row];
+    for (Type keyType : keyTypes) {
+      at = keyEnd(encoded, at + 1, keyType);
+    }
+    return at;
+  }
+
+  private int keyEnd(StringColumn encoded, int start, Type keyType) {
+    int at = start;
     if (!keyType.bytes()) {
       return at + (keyType.wide() ? 2 : 1) * Long.BYTES;
     }

@@ -15,7 +15,7 @@ final class ValueAtExtreme implements Accumulator {
   private final ExtremeString extremes;
   private final KeyedValues codec;
   private final Abbreviator abbreviator;
-  private final BatchGatherer gatherer = new BatchGatherer(2);
+  private final BatchGatherer gatherer;
   private int[] picked = {};
   private int[] pickedGroups = {};
 
@@ -24,10 +24,11 @@ final class ValueAtExtreme implements Accumulator {
    */
   private long[] bars = {};
 
-  ValueAtExtreme(boolean max, Type valueType, Type keyType) {
+  ValueAtExtreme(boolean max, List<Type> argTypes) {
+    gatherer = new BatchGatherer(argTypes.size());
     extremes = new ExtremeString(max);
-    codec = new KeyedValues(keyType, false, valueType);
-    Symbol key = new Symbol(0, "key", keyType);
+    codec = new KeyedValues(argTypes.subList(1, argTypes.size()), false, argTypes.getFirst());
+    Symbol key = new Symbol(0, "key", argTypes.get(1));
     abbreviator = new Abbreviator(RowOrder.of(List.of(new SortKey(key, max, false)), List.of(key)));
   }
 
@@ -96,7 +97,7 @@ final class ValueAtExtreme implements Accumulator {
 
   @Override
   public Column statesOfRows(Column[] args, int count) {
-    return codec.encode(args[1], false, args[0], count);
+    return codec.encode(args, false, count);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.daybreak.storage.parquet;
 
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
@@ -9,6 +13,7 @@ import dev.daybreak.storage.source.Pruning;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row group that a scan must read.
@@ -16,9 +21,23 @@ import java.util.List;
  * @param number its position among the file's row groups that have rows
  * @param chunks those that the scan may use
  * @param allPass whether its statistics show that every row passes the filters
+ * @param lookup a filter that is likely to leave no row, and so is tried before more is fetched
  */
 record GroupPlan(
-    PinnedFile file, int number, Footer.Group group, List<Footer.Chunk> chunks, boolean allPass) {
+    PinnedFile file,
+    int number,
+    Footer.Group group,
+    List<Footer.Chunk> chunks,
+    boolean allPass,
+    @Nullable Lookup lookup) {
+  /** A column that takes this much for each row is unlikely to have few values. */
+  private static final int MIN_KEY_BYTES_PER_ROW = 3;
+
+  /** A lookup must read under this share of the chunks' bytes. */
+  private static final double MAX_KEY_SHARE = 0.3;
+
+  /** An equality of a column with one of some constants. */
+  record Lookup(Expr filter, Symbol key, Footer.Chunk chunk) {}
 
   /** The row groups of a piece, less those in which no row can pass the filters. */
   static List<GroupPlan> of(FilePiece piece, Footer footer, ScanRequest request) {
@@ -41,9 +60,35 @@ record GroupPlan(
           chunks.add(group.chunks().get(position));
         }
       }
-      plans.add(new GroupPlan(piece.file(), number, group, chunks, allPass));
+      GroupPlan plan = new GroupPlan(piece.file(), number, group, chunks, allPass, null);
+      plans.add(allPass ? plan : plan.withLookup(footer, request));
     }
     return plans;
+  }
+
+  private GroupPlan withLookup(Footer footer, ScanRequest request) {
+    for (Expr filter : request.filters()) {
+      if (filter instanceof Call(var function, var args, _)
+          && (function == Function.EQUAL || function == Function.IN)
+          && args.getFirst() instanceof Symbol key
+          && args.stream().skip(1).allMatch(Literal.class::isInstance)
+          && request.columns().contains(key)
+          && storedPosition(footer, key) >= 0) {
+        Footer.Chunk chunk = group.chunks().get(storedPosition(footer, key));
+        if (chunk.uncompressedLength() >= MIN_KEY_BYTES_PER_ROW * group.rows()
+            && (double) chunk.length() < MAX_KEY_SHARE * (double) storedBytes()) {
+          return new GroupPlan(file, number, group, chunks, false, new Lookup(filter, key, chunk));
+        }
+      }
+    }
+    return this;
+  }
+
+  /** The part that is sure to be read: only the key, if there is a lookup. */
+  GroupPlan firstPass() {
+    return lookup == null
+        ? this
+        : new GroupPlan(file, number, group, List.of(lookup.chunk), false, null);
   }
 
   /** Where a file has a column's values, or -1 if they are all null. */

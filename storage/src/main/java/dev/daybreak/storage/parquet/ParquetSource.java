@@ -2,6 +2,7 @@ package dev.daybreak.storage.parquet;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.JobException;
@@ -60,12 +61,39 @@ public final class ParquetSource implements RowSource {
 
   @Override
   public int advance() {
-    if (leftInGroup == 0) {
+    while (leftInGroup == 0) {
       if (current + 1 == plans.size()) {
         return 0;
       }
-      startGroup(plans.get(++current));
+      GroupPlan plan = plans.get(++current);
+      if (mayHaveMatch(plan)) {
+        startGroup(plan);
+      }
     }
+    return nextBatch();
+  }
+
+  /** Reads a lookup's key alone, as far as the first row that passes. */
+  private boolean mayHaveMatch(GroupPlan plan) {
+    GroupPlan.Lookup lookup = plan.lookup();
+    if (lookup == null) {
+      return true;
+    }
+    Predicate test = Predicate.of(List.of(lookup.filter()), List.of(lookup.key()));
+    int key = request.columns().indexOf(lookup.key());
+    int[] passed = new int[batchRows];
+    startGroup(plan.firstPass());
+    while (leftInGroup > 0) {
+      task.checkCancelled();
+      int rows = nextBatch();
+      if (test.select(new Batch(rows, new Column[] {read(key, null, rows)}), passed) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int nextBatch() {
     int rows = (int) Math.min(leftInGroup, batchRows);
     for (ScannedColumn column : columns) {
       try {
@@ -87,7 +115,7 @@ public final class ParquetSource implements RowSource {
     if (chunks.tryResize(plan.storedBytes())) {
       readAhead.request(file, plan);
       if (current + 1 < plans.size()) {
-        readAhead.request(file, plans.get(current + 1));
+        readAhead.request(file, plans.get(current + 1).firstPass());
       }
     }
     for (ScannedColumn column : columns) {

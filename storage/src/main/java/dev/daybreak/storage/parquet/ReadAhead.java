@@ -75,9 +75,9 @@ public final class ReadAhead {
   private Footer requestFirst(FilePiece piece, Footer footer) {
     long bytes = 0;
     for (GroupPlan plan : GroupPlan.of(piece, footer, request)) {
-      bytes += plan.storedBytes();
+      bytes += plan.firstPass().storedBytes();
       if (bytes <= budgetBytes) {
-        request(footer, plan);
+        request(footer, plan.firstPass());
       }
     }
     return footer;

@@ -2,6 +2,7 @@ package dev.daybreak.storage.table;
 
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.storage.source.Bounds;
 import java.io.ByteArrayOutputStream;
@@ -28,7 +29,11 @@ final class Layout {
   private static final int MAY_HAVE_VALUES = 8;
 
   /** A row group, with bounds by column name. */
-  record Group(long offset, long rows, Map<String, Bounds> bounds) {}
+  record Group(long offset, long rows, Map<String, Bounds> bounds) {
+    Bounds boundsOf(Symbol column) {
+      return bounds.getOrDefault(column.name(), Bounds.UNKNOWN);
+    }
+  }
 
   private Layout() {}
 

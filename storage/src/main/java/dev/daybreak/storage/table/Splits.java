@@ -1,20 +1,25 @@
 package dev.daybreak.storage.table;
 
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
-import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.Pruning;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Cuts a scan into splits, with no I/O.
@@ -83,6 +88,25 @@ public final class Splits {
     return cuts.isEmpty() ? new Cut(List.of(), 0, 0) : cuts.getFirst();
   }
 
+  /**
+   * A value of the key, up to which the scan is sure to give at least so many rows in the key's
+   * order. It is the far end of one row group.
+   */
+  public static Optional<Literal> reach(PinnedTable table, Node.Scan scan, SortKey key, long rows) {
+    Comparator<Literal> ascending = Constants::compare;
+    return Layout.unpack(table).values().stream()
+        .flatMap(List::stream)
+        .filter(group -> group.rows() >= rows && verdict(scan, group) == Pruning.Verdict.ALL)
+        .map(group -> group.boundsOf(key.symbol()))
+        .filter(bounds -> !bounds.mayHaveNulls())
+        .flatMap(bounds -> Stream.ofNullable(key.descending() ? bounds.min() : bounds.max()))
+        .min(key.descending() ? ascending.reversed() : ascending);
+  }
+
+  private static Pruning.Verdict verdict(Node.Scan scan, Layout.Group group) {
+    return Pruning.judge(scan.filters(), group::boundsOf);
+  }
+
   private static void requireReadable(Symbol column, Node.Scan scan) {
     if (column.type().equals(Type.BINARY)) {
       throw new JobException(
@@ -98,9 +122,7 @@ public final class Splits {
   private void addByGroups(PinnedFile file, List<Layout.Group> groups, Node.Scan scan) {
     for (int i = 0; i < groups.size(); i++) {
       Layout.Group group = groups.get(i);
-      Pruning.Statistics bounds =
-          column -> group.bounds().getOrDefault(column.name(), Bounds.UNKNOWN);
-      if (Pruning.judge(scan.filters(), bounds) != Pruning.Verdict.NONE) {
+      if (verdict(scan, group) != Pruning.Verdict.NONE) {
         long end = i + 1 < groups.size() ? groups.get(i + 1).offset() : file.size();
         add(new FilePiece(file, group.offset(), end - group.offset()), group.rows(), true);
       }

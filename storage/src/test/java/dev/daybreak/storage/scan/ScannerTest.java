@@ -11,7 +11,11 @@ import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.DuckFiles;
@@ -93,6 +97,20 @@ class ScannerTest {
     assertThat(store.reads).hasValue(1 + GROUPS);
     assertThat(store.bytesRead.get()).isLessThan(first.length / 3);
     assertThat(pool.cachedBytes() + pool.reservedBytes()).isZero();
+  }
+
+  @Test
+  void aLookupFetchesOnlyTheKeyOfRowGroupsWithoutAMatch() throws IOException {
+    String query = "SELECT i * 7919 %% %d AS key, i, md5(i::VARCHAR) AS wide FROM range(%1$d) t(i)";
+    try (DuckFiles files = new DuckFiles(folder)) {
+      Path file = files.write("3.parquet", query.formatted(ROWS), "ROW_GROUP_SIZE 10240");
+      store.put(FILE, Files.readAllBytes(file), Condition.ALWAYS);
+      Reading lookup = new Reading(store, TableSpec.of(TABLE));
+      Literal wanted = Literal.of(Type.BIGINT, 100_000L * 7919 % ROWS);
+      lookup.where(Exprs.test(Function.EQUAL, lookup.column("key"), wanted));
+      assertThat(lookup.csv().lines().skip(1)).singleElement().asString().contains(",100000,");
+      assertThat(store.bytesRead.get()).isLessThan(Files.size(file) / 3);
+    }
   }
 
   @Test
