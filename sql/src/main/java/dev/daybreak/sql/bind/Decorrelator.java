@@ -211,16 +211,26 @@ final class Decorrelator {
     List<Symbol> used = Trees.freeSymbols(rows).stream().filter(outerColumns::contains).toList();
     Node source = base.outputs().containsAll(used) ? base : outer;
     if (breaksTies(source)) {
-      // Ties break on the columns that are in use, so a narrower copy could keep other rows.
-      if (!Trees.freeSymbols(outer).isEmpty()) {
-        throw new JobException(
-            ErrorCode.NOT_SUPPORTED,
-            "A subquery that depends on a correlated LIMIT or window is supported only with equalities.");
-      }
-      outer = new Node.Shared(context.ids.fresh(), Trees.copy(outer, context), outer.outputs());
+      outer = withTiesShared(outer);
       source = outer;
     }
     return new Domain(context, Trees.distinct(source, used)).run(rows);
+  }
+
+  /** Ties break on the columns that are in use, so a narrower copy could keep other rows. */
+  private Node withTiesShared(Node node) {
+    if (!breaksTies(node)) {
+      return node;
+    }
+    if (Trees.freeSymbols(node).isEmpty()) {
+      return new Node.Shared(context.ids.fresh(), Trees.copy(node, context), node.outputs());
+    }
+    if (node instanceof Node.Sort || node instanceof Node.Window) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "A subquery that depends on a correlated LIMIT or window is supported only with equalities.");
+    }
+    return Nodes.withInputs(node, Nodes.inputs(node).stream().map(this::withTiesShared).toList());
   }
 
   private static boolean breaksTies(Node node) {
