@@ -3,7 +3,8 @@ package dev.daybreak.plan;
 /**
  * A SQL type. Every type admits null.
  *
- * @param precision total digits of a decimal; for an interval, which of the four it is; otherwise 0
+ * @param precision total digits of a decimal or HUGEINT; for an interval, which of the four it is;
+ *     otherwise 0
  * @param scale digits after a decimal's point, otherwise 0
  */
 public record Type(Kind kind, int precision, int scale) {
@@ -15,6 +16,8 @@ public record Type(Kind kind, int precision, int scale) {
     SMALLINT,
     INTEGER,
     BIGINT,
+    /** An integer of up to 38 digits, such as a sum. It is held and written as a DECIMAL(38, 0). */
+    HUGEINT,
     /** The unscaled value: a long up to 18 digits, and up to 128 bits beyond. */
     DECIMAL,
     /** As {@link #DOUBLE}, always rounded to a value that a float can hold. */
@@ -43,6 +46,7 @@ public record Type(Kind kind, int precision, int scale) {
   public static final Type SMALLINT = of(Kind.SMALLINT);
   public static final Type INTEGER = of(Kind.INTEGER);
   public static final Type BIGINT = of(Kind.BIGINT);
+  public static final Type HUGEINT = new Type(Kind.HUGEINT, MAX_PRECISION, 0);
   public static final Type FLOAT = of(Kind.FLOAT);
   public static final Type DOUBLE = of(Kind.DOUBLE);
   public static final Type DATE = of(Kind.DATE);
@@ -76,6 +80,7 @@ public record Type(Kind kind, int precision, int scale) {
     return new Type(Kind.DECIMAL, precision, scale);
   }
 
+  /** Whether it is an integer of up to 64 bits. */
   public boolean integral() {
     return kind == Kind.TINYINT
         || kind == Kind.SMALLINT
@@ -83,9 +88,19 @@ public record Type(Kind kind, int precision, int scale) {
         || kind == Kind.BIGINT;
   }
 
+  /** Whether it is an integer of any width. */
+  public boolean whole() {
+    return integral() || kind == Kind.HUGEINT;
+  }
+
+  /** Whether kernels take it for a decimal. */
+  public boolean heldAsDecimal() {
+    return kind == Kind.DECIMAL || kind == Kind.HUGEINT;
+  }
+
   /** Whether it is an integer or a decimal. */
   public boolean exact() {
-    return integral() || kind == Kind.DECIMAL;
+    return integral() || heldAsDecimal();
   }
 
   /** The most digits that a value of an exact type has before the point. */

@@ -97,12 +97,12 @@ final class RandomQueries {
 
   private Rows query(int depth, int maxRows, List<String> kinds, List<Column> outer, boolean last) {
     if (depth == 0 || !chance(15)) {
-      return select(depth, maxRows, kinds, outer, last, 0);
+      return select(depth, maxRows, kinds, outer, last, false);
     }
     // Under a set operation, DuckDB 1.5 loses the row of a correlated aggregate over no rows.
-    int leastShape = outer.isEmpty() ? 0 : GROUPED_SHAPES;
-    Rows left = select(depth - 1, maxRows, kinds, outer, false, leastShape);
-    Rows right = select(depth - 1, maxRows, kinds, outer, false, leastShape);
+    boolean needsKey = !outer.isEmpty();
+    Rows left = select(depth - 1, maxRows, kinds, outer, false, needsKey);
+    Rows right = select(depth - 1, maxRows, kinds, outer, false, needsKey);
     // DuckDB 1.5 cannot run INTERSECT ALL or EXCEPT ALL for each outer row.
     String operation =
         outer.isEmpty()
@@ -120,7 +120,7 @@ final class RandomQueries {
       List<String> kinds,
       List<Column> outer,
       boolean last,
-      int leastShape) {
+      boolean needsKey) {
     Rows from = from(depth, maxRows);
     Scope local = new Scope(from.columns, from.count, depth);
     Scope scope =
@@ -134,7 +134,7 @@ final class RandomQueries {
     }
     List<String> values = new ArrayList<>();
     String tail = "";
-    int shape = random.nextInt(leastShape, 100);
+    int shape = random.nextInt(100);
     if (shape < GROUPED_SHAPES) {
       tail = grouped(kinds, local, values, last);
     } else {
@@ -155,6 +155,10 @@ final class RandomQueries {
                   .formatted(pick(List.of("row_number()", "rank()")), window, random.nextInt(4))
               : "";
     }
+    boolean keyless = shape < GROUPED_SHAPES && !tail.startsWith("\nGROUP BY");
+    if (needsKey && keyless) {
+      return select(depth, maxRows, kinds, outer, last, true);
+    }
     List<Column> columns = kinds.stream().map(kind -> new Column("c" + names++, kind)).toList();
     String list =
         Streams.zip(
@@ -162,9 +166,7 @@ final class RandomQueries {
             .collect(Collectors.joining(", "));
     // Under DISTINCT, DuckDB 1.5 loses the row of a correlated aggregate over no rows.
     boolean distinct =
-        chance(10)
-            && !list.contains("/* rounded */")
-            && (outer.isEmpty() || shape >= GROUPED_SHAPES);
+        chance(10) && !list.contains("/* rounded */") && (outer.isEmpty() || !keyless);
     String on = columns.getFirst().name;
     boolean firstOfEach = !distinct && !last && outer.isEmpty() && chance(6);
     String sql =
@@ -280,7 +282,7 @@ final class RandomQueries {
 
   private Rows lateral(Rows left, int depth, int maxRows) {
     Rows inner =
-        select(depth - 1, Math.max(1, maxRows / left.count), kinds(), left.columns, false, 0);
+        select(depth - 1, Math.max(1, maxRows / left.count), kinds(), left.columns, false, false);
     Rows right =
         aliased(
             new Rows(

@@ -10,7 +10,7 @@ public record Bounds(long min, long max) {
       case TINYINT -> new Bounds(Byte.MIN_VALUE, Byte.MAX_VALUE);
       case SMALLINT -> new Bounds(Short.MIN_VALUE, Short.MAX_VALUE);
       case INTEGER, DATE -> new Bounds(Integer.MIN_VALUE, Integer.MAX_VALUE);
-      case DECIMAL -> {
+      case HUGEINT, DECIMAL -> {
         long max = type.wide() ? Long.MAX_VALUE : Int128.powerOfTen(type.precision()) - 1;
         yield new Bounds(type.wide() ? Long.MIN_VALUE : -max, max);
       }

@@ -40,7 +40,7 @@ final class Casts {
   }
 
   private static boolean isExact(Type type) {
-    return type.integral() || type.kind() == Kind.DECIMAL || type.kind() == Kind.BOOLEAN;
+    return type.exact() || type.kind() == Kind.BOOLEAN;
   }
 
   private Kernel choose() {
@@ -220,7 +220,10 @@ final class Casts {
   private Kernel realToExact() {
     Kernel careful = rowWise(realToExactRow());
     // Infinities and values beyond a long saturate, which puts them outside these bounds.
-    Bounds safe = new Bounds(Math.max(bounds.min(), -(1L << 61)), Math.min(bounds.max(), 1L << 61));
+    Bounds safe =
+        new Bounds(
+            /* min= */ Math.max(bounds.min(), -(1L << 61)),
+            /* max= */ Math.min(bounds.max(), 1L << 61));
     return (args, rows) -> {
       long[] values = LongResult.longs(args[0]);
       long[] out = result.values(rows);

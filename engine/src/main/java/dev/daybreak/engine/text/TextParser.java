@@ -53,7 +53,7 @@ public final class TextParser {
     }
     return switch (type.kind()) {
       case BOOLEAN -> parseBoolean(bytes, start, length);
-      case TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL -> parseExact(bytes, from, to);
+      case TINYINT, SMALLINT, INTEGER, BIGINT, HUGEINT, DECIMAL -> parseExact(bytes, from, to);
       case FLOAT, DOUBLE -> parseReal(bytes, from, to);
       case DATE, TIME, TIMESTAMP, INTERVAL -> {
         boolean valid = times.parse(type.kind(), bytes, from, to);

@@ -72,7 +72,7 @@ public final class TextWriter {
     switch (type.kind()) {
       case BOOLEAN -> append(value != 0 ? "true" : "false");
       case TINYINT, SMALLINT, INTEGER, BIGINT -> writeInteger(value, 1);
-      case DECIMAL -> {
+      case HUGEINT, DECIMAL -> {
         writeInteger(value, leastDigits(type));
         insertPoint(type.scale());
       }
@@ -97,7 +97,7 @@ public final class TextWriter {
     }
     // Negative, because the least long has no positive twin.
     long rest = value < 0 ? value : -value;
-    int digits = (64 - Long.numberOfLeadingZeros(-rest)) * 1233 >> 12;
+    int digits = ((64 - Long.numberOfLeadingZeros(-rest)) * 1233) >> 12;
     if (digits < 19 && rest <= -Int128.powerOfTen(digits)) {
       digits++;
     }

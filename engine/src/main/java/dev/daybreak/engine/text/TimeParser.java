@@ -51,7 +51,7 @@ final class TimeParser {
   }
 
   private long dateAndTime(Type.Kind kind) {
-    long days = date();
+    long days = take("epoch") ? 0 : date();
     long time = 0;
     if (days != INVALID && (take(' ') || take('T'))) {
       skipSpaces();

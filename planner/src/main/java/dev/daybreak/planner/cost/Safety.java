@@ -48,8 +48,7 @@ public final class Safety {
   private static boolean fits(Call call, Estimate rows) {
     double limit = Math.pow(10, call.type().wholeDigits());
     boolean byTypes =
-        call.type().kind() == Type.Kind.DECIMAL
-            && 2 * magnitude(call, new Estimate(1, Map.of())) <= limit;
+        call.type().heldAsDecimal() && 2 * magnitude(call, new Estimate(1, Map.of())) <= limit;
     return byTypes || (call.type().exact() && magnitude(call, rows) * HEADROOM < limit / 10);
   }
 

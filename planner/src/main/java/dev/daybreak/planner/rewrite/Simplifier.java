@@ -146,7 +146,7 @@ final class Simplifier {
       Type from = call.args().getFirst().type();
       Type to = call.type();
       if (widens(from, to)
-          && (to.integral() || (from.kind() == Type.Kind.DECIMAL && from.scale() == to.scale()))) {
+          && (to.integral() || (from.heldAsDecimal() && from.scale() == to.scale()))) {
         return call.args().getFirst();
       }
     }
@@ -158,7 +158,7 @@ final class Simplifier {
     if (from.integral() && to.integral()) {
       return from.wholeDigits() <= to.wholeDigits();
     }
-    if (to.kind() == Type.Kind.DECIMAL && from.exact()) {
+    if (to.heldAsDecimal() && from.exact()) {
       return from.wholeDigits() <= to.wholeDigits() && from.scale() <= to.scale();
     }
     return from.kind() == Type.Kind.DATE && to.kind() == Type.Kind.TIMESTAMP;

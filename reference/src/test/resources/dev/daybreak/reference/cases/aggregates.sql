@@ -50,3 +50,8 @@ WITH c AS (SELECT NULL AS z, id FROM mid) SELECT z FROM c GROUP BY ALL;
 SELECT * FROM (SELECT NULL AS z FROM mid) GROUP BY ALL;
 SELECT NULL, max(NULL), CASE WHEN sum(i) > 0 THEN NULL END, count(*) FROM zero WHERE b GROUP BY ALL;
 SELECT g, d + NULL, NULL, count(*) FROM mid GROUP BY ALL;
+SELECT g, median(i::DECIMAL(38, 0)), median(i::HUGEINT), sum(i) // 4, sum(i::DECIMAL(9, 0)) // 4, floor(sum(d)) // 4, sum(i::HUGEINT) // 4
+FROM mid GROUP BY g;
+SELECT g, quantile_cont(d::DECIMAL(30, 2), 0.25), median(-d::DECIMAL(19, 2)), median(-d) FROM mid GROUP BY g;
+-- same as SELECT g, first(s ORDER BY i DESC, x, s), first(x ORDER BY i DESC, x, s), last(s ORDER BY i DESC, x, s) FROM big GROUP BY g
+SELECT g, first(s ORDER BY i DESC), first(x ORDER BY i DESC), last(s ORDER BY i DESC) FROM big GROUP BY g;

@@ -42,3 +42,8 @@ SELECT id, huge IN (-70, -1, 0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 56),
 SELECT wide::DOUBLE::VARCHAR, trunc(odd, g) FROM mid;
 SELECT g, fsum(d), regr_intercept(odd, k) FROM mid GROUP BY g;
 SELECT g, median(ts::TIME), min(g >> k) FROM mid GROUP BY g;
+SELECT w // 2, h // 2, w % 4, h % 4, h * g, w * g, h + w, h * d, h + d, floor(h), ceil(w), round(h, -1), trunc(h), -h, abs(h),
+  coalesce(w, 0.75), coalesce(h, 0.75), greatest(h, w), h = d, w < d, h IN (7, 1.5), h / 2, h // 0, h + NULL, x::HUGEINT, d::HUGEINT,
+  typeof(h), typeof(w), typeof(h + i), typeof(h * w), typeof(99999999999999999999)
+FROM (SELECT *, i::DECIMAL(38, 0) AS w, i::HUGEINT AS h FROM mid);
+SELECT TRY_CAST('epoch' AS DATE), TRY_CAST('epoch' AS TIMESTAMP);

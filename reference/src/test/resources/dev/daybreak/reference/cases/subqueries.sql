@@ -28,3 +28,11 @@ WITH totals AS (SELECT k, sum(d) AS total FROM big GROUP BY k) SELECT * FROM tot
 SELECT id, (SELECT count(*) FROM mid c WHERE c.i < t.low) FROM (SELECT id, (SELECT min(i) FROM mid b WHERE b.k = a.k) AS low FROM few a) t;
 SELECT DISTINCT (SELECT min(i) FROM mid b WHERE b.k = a.k) AS low FROM few a ORDER BY low;
 SELECT id, (k, g) IN ((7, 1), (7, NULL)), (k, g) NOT IN (SELECT k, g FROM few) FROM mid;
+-- same as SELECT id, 2::BIGINT FROM few
+SELECT id, (SELECT count(*) FROM (SELECT max(k) FROM mid WHERE mid.id = few.id + 5000 UNION ALL SELECT min(k) FROM mid WHERE mid.id = few.id + 5000))
+FROM few;
+-- same as SELECT id, 1::BIGINT FROM few
+SELECT id, (SELECT count(*) FROM (SELECT DISTINCT min(k) FROM mid WHERE mid.id = few.id + 5000)) FROM few;
+SELECT id, (SELECT sum((SELECT count(*) FROM mid WHERE mid.i < top.i))
+            FROM (SELECT i, g FROM big ORDER BY ALL LIMIT 40) top WHERE top.g = few.g)
+FROM few;

@@ -25,6 +25,9 @@ public interface Accumulator {
     if (function != AggregateFunction.SUM) {
       return type;
     }
+    if (type.whole()) {
+      return Type.HUGEINT;
+    }
     return type.floating() ? Type.DOUBLE : Type.decimal(Type.MAX_PRECISION, type.scale());
   }
 }

@@ -41,7 +41,7 @@ public record Arguments(String function, List<Expr> all) {
   Expr integer(int index) {
     return get(index).type().integral()
         ? get(index)
-        : as(index, Type.BIGINT, Coercion::isWhole, "an integer");
+        : as(index, Type.BIGINT, Type::whole, "an integer");
   }
 
   Expr real(int index) {

@@ -59,13 +59,17 @@ public final class Arithmetic {
     Type a = Coercion.adapted(left, right);
     Type b = Coercion.adapted(right, left);
     Type type = Coercion.meet(a, b).orElseThrow();
-    boolean whole = Coercion.isWhole(a) && Coercion.isWhole(b);
-    if (operator == Function.DIVIDE || (operator == Function.INTEGER_DIVIDE && !whole)) {
+    if (operator == Function.DIVIDE || (operator == Function.INTEGER_DIVIDE && !type.whole())) {
       Type real = type.floating() ? type : Type.DOUBLE;
       Expr quotient = inType(Function.DIVIDE, real, left, right);
       return operator == Function.DIVIDE
           ? quotient
           : Build.onlyIf(Comparisons.compare(Function.NOT_EQUAL, right, Build.bigint(0)), quotient);
+    }
+    if (type.equals(Type.HUGEINT)) {
+      return operator == Function.MULTIPLY
+          ? Call.of(operator, type, Coercion.to(a, left), Coercion.to(b, right))
+          : inType(operator, type, left, right);
     }
     if (type.kind() != Type.Kind.DECIMAL) {
       return inType(operator, type, left, right);

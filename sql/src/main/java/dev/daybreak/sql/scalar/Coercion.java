@@ -22,9 +22,6 @@ import java.util.regex.Pattern;
  * other's type, and so does an integer literal that fits it.
  */
 public final class Coercion {
-  /** Stands for DuckDB's 128-bit integer, the type of a sum of integers. */
-  public static final Type HUGEINT = Type.decimal(Type.MAX_PRECISION, 0);
-
   private static final Pattern TYPE_NAME =
       Pattern.compile(
           "([A-Z0-9_]+)(?: PRECISION| VARYING)? *(?:\\( *([0-9]{1,9}) *(?:, *([0-9]{1,9}) *)?\\))?(?: WITHOUT TIME ZONE)?");
@@ -53,7 +50,7 @@ public final class Coercion {
       case "SMALLINT", "INT2", "INT16", "SHORT" -> Type.SMALLINT;
       case "INTEGER", "INT", "INT4", "INT32", "SIGNED" -> Type.INTEGER;
       case "BIGINT", "INT8", "INT64", "LONG" -> Type.BIGINT;
-      case "HUGEINT" -> HUGEINT;
+      case "HUGEINT" -> Type.HUGEINT;
       case "DECIMAL", "NUMERIC", "DEC" -> Type.decimal(Type.MAX_LONG_PRECISION, 3);
       case "FLOAT", "FLOAT4", "REAL" -> digitsOf(written) > FLOAT_BITS ? Type.DOUBLE : Type.FLOAT;
       case "DOUBLE", "FLOAT8" -> Type.DOUBLE;
@@ -111,12 +108,7 @@ public final class Coercion {
   }
 
   public static boolean isNumber(Type type) {
-    return type.integral() || type.floating() || type.kind() == Type.Kind.DECIMAL;
-  }
-
-  /** Whether DuckDB has an integer here. */
-  static boolean isWhole(Type type) {
-    return type.integral() || type.equals(HUGEINT);
+    return type.exact() || type.floating();
   }
 
   /** The decimal that holds every value of an exact type. */
@@ -243,7 +235,7 @@ public final class Coercion {
     }
     int whole = wholeDigits(a, b);
     int scale = Math.max(a.scale(), b.scale());
-    if (whole + scale > Type.MAX_PRECISION && !isWhole(a) && !isWhole(b)) {
+    if (whole + scale > Type.MAX_PRECISION && !a.whole() && !b.whole()) {
       scale = Type.MAX_PRECISION - whole;
     }
     return Optional.of(decimal(whole + scale, scale));
@@ -261,7 +253,7 @@ public final class Coercion {
 
   /** An exact value as a decimal of the type's scale. Kernels take any mix of precisions. */
   static Expr toScaleOf(Type type, Expr value) {
-    return value.type().kind() == Type.Kind.DECIMAL && value.type().scale() == type.scale()
+    return value.type().heldAsDecimal() && value.type().scale() == type.scale()
         ? value
         : to(type, value);
   }

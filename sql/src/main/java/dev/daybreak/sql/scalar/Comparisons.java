@@ -123,9 +123,7 @@ public final class Comparisons {
     if (type.integral() && value.type().integral() && !(value instanceof Literal)) {
       return value;
     }
-    return type.kind() == Type.Kind.DECIMAL
-        ? Coercion.toScaleOf(type, value)
-        : Coercion.to(type, value);
+    return type.heldAsDecimal() ? Coercion.toScaleOf(type, value) : Coercion.to(type, value);
   }
 
   /** A constant midnight beside a date, as DATE + INTERVAL gives, is compared as a date. */

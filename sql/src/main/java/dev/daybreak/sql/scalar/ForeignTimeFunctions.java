@@ -52,7 +52,7 @@ final class ForeignTimeFunctions {
         "try_to_timestamp", 1, 2, args -> call("try", call("to_timestamp", args.all())));
     functions.overload(
         "date_add",
-        args -> args.size() == 2 && Coercion.isWhole(args.get(1).type()),
+        args -> args.size() == 2 && args.get(1).type().whole(),
         args -> Arithmetic.add(call("date", args.instant(0)), args.get(1)));
     functions.overload(
         "from_unixtime",

@@ -84,6 +84,7 @@ final class Formats {
     return call("||", parts);
   }
 
+  @SuppressWarnings("OrphanedFormatString")
   private static Expr write(Arguments args, int index, Matcher field, String written) {
     boolean braces = written.startsWith("{");
     String kind = field.group("kind");
@@ -120,8 +121,7 @@ final class Formats {
     } else {
       Expr value = kind.equals("d") ? args.integer(index) : args.get(index);
       // DuckDB writes a decimal here as a double.
-      boolean asDouble =
-          braces && Coercion.isNumber(value.type()) && !Coercion.isWhole(value.type());
+      boolean asDouble = braces && Coercion.isNumber(value.type()) && !value.type().whole();
       text = Coercion.to(Type.VARCHAR, asDouble ? args.real(index) : value);
     }
     boolean leftAligned =

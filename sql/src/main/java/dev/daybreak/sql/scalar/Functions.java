@@ -98,7 +98,6 @@ public final class Functions {
         CHOOSE_AN_ARGUMENT.contains(name)
             ? args.stream().allMatch(Literals::isUntypedNull)
             : result.type().kind() == Type.Kind.DECIMAL
-                && !result.type().equals(Coercion.HUGEINT)
                 && !isChoice(result)
                 && args.stream().anyMatch(Functions::isConstantNull);
     return forgets ? Literals.NULL : result;

@@ -239,7 +239,7 @@ public final class Intervals {
   private static @Nullable Expr shift(Function operator, Expr left, Expr right) {
     Type from = left.type();
     Type by = right.type();
-    if (from.equals(Type.DATE) && Coercion.isWhole(by)) {
+    if (from.equals(Type.DATE) && by.whole()) {
       return Call.of(
           operator, Type.DATE, left, by.integral() ? right : Coercion.to(Type.BIGINT, right));
     }

@@ -34,7 +34,7 @@ public final class Literals {
       return Build.real(value.doubleValue());
     }
     return new Literal.Exact(
-        value.scale() == 0 ? Coercion.HUGEINT : Type.decimal(precision, value.scale()), digits);
+        value.scale() == 0 ? Type.HUGEINT : Type.decimal(precision, value.scale()), digits);
   }
 
   /** The value of an expression that uses no column. */

@@ -68,7 +68,7 @@ final class Quantiles {
     Expr high = group.aggregate(AggregateFunction.MAX, List.of(nearest));
     Expr place = placeAmong.apply(Aggregates.count(value, group));
     Expr share = Arithmetic.subtract(place, Functions.call("floor", place));
-    Type type = Coercion.isWhole(value.type()) ? Type.DOUBLE : value.type();
+    Type type = value.type().whole() ? Type.DOUBLE : value.type();
     Expr between =
         type.floating()
             ? Arithmetic.add(
@@ -79,7 +79,7 @@ final class Quantiles {
         Comparisons.equal(low, high), Coercion.to(type, low), Coercion.to(type, between));
   }
 
-  /** Rounded down to the values' scale. */
+  /** Rounded to the values' scale as in DuckDB: down, but towards zero beyond 18 digits. */
   private static Expr interpolateDecimals(Expr low, Expr high, Expr share, int fractionDigits) {
     int scale = low.type().scale();
     Expr gap = Arithmetic.subtract(Coercion.to(Type.decimal(Type.MAX_PRECISION, scale), high), low);
@@ -88,7 +88,15 @@ final class Quantiles {
         Math.clamp(Type.MAX_PRECISION - 1L - low.type().precision(), LEAST_DIGITS, MOST_DIGITS);
     int digits = Math.clamp(fractionDigits, 1, room);
     Expr part = Arithmetic.multiply(gap, Coercion.to(Type.decimal(digits + 1, digits), share));
-    return Arithmetic.add(low, Functions.call("trunc", part, Build.bigint(scale)));
+    Expr down = Arithmetic.add(low, Functions.call("trunc", part, Build.bigint(scale)));
+    if (!low.type().wide()) {
+      return down;
+    }
+    Expr rest = Functions.call("trunc", Arithmetic.subtract(gap, part), Build.bigint(scale));
+    return Build.ifElse(
+        Comparisons.compare(Function.LESS, down, Build.bigint(0)),
+        Arithmetic.subtract(high, rest),
+        down);
   }
 
   private static Expr rank(Expr value, Accumulator group) {

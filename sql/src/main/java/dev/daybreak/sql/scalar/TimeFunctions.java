@@ -178,7 +178,7 @@ public final class TimeFunctions {
         1,
         1,
         args ->
-            Coercion.isWhole(args.get(0).type())
+            args.get(0).type().whole()
                 ? sinceEpoch(args.integer(0), 1000)
                 : Functions.call(
                     "//", Functions.call("epoch_us", args.get(0)), Build.bigint(1000)));

@@ -37,7 +37,7 @@ final class ParquetSchema {
       case SMALLINT -> element.setType(INT32).setConverted_type(ConvertedType.INT_16);
       case INTEGER -> element.setType(INT32).setConverted_type(ConvertedType.INT_32);
       case BIGINT -> element.setType(INT64).setConverted_type(ConvertedType.INT_64);
-      case DECIMAL -> decimal(element, field.type());
+      case HUGEINT, DECIMAL -> decimal(element, field.type());
       case FLOAT -> element.setType(FLOAT);
       case DOUBLE -> element.setType(DOUBLE);
       case DATE -> element.setType(INT32).setConverted_type(ConvertedType.DATE);

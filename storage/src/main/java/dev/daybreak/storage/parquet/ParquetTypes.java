@@ -13,7 +13,6 @@ import org.apache.parquet.format.TimeUnit;
 
 /** The SQL type of a Parquet column, from its logical type or else its older converted type. */
 final class ParquetTypes {
-  private static final int UINT64_DIGITS = 20;
 
   private record Meaning(Type type, Storage storage) {}
 
@@ -143,7 +142,7 @@ final class ParquetTypes {
       case 64 ->
           signed
               ? new Meaning(Type.BIGINT, Storage.INT64)
-              : new Meaning(Type.decimal(UINT64_DIGITS, 0), Storage.UINT64);
+              : new Meaning(Type.HUGEINT, Storage.UINT64);
       default -> UNREADABLE;
     };
   }

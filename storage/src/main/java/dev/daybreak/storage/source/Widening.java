@@ -21,7 +21,7 @@ public final class Widening {
     if (isMoment(a) && isMoment(b)) {
       return Type.TIMESTAMP;
     }
-    if (a.integral() && b.integral()) {
+    if (a.whole() && b.whole()) {
       return a.wholeDigits() > b.wholeDigits() ? a : b;
     }
     if (a.exact() && b.exact()) {

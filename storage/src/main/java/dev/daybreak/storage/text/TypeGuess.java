@@ -123,7 +123,7 @@ public record TypeGuess(int candidates, int digits, int scale) {
           case BOOLEAN -> BOOLEAN;
           case TINYINT, SMALLINT, INTEGER, BIGINT -> BIGINT;
           case FLOAT, DOUBLE -> DOUBLE;
-          case DECIMAL -> DECIMAL;
+          case HUGEINT, DECIMAL -> DECIMAL;
           case DATE -> DATE;
           case TIMESTAMP -> TIMESTAMP;
           case TIME -> TIME;
@@ -141,9 +141,9 @@ public record TypeGuess(int candidates, int digits, int scale) {
       case BIGINT -> Type.BIGINT;
       case DOUBLE -> Type.DOUBLE;
       case DECIMAL ->
-          digits + scale <= Type.MAX_PRECISION
-              ? Type.decimal(Type.MAX_PRECISION, scale)
-              : Type.VARCHAR;
+          digits + scale > Type.MAX_PRECISION
+              ? Type.VARCHAR
+              : scale == 0 ? Type.HUGEINT : Type.decimal(Type.MAX_PRECISION, scale);
       case DATE -> Type.DATE;
       case TIMESTAMP -> Type.TIMESTAMP;
       case TIME -> Type.TIME;
