@@ -39,9 +39,20 @@ function gives a testimony, a Raft snapshot and a new leader's private copy.
 Pruning frees old numbers, and a leader that slept through it could write into the gap and
 acknowledge a job. A lease would close the gap by trusting clocks. At first each write was followed by a
 `HEAD` of the number before it, which pruning removed first. That doubled the cost of every write. Now the
-number at which the writer changes is marked and never pruned, so a sleeper finds its next number taken.
-Only a writer's first write, or a repeated one, checks with a listing. The price is two small objects for
-each change of leader, kept for good. [The round trips](leader-and-commit.md#round-trips) have the figures.
+number at which the writer changes is marked and kept, so a sleeper finds its next number taken.
+Only a writer's first write, or a repeated one, checks with a listing.
+[The round trips](leader-and-commit.md#round-trips) have the figures.
+
+Those two objects for each change of leader were at first kept for good. With one conditional create a
+write and no clock they must be, for a sleeper may wait at any of them.
+
+| Option | Verdict |
+|---|---|
+| Check after every write again | No assumption, and half as long again for a small job on a distant store |
+| Keep one for each coordinator's name | A replaced coordinator may still be running under the same name |
+| Keep the last 100 | Fails a leader that sleeps through more |
+| Keep each for a minute, and have a writer check after 30 s without a write | Fails a leader whose monotonic and wall clocks both stop |
+| The last two together | Chosen: both must fail at once. An idle leader pays one listing |
 
 ## What went wrong
 

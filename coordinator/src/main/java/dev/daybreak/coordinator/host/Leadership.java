@@ -90,7 +90,9 @@ public final class Leadership {
     this.raft = raft;
     this.epoch = epoch;
     strayPlans = new StrayPlans(tools.errands());
-    var testifier = new Testifier(tools.witness(), epoch, version -> raft.evidence(epoch, version));
+    var testifier =
+        new Testifier(
+            tools.witness(), epoch, Leadership::now, version -> raft.evidence(epoch, version));
     writer =
         new WitnessWriter(
             tools.witness(),

@@ -5,6 +5,7 @@ import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -99,7 +100,12 @@ final class WitnessWriter {
   private void prune(Testimony last) {
     try {
       witness.prune(last);
-    } catch (StoreException e) {
+      List<Long> takeovers = witness.oldTakeovers(last);
+      if (!takeovers.isEmpty()) {
+        Thread.sleep(Witness.TAKEOVER_KEPT_FOR);
+        witness.forget(takeovers);
+      }
+    } catch (StoreException | InterruptedException e) {
       LOG.warn("Old records stay in the state store until the next checkpoint: {}", e.getMessage());
     }
   }

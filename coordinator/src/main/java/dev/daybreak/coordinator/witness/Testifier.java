@@ -2,12 +2,16 @@ package dev.daybreak.coordinator.witness;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.coordinator.leader.Moment;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Position;
 import dev.daybreak.coordinator.log.Snapshot;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One leader's use of the witness, for one term. Not thread-safe. */
@@ -34,16 +38,23 @@ public final class Testifier {
 
   private final Witness witness;
   private final Source source;
+  private final Supplier<Moment> clocks;
   private final long epoch;
   private final UUID writer = UUID.randomUUID();
   private @Nullable Testimony last;
   private long offered;
+
+  /** A moment since which {@link #last} has been seen to be the newest testimony. */
+  private Moment confirmed;
+
   private int jobsAtCheckpoint;
 
-  public Testifier(Witness witness, long epoch, Source source) {
+  public Testifier(Witness witness, long epoch, Supplier<Moment> clocks, Source source) {
     this.witness = witness;
     this.epoch = epoch;
+    this.clocks = clocks;
     this.source = source;
+    confirmed = clocks.get();
   }
 
   /**
@@ -82,12 +93,25 @@ public final class Testifier {
               Blob.of(evidence.changes()));
       boolean firstTry = number > offered;
       offered = number;
-      last = last.writer().equals(writer) ? witness.append(next, firstTry) : witness.takeOver(next);
+      Moment began = clocks.get();
+      last =
+          last.writer().equals(writer)
+              ? witness.append(next, () -> firstTry && !hasSlept())
+              : witness.takeOver(next);
+      confirmed = began;
       if (last.equals(next)) {
         jobsAtCheckpoint = checkpoint ? evidence.changes().jobs().size() : jobsAtCheckpoint;
         return Standing.LEADING;
       }
     }
+  }
+
+  /** Both clocks are asked, for the monotonic one stops while a machine is suspended. */
+  private boolean hasSlept() {
+    Moment now = clocks.get();
+    Duration limit = Witness.TAKEOVER_KEPT_FOR.dividedBy(2);
+    return now.micros() - confirmed.micros() > TimeUnit.MICROSECONDS.convert(limit)
+        || Duration.between(confirmed.wall(), now.wall()).abs().compareTo(limit) > 0;
   }
 
   /** Whether the next testimony will hold the whole job log. A leader's first never does. */

@@ -11,6 +11,7 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the witness. Calls block, and fail with {@link StoreException}. */
 public final class Witness {
+  /** How long after a takeover its number is kept at the least, however many follow it. */
+  public static final Duration TAKEOVER_KEPT_FOR = Duration.ofMinutes(1);
+
+  /** How many of the last takeovers are kept, however old they are. */
+  static final int TAKEOVERS_KEPT = 100;
+
   private static final String OVER = ".over";
 
   private final ObjectStore store;
@@ -123,24 +131,25 @@ public final class Witness {
   /**
    * Offers a testimony to follow another writer's, and returns it, or else a later one than that.
    *
-   * <p>Invariant: a number at which the writer changed is never pruned. So a writer that has been
-   * replaced finds its next number taken, however long it has slept.
+   * <p>Invariant: a number at which the writer changed is kept for {@link #TAKEOVER_KEPT_FOR}. A
+   * writer that has been replaced finds its next number taken, or knows that it has slept for too
+   * long to trust that.
    */
   Testimony takeOver(Testimony next) {
     store.put(takeovers + nameOf(next.number()), new byte[0], Condition.ALWAYS);
-    return append(next, false);
+    return append(next, () -> false);
   }
 
   /**
    * The same, to follow the writer's own.
    *
-   * @param firstTry whether it has not offered this number before. Then one call is enough
+   * @param cannotBePruned asked once the number has proved free. If so, one call is enough
    */
-  Testimony append(Testimony next, boolean firstTry) {
+  Testimony append(Testimony next, BooleanSupplier cannotBePruned) {
     Testimony found = next;
     try {
       store.put(urlOf(next.number()), Stored.encode(next), Condition.IF_ABSENT);
-      if (firstTry) {
+      if (cannotBePruned.getAsBoolean()) {
         return next;
       }
     } catch (StoreException e) {
@@ -174,6 +183,23 @@ public final class Witness {
     namesIn(bases)
         .filter(name -> name.compareTo(current) < 0)
         .forEach(name -> store.delete(bases + name));
+  }
+
+  /**
+   * The takeovers that may be {@linkplain #forget forgotten}, {@link #TAKEOVER_KEPT_FOR} from now.
+   */
+  public List<Long> oldTakeovers(Testimony last) {
+    return numbersIn(takeovers).reversed().stream()
+        .skip(TAKEOVERS_KEPT)
+        .filter(number -> number < last.checkpoint() - 1)
+        .toList();
+  }
+
+  public void forget(List<Long> oldTakeovers) {
+    for (long number : oldTakeovers) {
+      store.delete(urlOf(number));
+      store.delete(takeovers + nameOf(number));
+    }
   }
 
   /** The failure of finding no records where some must be. */

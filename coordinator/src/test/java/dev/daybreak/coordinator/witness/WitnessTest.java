@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.coordinator.FaultyStore;
+import dev.daybreak.coordinator.leader.Moment;
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.JobLog;
@@ -11,6 +12,8 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WitnessTest {
   private static final List<Member> MEMBERS = List.of(new Member("a", "127.0.0.1", 1, 2, 3));
@@ -28,6 +33,7 @@ class WitnessTest {
   @TempDir private Path state;
   private Witness witness;
   private Generation generation;
+  private Moment now = new Moment(0, Instant.EPOCH);
 
   /** A leader with its own copy of the log. */
   private final class Leader {
@@ -40,7 +46,10 @@ class WitnessTest {
       epoch = generation.epoch(term);
       testifier =
           new Testifier(
-              through, epoch, version -> new Testifier.Evidence(log.since(version), Map.of()));
+              through,
+              epoch,
+              () -> now,
+              version -> new Testifier.Evidence(log.since(version), Map.of()));
     }
 
     Testifier.Standing weigh(String team) {
@@ -106,6 +115,49 @@ class WitnessTest {
     assertThat(store.list(state.toString(), 1000)).hasSizeLessThan(20);
     assertThat(sleeper.weigh("late")).isEqualTo(Testifier.Standing.DEPOSED);
     assertThat(teamsInANewGeneration()).hasSize(510).doesNotContain("late");
+  }
+
+  /** Prunes after this many changes of leader, and lets the oldest be forgotten. */
+  private void changeLeader(int times, JobLog from) {
+    IntStream.range(2, times + 1).forEach(term -> elect(term, from));
+    Leader last = elect(times + 1, from);
+    IntStream.range(0, 510).forEach(i -> last.weigh("team" + i));
+    witness.prune(last.testifier.last());
+    witness.forget(witness.oldTakeovers(last.testifier.last()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldTakeoversAreForgottenAndALeaderThatSleptThroughThatIsShutOut(boolean suspended) {
+    var sleeps = new AtomicBoolean();
+    ObjectStore sleepy =
+        FaultyStore.of(
+            store,
+            (_, _, real) -> {
+              if (sleeps.getAndSet(false)) {
+                changeLeader(2 * Witness.TAKEOVERS_KEPT, new JobLog());
+                Duration slept = Witness.TAKEOVER_KEPT_FOR;
+                now =
+                    suspended
+                        ? new Moment(0, now.wall().plus(slept))
+                        : new Moment(slept.toMillis() * 1000, now.wall());
+              }
+              return real.get();
+            });
+    var sleeper = new Leader(new Witness(sleepy, state.toString()), 1, new JobLog());
+    sleeper.testifier.testify();
+    sleeps.set(true);
+    assertThat(sleeper.weigh("late")).isEqualTo(Testifier.Standing.DEPOSED);
+    assertThat(store.list(state.resolve("takeovers").toString(), 1000))
+        .hasSize(Witness.TAKEOVERS_KEPT);
+    assertThat(teamsInANewGeneration()).hasSize(510).doesNotContain("late");
+  }
+
+  @Test
+  void aLeaderWhoseClocksBothStoodStillIsShutOutByTheTakeoversThatAreKept() {
+    Leader sleeper = elect(1, new JobLog());
+    changeLeader(Witness.TAKEOVERS_KEPT, sleeper.log);
+    assertThat(sleeper.weigh("late")).isEqualTo(Testifier.Standing.DEPOSED);
   }
 
   @Test

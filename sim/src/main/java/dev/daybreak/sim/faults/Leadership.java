@@ -61,6 +61,7 @@ final class Leadership {
         new Testifier(
             new Witness(store, Consensus.STATE_URL),
             epoch,
+            this::moment,
             version -> new Testifier.Evidence(replica.since(version), Map.of()));
   }
 
