@@ -17,8 +17,15 @@ met one split failed its job, and a change of leader forgot what a deadly split 
 
 Only the last was built. The reporter connects under the worker's name, and answers the leader's greeting
 with the cause. Reports go in the pool's tally in the log. The heap and direct memory are capped, so a
-split cannot draw the kernel's killer on a machine that has the memory it was said to have. On one that
-has not, the job now waits where it used to fail: that is the price.
+split cannot draw the kernel's killer on a machine that has the memory it was said to have.
+
+On one that had not, a job could lose a worker every 32 s and never end.
+
+| Option | Verdict |
+|---|---|
+| Read the cgroup's count of such kills at the next start | Needs a restart in the same cgroup, which containers and systemd make anew. It would also fail a job for its neighbours' appetite |
+| Refuse a `--memory` that the machine cannot give | `up`'s default of 4g would be refused on a laptop |
+| Take only what the machine or cgroup has | Chosen: the split spills, and its job succeeds |
 
 ## Wrong guesses
 

@@ -22,7 +22,8 @@ public final class WorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var settings = PoolConfig.read(node.config()).workers().with(worker.slots(), worker.memory());
+    var asked = PoolConfig.read(node.config()).workers().with(worker.slots(), worker.memory());
+    var settings = NodeJvm.fit(asked, 1);
     boolean preTouch = NodeJvm.affordsPreTouch(settings, 1);
     return NodeOptions.become(
         NodeJvm.worker(node.config(), node.name(), node.dir(), host, settings, preTouch));

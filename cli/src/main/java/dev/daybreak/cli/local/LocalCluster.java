@@ -114,7 +114,8 @@ public final class LocalCluster {
       throw invalid(
           "--workers must be from %d to %d here.".formatted(Math.max(1, had), MAX_WORKERS));
     }
-    PoolConfig pool = configure(shape);
+    PoolConfig asked = configure(shape);
+    PoolConfig pool = asked.with(NodeJvm.fit(asked.workers(), workers));
     List<Node> wanted = new ArrayList<>();
     pool.coordinators().forEach(member -> wanted.add(unstarted(member.name(), Role.COORDINATOR)));
     for (int i = 1; i <= workers; i++) {

@@ -2,6 +2,7 @@ package dev.daybreak.cli.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.daybreak.api.NodeStatus.Role;
+import dev.daybreak.cli.io.Terminal;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,8 +104,23 @@ public final class NodeJvm {
 
   /** Whether this many workers could take all their memory, and leave half of the machine's. */
   public static boolean affordsPreTouch(PoolConfig.Workers settings, int workers) {
-    var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    return workers * settings.memory().bytes() <= machine.getTotalMemorySize() / 2;
+    return workers * settings.memory().bytes() <= machineBytes() / 2;
+  }
+
+  /** The settings, with no more memory than this many workers can each have here. */
+  public static PoolConfig.Workers fit(PoolConfig.Workers settings, int workers) {
+    Size memory = WorkerMemory.fit(settings.memory(), workers, machineBytes());
+    if (!memory.equals(settings.memory())) {
+      Terminal.note(
+          "This machine can give a worker %s of memory, not %s."
+              .formatted(memory, settings.memory()));
+    }
+    return settings.with(null, memory);
+  }
+
+  /** The machine's memory, or this process's cgroup's limit if that is less. */
+  private static long machineBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   private static List<String> command(List<String> options, Role role, List<Object> arguments) {

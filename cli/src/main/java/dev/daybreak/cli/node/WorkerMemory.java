@@ -18,6 +18,22 @@ record WorkerMemory(Size total) {
     }
   }
 
+  /**
+   * What each of a machine's workers may take. A tenth of it is left for the system.
+   *
+   * <p>Invariant: no split can draw the kernel's out-of-memory killer. That leaves no report, so it
+   * could not be told from a kill from outside, and the job would be tried for ever.
+   */
+  static Size fit(Size asked, int workers, long machineBytes) {
+    Size share = new Size((machineBytes >> 20) * 9 / 10 / workers);
+    if (share.mebibytes() < LEAST.mebibytes()) {
+      throw UserFiles.invalid(
+          "A worker needs at least %s of memory, and would get %s here. Use a larger machine or container, or fewer workers."
+              .formatted(LEAST, share));
+    }
+    return asked.mebibytes() <= share.mebibytes() ? asked : share;
+  }
+
   /** What is left once the JVM, and the collector's tables of about 4%, are paid for. */
   private long usableBytes() {
     return (total.bytes() - JVM_BYTES) / 100 * 96;
