@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
@@ -208,24 +209,30 @@ public final class Errands {
   }
 
   private Errand.Cleaned clean(Errand.Clean clean) {
+    // One that the store has damaged must not keep the others open.
+    List<StoreException> failures = tryToAbortAll(clean.url(), clean.uploadIds());
     if (clean.hasStoredPlans()) {
       discardPlans(clean.job());
     }
-    List<String> uploads = new ArrayList<>(clean.uploadIds());
     if (clean.mayHaveStrays()) {
       // S3 does not tell whose an open upload is. But workers hear only of ids that are witnessed,
       // so one with parts is another writer's.
-      store.listUploads(clean.url()).stream()
-          .filter(id -> !id.equals(clean.spared()) && !clean.uploadIds().contains(id))
-          .filter(id -> !store.hasParts(clean.url(), id))
-          .forEach(uploads::add);
+      List<String> strays =
+          store.listUploads(clean.url()).stream()
+              .filter(id -> !id.equals(clean.spared()) && !clean.uploadIds().contains(id))
+              .filter(id -> !store.hasParts(clean.url(), id))
+              .toList();
+      failures.addAll(tryToAbortAll(clean.url(), strays));
     }
-    // One that the store has damaged must not keep the others open.
-    List<StoreException> failures =
-        uploads.stream().flatMap(id -> Stream.ofNullable(tryToAbort(clean.url(), id))).toList();
     if (!failures.isEmpty()) {
       throw failures.getFirst();
     }
     return new Errand.Cleaned();
+  }
+
+  private List<StoreException> tryToAbortAll(String url, List<String> uploadIds) {
+    return uploadIds.stream()
+        .flatMap(id -> Stream.ofNullable(tryToAbort(url, id)))
+        .collect(toCollection(ArrayList::new));
   }
 }

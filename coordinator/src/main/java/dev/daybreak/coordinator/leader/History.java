@@ -33,8 +33,11 @@ final class History {
     Change.Forgotten due = null;
     for (LoggedJob job : jobs) {
       Ending ending = job.ending();
-      if (ending == null || !job.cleaned()) {
+      if (ending == null) {
         break;
+      }
+      if (!job.cleaned()) {
+        continue;
       }
       boolean expired = count > MIN_JOBS && ending.at().isBefore(now.minus(KEPT_FOR));
       if (!expired && bytes <= MAX_BYTES) {

@@ -63,8 +63,10 @@ final class JobRun implements Commit.Context {
   private static final long FIRST_RETRY_MICROS = 50_000;
   private static final long LAST_RETRY_MICROS = 5_000_000;
 
-  /** About a day's. No later job leaves the history until this one counts as cleaned. */
-  private static final int MAX_CLEAN_FAILURES = 10_000;
+  /** A sweep is never given up, so those that keep failing must cost little. */
+  private static final int EAGER_SWEEPS = 100;
+
+  private static final long PATIENT_SWEEP_MICROS = 300_000_000;
 
   private final String id;
   private final Context leader;
@@ -190,7 +192,7 @@ final class JobRun implements Commit.Context {
     } else if (change instanceof Change.Ended(_, Ending ending)
         && ending.state() != JobState.CANCELLED) {
       endProposed = accepted;
-    } else if (accepted && !(change instanceof Change.Pinned)) {
+    } else if (accepted && !(change instanceof Change.Pinned || change instanceof Change.Cleaned)) {
       uploadVersion = logged().version();
       if (change instanceof Change.UploadOpened) {
         cleanup.openLogged();
@@ -247,9 +249,13 @@ final class JobRun implements Commit.Context {
   }
 
   private void errandFailed(LoggedJob job, Errand errand, Errand.Failed failed) {
+    if (errand instanceof Errand.Clean clean) {
+      sweepFailed(clean, failed);
+      return;
+    }
     // After a failure to publish, the output may be in place or may yet appear.
     if (errand instanceof Errand.Publish
-        || (failed.code().fault() == ErrorCode.Fault.ENVIRONMENT && !hasCleanedInVain(errand))
+        || failed.code().fault() == ErrorCode.Fault.ENVIRONMENT
         || (job.state() == JobState.COMMITTING && commit.outlivesRefusal())) {
       trouble = failed.message();
       runAfterFailures(
@@ -258,16 +264,21 @@ final class JobRun implements Commit.Context {
                   job.upload(), errand, new Errand.Unsettled(failed, true, false))
               : errand,
           ++failures);
-    } else if (errand instanceof Errand.Clean) {
-      log(new Change.Cleaned(id));
     } else {
       phase = errand instanceof Errand.Load ? Phase.RUNNING : phase;
       fail(failed.code(), failed.message());
     }
   }
 
-  private boolean hasCleanedInVain(Errand errand) {
-    return errand instanceof Errand.Clean && failures >= MAX_CLEAN_FAILURES;
+  private void sweepFailed(Errand.Clean clean, Errand.Failed failed) {
+    if (clean.uploadIds().isEmpty() && failed.code().fault() != ErrorCode.Fault.ENVIRONMENT) {
+      // The job could never open an upload there, or has published the one that it opened.
+      log(new Change.Cleaned(id));
+    } else if (++failures < EAGER_SWEEPS) {
+      runAfterFailures(clean, failures);
+    } else {
+      runAfter(PATIENT_SWEEP_MICROS, clean);
+    }
   }
 
   void stageComplete(int stage, StageSummary summary) {

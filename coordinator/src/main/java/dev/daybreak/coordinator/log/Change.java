@@ -71,7 +71,7 @@ public sealed interface Change {
   /** Nothing of the ended job is left in the store but its output. */
   record Cleaned(String job) implements OfJob {}
 
-  /** Drops the history of the cleaned jobs up to this number. */
+  /** Drops the history of the jobs up to this number, each as soon as it is cleaned. */
   record Forgotten(long upToNumber) implements Change {}
 
   record WeightSet(String team, double weight) implements OfSettings {}

@@ -73,6 +73,9 @@ public final class JobLog {
           return Verdict.TOO_LATE;
         }
         put(changed);
+        if (changed.number() <= forgottenUpTo) {
+          forget(forgottenUpTo);
+        }
       }
       case Change.OfSettings ofSettings -> settings = settings.after(ofSettings, now);
       case Change.Forgotten(long upToNumber) -> forget(upToNumber);
@@ -163,7 +166,7 @@ public final class JobLog {
   private void forget(long upToNumber) {
     forgottenUpTo = Math.max(forgottenUpTo, upToNumber);
     List<LoggedJob> old = List.copyOf(byNumber.headMap(forgottenUpTo, true).values());
-    old.forEach(job -> remove(job.id()));
+    old.stream().filter(LoggedJob::cleaned).forEach(job -> remove(job.id()));
   }
 
   /** What has changed after the given version. */

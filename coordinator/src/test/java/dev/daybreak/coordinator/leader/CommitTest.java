@@ -444,6 +444,29 @@ class CommitTest {
     assertOutcome(world, JobState.SUCCEEDED, JOB);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"TRY_AGAIN", "REFUSED"})
+  void anAbortIsNeverGivenUp(StoreException.Kind kind) {
+    var mended = new AtomicBoolean();
+    ObjectStore failing =
+        FaultyStore.of(
+            store,
+            (method, _, real) -> {
+              if (method.equals("abortUpload") && !mended.get()) {
+                throw new StoreException(kind, "Not now.");
+              }
+              return real.get();
+            });
+    World world = start(failing, false);
+    world.workerIsUp(false);
+    world.runUntil(() -> world.logged(JOB).upload().id() != null);
+    world.askToCancel(JOB);
+    world.runUntil(() -> world.micros() > 36 * 3_600_000_000L);
+    mended.set(true);
+    world.settle();
+    assertOutcome(world, JobState.CANCELLED, null);
+  }
+
   @Test
   void anotherWritersUploadIsLeftAloneWhenNoneOfOursCanBeAstray() {
     World world = start(store, false);

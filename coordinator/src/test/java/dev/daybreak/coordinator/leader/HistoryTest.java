@@ -20,6 +20,10 @@ class HistoryTest {
   private final JobLog log = new JobLog();
 
   private void addJobs(int count, boolean ended) {
+    addJobs(count, ended, ended);
+  }
+
+  private void addJobs(int count, boolean ended, boolean cleaned) {
     var ending =
         new Ending(
             JobState.CANCELLED,
@@ -35,6 +39,8 @@ class HistoryTest {
       apply(new Change.Submitted(id, World.job(id).withKey(id), "", null, THEN));
       if (ended) {
         apply(new Change.Ended(id, ending));
+      }
+      if (cleaned) {
         apply(new Change.Cleaned(id));
       }
     }
@@ -55,6 +61,18 @@ class HistoryTest {
     assertThat(log.repeatOf("a", "j0", "")).isNull();
     follower.absorb(log.since(version));
     assertThat(follower.since(0)).isEqualTo(log.since(0));
+  }
+
+  @Test
+  void aJobThatCannotBeSweptStaysUntilItIsAndHoldsNoOtherBack() {
+    addJobs(1, true, false);
+    addJobs(History.MIN_JOBS + 5, true);
+    apply(History.due(log, Instant.MAX));
+    assertThat(JobLog.of(log.since(0)).jobs())
+        .hasSize(History.MIN_JOBS)
+        .containsKey(log.get("j0").number());
+    apply(new Change.Cleaned("j0"));
+    assertThat(log.find("j0")).isNull();
   }
 
   @Test
