@@ -1,6 +1,7 @@
 package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -8,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.NodeStatus.Role;
+import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.oracle.Checker;
@@ -36,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +93,15 @@ class NightTest {
     Process running = startNight("clean-" + extension, extension);
 
     assertRight(running, "clean-" + extension, extension);
+  }
+
+  @Test
+  void anOutputInAMissingBucketIsRefused() throws Exception {
+    startCluster("no-bucket", "");
+    var job = Submission.of("SELECT 1", Map.of(), "s3://missing/one.csv");
+
+    assertThatThrownBy(() -> cluster.client().submit(job))
+        .hasMessageContaining("its bucket does not exist");
   }
 
   /**

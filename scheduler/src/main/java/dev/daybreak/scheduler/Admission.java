@@ -14,7 +14,8 @@ final class Admission {
     double capacity = 0;
     for (Worker worker : state.pool.live) {
       used += worker.disk.usedBytes();
-      capacity += worker.disk.capacityBytes();
+      // A capacity falls below what is used when something else fills the disk.
+      capacity += Math.max(worker.disk.usedBytes(), worker.disk.capacityBytes());
     }
     if (used > MAX_DISK_USE * capacity && !state.jobs.all().isEmpty()) {
       return Optional.of(

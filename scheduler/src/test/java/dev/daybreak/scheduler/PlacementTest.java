@@ -186,6 +186,9 @@ class PlacementTest {
     rig.say("w0", new ToLeader.Heartbeat(0, new ToLeader.Disk(95, 100)));
     assertThat(rig.scheduler.refusal())
         .hasValueSatisfying(why -> assertThat(why).contains("95% full"));
+    rig.say("w0", new ToLeader.Heartbeat(0, new ToLeader.Disk(95, 20)));
+    assertThat(rig.scheduler.refusal())
+        .hasValueSatisfying(why -> assertThat(why).contains(" 100% full"));
     rig.tell(new Event.JobEnded("job"));
 
     assertThat(rig.scheduler.refusal()).isEmpty();

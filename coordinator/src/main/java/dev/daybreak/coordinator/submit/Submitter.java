@@ -128,6 +128,10 @@ public final class Submitter {
     CompletableFuture<Query> planned =
         request.after().isEmpty() ? Aside.start(() -> planning.compile(submission, now)) : null;
     String replaces = store.head(output).map(ObjectInfo::etag).orElse(null);
+    require(
+        replaces != null || !store.lacksBucket(output),
+        "Cannot write %s: its bucket does not exist. Create it, or choose another output."
+            .formatted(request.output()));
     if (replaces != null && !request.overwrite()) {
       throw new JobException(
           ErrorCode.OUTPUT_EXISTS,

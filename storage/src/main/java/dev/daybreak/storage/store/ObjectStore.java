@@ -29,6 +29,14 @@ public interface ObjectStore {
   /** Describes an object, with its owner; empty if there is none. */
   Optional<ObjectInfo> head(String url);
 
+  /**
+   * Whether the URL's bucket is known not to exist, which {@link #head} cannot tell. Never fails
+   * for a fault of the store.
+   */
+  default boolean lacksBucket(String url) {
+    return false;
+  }
+
   /** Reads a whole small object together with its ETag; empty if there is none. */
   Optional<ObjectContent> get(String url);
 

@@ -60,6 +60,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public boolean lacksBucket(String url) {
+    return storeOf(url).lacksBucket(url);
+  }
+
+  @Override
   public Optional<ObjectContent> get(String url) {
     return storeOf(url).get(url);
   }

@@ -15,6 +15,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -33,6 +36,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListPartsRequest;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.Part;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -59,6 +63,7 @@ final class S3Store implements ObjectStore {
   private final S3Client client;
   private final CallWindow reads;
   private final CallWindow uploads;
+  private final Set<String> bucketsSeen = ConcurrentHashMap.newKeySet();
 
   /** Without settings, finds S3 as AWS tools do. */
   S3Store(@Nullable S3Settings settings) {
@@ -148,6 +153,21 @@ final class S3Store implements ObjectStore {
           return new ObjectInfo(
               url, head.contentLength(), head.eTag(), head.metadata().get(OWNER_KEY));
         });
+  }
+
+  @Override
+  public boolean lacksBucket(String url) {
+    String bucket = S3Location.parse(url).bucket();
+    if (bucketsSeen.contains(bucket)) {
+      return false;
+    }
+    try {
+      client.headBucket(request -> request.bucket(bucket));
+      bucketsSeen.add(bucket);
+      return false;
+    } catch (SdkException e) {
+      return e instanceof S3Exception answer && answer.statusCode() == 404;
+    }
   }
 
   @Override
@@ -333,17 +353,21 @@ final class S3Store implements ObjectStore {
   @Override
   public void abortUpload(String url, String uploadId) {
     S3Location at = S3Location.parse(url);
-    try {
-      ifPresent(
-          url,
-          () ->
-              client.abortMultipartUpload(
-                  request -> request.bucket(at.bucket()).key(at.key()).uploadId(uploadId)));
-    } catch (StoreException e) {
-      if (e.kind() != Kind.UPLOAD_GONE) {
-        throw e;
-      }
-    }
+    S3Calls.repeatable(
+        url,
+        () -> {
+          try {
+            client.abortMultipartUpload(
+                request -> request.bucket(at.bucket()).key(at.key()).uploadId(uploadId));
+            return true;
+          } catch (S3Exception e) {
+            // The upload has gone, perhaps with its bucket.
+            if (e.statusCode() == 404 || e instanceof NoSuchUploadException) {
+              return false;
+            }
+            throw e;
+          }
+        });
   }
 
   @Override

@@ -48,6 +48,13 @@ class ObjectStoresTest {
     return catchThrowableOfType(StoreException.class, call::run).kind();
   }
 
+  @Test
+  void aMissingBucketIsToldFromAMissingKeyAndHoldsNoUpload() {
+    assertThat(store.lacksBucket("s3://later/key")).isTrue();
+    store.abortUpload("s3://later/key", "id");
+    assertThat(store.lacksBucket(s3.createBucket("later") + "/key")).isFalse();
+  }
+
   @ParameterizedTest
   @MethodSource("roots")
   void conditionalPutsReplaceOnlyTheVersionNamed(String root) {
