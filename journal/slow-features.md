@@ -49,7 +49,7 @@ three silent misreads:
 | Input | What happened | Now |
 |---|---|---|
 | A Delta Lake table | Its log was skipped as hidden, so deleted files were counted | Refused, as is Hudi |
-| CSV without a header, which Spark writes by default | The first record became the names | Refused if it begins with a number or a date |
+| CSV without a header, which Spark writes by default | The first record became the names | Refused if it begins with a number or a date, or if its numbers and dates stand above their like |
 | A folder `day=NULL` | The column became text | Null, as in DuckDB |
 
-A row of totals is still read as data, and a first line of text as a header: neither can be told from the real thing.
+A row of totals is still read as data, and a first line of words alone as a header: neither can be told from the real thing.

@@ -26,7 +26,7 @@ record CsvHeader(char delimiter, boolean padded, List<String> names, long end) {
   private static final String TITLE =
       "it looks like a title, and the header must come first. Remove the lines above the header";
   private static final String NO_HEADER =
-      "it begins with a number or a date, so it looks like data. Put a header of names above it";
+      "its numbers or dates make it look like data. Put a header above it, whose names begin with letters";
 
   /** Reads from a window that stands at the start of the file, and leaves it after the header. */
   static CsvHeader read(TextWindow text) {
@@ -41,8 +41,12 @@ record CsvHeader(char delimiter, boolean padded, List<String> names, long end) {
       text.fill(MAX_RECORD_BYTES);
     }
     boolean padded = isPadded(tokens, text.bytes());
-    List<String> names = namesOf(tokens, text.bytes());
-    text.moveTo(end);
+    List<String> fields = fieldsOf(tokens, text.bytes());
+    int length = end - text.position();
+    List<String> names = namesOf(fields);
+    MalformedException.require(
+        !FirstLine.isData(fields, () -> lineAfter(text, length, delimiter)), NO_HEADER);
+    text.moveTo(text.position() + length);
     return new CsvHeader(delimiter, padded, names, text.offset());
   }
 
@@ -123,18 +127,46 @@ record CsvHeader(char delimiter, boolean padded, List<String> names, long end) {
     return counts;
   }
 
-  private static List<String> namesOf(CsvTokenizer tokens, byte[] bytes) {
-    List<String> names = new ArrayList<>();
-    Set<String> keys = new HashSet<>();
+  /** The fields of the record that begins {@code skip} bytes after the window's position. */
+  private static List<String> lineAfter(TextWindow text, int skip, char delimiter) {
+    CsvTokenizer tokens = new CsvTokenizer(delimiter, false);
+    while (true) {
+      if (text.ended() && text.position() + skip == text.limit()) {
+        return List.of();
+      }
+      try {
+        if (tokens.read(text, text.position() + skip, false) != INCOMPLETE) {
+          return IntStream.range(0, tokens.fields())
+              .mapToObj(field -> tokens.written(text.bytes(), field).strip())
+              .toList();
+        }
+      } catch (MalformedException e) {
+        // Reading the record reports this, with its own line.
+        return List.of("");
+      }
+      text.fill(2 * MAX_RECORD_BYTES);
+    }
+  }
+
+  private static List<String> fieldsOf(CsvTokenizer tokens, byte[] bytes) {
+    List<String> fields = new ArrayList<>();
     Utf8 utf8 = new Utf8();
-    int unnamed = 0;
     for (int field = 0; field < tokens.fields(); field++) {
       int length = Math.max(0, tokens.unescape(bytes, field));
       utf8.require(bytes, tokens.start(field), length);
-      String name = new String(bytes, tokens.start(field), length, UTF_8).strip();
+      fields.add(new String(bytes, tokens.start(field), length, UTF_8).strip());
+    }
+    return fields;
+  }
+
+  private static List<String> namesOf(List<String> fields) {
+    List<String> names = new ArrayList<>();
+    Set<String> keys = new HashSet<>();
+    int unnamed = 0;
+    for (String name : fields) {
       // Data frames are saved with an unnamed first column, which is no sign of a title.
-      unnamed += name.isEmpty() && field > 0 ? 1 : 0;
-      names.add(name.isEmpty() ? "column" + field : name);
+      unnamed += name.isEmpty() && !names.isEmpty() ? 1 : 0;
+      names.add(name.isEmpty() ? "column" + names.size() : name);
       if (!keys.add(ScanRequest.keyOf(names.getLast()))) {
         throw new MalformedException(
             "the header names \"%s\" twice, if case is ignored. Give each column its own name"
@@ -142,18 +174,6 @@ record CsvHeader(char delimiter, boolean padded, List<String> names, long end) {
       }
     }
     MalformedException.require(unnamed * 2 < names.size(), TITLE);
-    MalformedException.require(!looksLikeData(names), NO_HEADER);
     return names;
-  }
-
-  /**
-   * Years and dates do name columns, but not the first, which says what each row is. A data frame
-   * without names is saved with 0, 1, 2 and so on.
-   */
-  private static boolean looksLikeData(List<String> names) {
-    boolean numbered =
-        IntStream.range(0, names.size()).allMatch(i -> names.get(i).equals(Integer.toString(i)));
-    String first = names.getFirst();
-    return !numbered && Character.isDigit(first.charAt(0)) && !TypeGuess.of(first).settled();
   }
 }

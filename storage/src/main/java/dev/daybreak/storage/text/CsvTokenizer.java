@@ -1,5 +1,7 @@
 package dev.daybreak.storage.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.daybreak.storage.source.MalformedException;
 import java.util.Arrays;
 
@@ -40,6 +42,11 @@ final class CsvTokenizer {
 
   int start(int field) {
     return starts[field];
+  }
+
+  /** A field as the file has it, without the quotes round it. It changes no byte. */
+  String written(byte[] bytes, int field) {
+    return new String(bytes, starts[field], Math.max(0, lengths[field]), UTF_8);
   }
 
   /** A field's length, or {@link Cells#NULL}. Doubled quotes are halved in place, so ask once. */

@@ -87,6 +87,50 @@ class TextFilesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "17,a\n18,b\n",
+        "Oslo,2.5\nLyon,4\n",
+        "Oslo,2.5",
+        "Oslo,1\nLyon,\n",
+        "-3\n4\n",
+        "Oslo,35\nLyon,2019\n",
+        "Oslo,1999\nLyon,2004\n",
+        "Oslo,2000,2.5\nLyon,35,4.0\n",
+        "Oslo,true\nLyon,false\n",
+        "\"Oslo\";\"2026-01-31\"\n\"Lyon\";\"2026-02-01 08:00:00\"\n",
+        "Oslo,2026-01-31\n"
+      })
+  void aFirstRecordIsNotTakenForNames(String text) throws IOException {
+    Path file = file("t.csv", text);
+    assertThatThrownBy(() -> Reading.of(file).csv())
+        .hasMessageContaining("line 1: its numbers or dates make it look like data");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "land,2019,2020\nNorway,5.3,5.4\n",
+        "land,2019,2020\nAruba,,\n",
+        "hub,2026-01-30,2026-01-31\nOslo,3,4\n",
+        "hub,1,2,3\nOslo,7,8,9\n",
+        "room,101,102\nAnn,yes,no\n",
+        "0,1\n7,8\n",
+        "sup,inf\n2,1\n"
+      })
+  void yearsDatesAndCountsMayNameColumns(String text) throws IOException {
+    assertThat(Reading.of(file("t.csv", text)).csv()).isEqualTo(text);
+  }
+
+  @Test
+  void aHeaderIsJudgedByALongLineBelowIt() throws IOException {
+    String text = "note,2019\n" + "x".repeat(1 << 20) + ",%s\n";
+    assertThat(Reading.of(file("a.csv", text.formatted(5))).csv()).isEqualTo(text.formatted(5));
+    Path headerless = file("b.csv", text.formatted(2020));
+    assertThatThrownBy(() -> Reading.of(headerless).csv()).hasMessageContaining("look like data");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "1 -22 9223372036854775807, BIGINT",
     "1 007, VARCHAR",
