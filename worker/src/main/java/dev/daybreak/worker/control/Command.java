@@ -22,11 +22,13 @@ public sealed interface Command {
    * Ask a peer for its {@link WorkerControl#heldRuns} of a stage. Answered by {@link Event.Listed}
    * or {@link Event.ListFailed}.
    */
-  record ListRuns(long request, Peer peer, StageId stage) implements Command {}
+  record ListRuns(long request, Peer peer, StageId stage, boolean urgent) implements Command {}
 
   /**
    * Fetch some buckets of a peer's runs into a file. Answered by {@link Event.Fetched}, {@link
    * Event.FetchFailed} or {@link Event.StoreFailed}.
+   *
+   * @param urgent whether an urgent task waits for it, so that it should pass other fetches
    */
   record Fetch(
       long file,
@@ -35,7 +37,8 @@ public sealed interface Command {
       int fromBucket,
       int toBucket,
       List<Range> ranges,
-      Purpose purpose)
+      Purpose purpose,
+      boolean urgent)
       implements Command {}
 
   /** Why blocks are fetched. */

@@ -143,7 +143,7 @@ final class Gathering {
         holder.state = Holder.State.ASKED;
         long request = out.newRequest();
         listings.put(request, new Listing(need.stage, holder));
-        out.add(new Command.ListRuns(request, holder.peer, need.stage.id));
+        out.add(new Command.ListRuns(request, holder.peer, need.stage.id, need.urgent));
       }
     }
   }
@@ -208,7 +208,8 @@ final class Gathering {
             need.fromBucket,
             need.toBucket,
             runs,
-            need.purpose));
+            need.purpose,
+ need.urgent));
   }
 
   private static boolean overlapsAny(Range run, List<Range> disjointInOrder) {

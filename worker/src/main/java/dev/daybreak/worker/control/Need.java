@@ -34,6 +34,9 @@ final class Need {
 
   int tasks;
 
+  /** Whether the latest task to want it was urgent. */
+  boolean urgent;
+
   /** For a broadcast: the leader's pings since a task last ended with it. */
   int idlePings;
 

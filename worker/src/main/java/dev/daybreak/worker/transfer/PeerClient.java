@@ -23,11 +23,13 @@ public final class PeerClient implements AutoCloseable {
   private final Consumer<Event> events;
   private final Broadcasts broadcasts;
   private final Transport transport;
-  // Replies come in order, so what no task waits for has connections of its own.
+  // Replies come in order, so what no task waits for has connections of its own, and so has what
+  // must pass the fetches of other tasks.
+  private final Connections passing;
   private final Connections forTasks;
   private final Connections background;
 
-  /** Keeps up to {@code mostOpen} connections for tasks, and half as many for the background. */
+  /** Keeps up to {@code mostOpen} connections for tasks, and half as many of each other kind. */
   public PeerClient(
       Peer self,
       NodeCredentials credentials,
@@ -40,6 +42,7 @@ public final class PeerClient implements AutoCloseable {
     this.broadcasts = broadcasts;
     transport = new Transport(credentials, "fetch", 1);
     forTasks = new Connections(transport, store, MOST_BUSY_FOR_TASKS, mostOpen);
+    passing = new Connections(transport, store, MOST_BUSY_FOR_TASKS, mostOpen / 2);
     background = new Connections(transport, store, MOST_BUSY_IN_BACKGROUND, mostOpen / 2);
   }
 
@@ -52,8 +55,8 @@ public final class PeerClient implements AutoCloseable {
                     ? new Event.Listed(order.request(), ranges)
                     : failed);
     Request request = new Request.ListRuns(order.stage());
-    call(
-        forTasks,
+    callForTask(
+        order.urgent(),
         order.peer(),
         new Call(request, -1, onReply, Incoming::discard, () -> events.accept(failed)));
   }
@@ -63,7 +66,7 @@ public final class PeerClient implements AutoCloseable {
         new Request.Buckets(order.stage(), order.fromBucket(), order.toBucket(), order.ranges());
     Call plain = forBlocks(buckets, order.file(), order.ranges(), events);
     switch (order.purpose()) {
-      case TASK -> call(forTasks, order.peer(), plain);
+      case TASK -> callForTask(order.urgent(), order.peer(), plain);
       case EARLY -> call(background, order.peer(), plain);
       case BROADCAST -> fetchBroadcast(order, buckets);
     }
@@ -82,6 +85,7 @@ public final class PeerClient implements AutoCloseable {
         .executor()
         .execute(
             () -> {
+              passing.disconnect(peer);
               forTasks.disconnect(peer);
               background.disconnect(peer);
             });
@@ -100,7 +104,7 @@ public final class PeerClient implements AutoCloseable {
           events.accept(outcome);
         };
     Call direct = forBlocks(buckets, order.file(), order.ranges(), whenEnded);
-    Runnable askHolder = () -> call(forTasks, order.peer(), direct);
+    Runnable askHolder = () -> callForTask(order.urgent(), order.peer(), direct);
     Consumer<Incoming> onRelayed =
         blocks -> {
           // Whatever goes wrong on the way round is not the holder's fault.
@@ -116,31 +120,31 @@ public final class PeerClient implements AutoCloseable {
     Consumer<Reply> onReply =
         reply -> {
           if (reply instanceof Reply.AskPeer(Peer parent)) {
-            askRelay(parent, relayed, 1);
+            askRelay(order.urgent(), parent, relayed, 1);
           } else {
             askHolder.run();
           }
         };
     Request request = new Request.Broadcast(buckets, self);
-    call(
-        forTasks,
+    callForTask(
+        order.urgent(),
         order.peer(),
         new Call(request, order.file(), onReply, direct.onBlocks(), direct.onFailure()));
   }
 
   /** Polls, because a reply that waited for the relay's own fetch would hold up those behind it. */
-  private void askRelay(Peer relay, Call relayed, int tries) {
+  private void askRelay(boolean urgent, Peer relay, Call relayed, int tries) {
     Consumer<Reply> onNotYet =
         _ -> {
           int wait = Math.min(LAST_RELAY_WAIT_MILLIS, FIRST_RELAY_WAIT_MILLIS * tries);
           Runnable next =
               tries < MOST_RELAY_TRIES
-                  ? () -> askRelay(relay, relayed, tries + 1)
+                  ? () -> askRelay(urgent, relay, relayed, tries + 1)
                   : relayed.onFailure();
           var _ = transport.executor().schedule(next, wait, TimeUnit.MILLISECONDS);
         };
-    call(
-        forTasks,
+    callForTask(
+        urgent,
         relay,
         new Call(
             relayed.request(), relayed.file(), onNotYet, relayed.onBlocks(), relayed.onFailure()));
@@ -151,6 +155,10 @@ public final class PeerClient implements AutoCloseable {
     Runnable fail = () -> outcome.accept(new Event.FetchFailed(file));
     return new Call(
         request, file, _ -> fail.run(), blocks -> outcome.accept(blocks.keep(ranges)), fail);
+  }
+
+  private void callForTask(boolean urgent, Peer peer, Call call) {
+    call(urgent ? passing : forTasks, peer, call);
   }
 
   private void call(Connections connections, Peer peer, Call call) {
