@@ -22,13 +22,13 @@ public sealed interface Command {
    * Ask a peer for its {@link WorkerControl#heldRuns} of a stage. Answered by {@link Event.Listed}
    * or {@link Event.ListFailed}.
    */
-  record ListRuns(long request, Peer peer, StageId stage, boolean urgent) implements Command {}
+  record ListRuns(long request, Peer peer, StageId stage, int priority) implements Command {}
 
   /**
    * Fetch some buckets of a peer's runs into a file. Answered by {@link Event.Fetched}, {@link
    * Event.FetchFailed} or {@link Event.StoreFailed}.
    *
-   * @param urgent whether an urgent task waits for it, so that it should pass other fetches
+   * @param priority that of the task which waits for it
    */
   record Fetch(
       long file,
@@ -38,7 +38,7 @@ public sealed interface Command {
       int toBucket,
       List<Range> ranges,
       Purpose purpose,
-      boolean urgent)
+      int priority)
       implements Command {}
 
   /** Why blocks are fetched. */

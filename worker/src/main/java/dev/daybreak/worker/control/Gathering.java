@@ -143,7 +143,7 @@ final class Gathering {
         holder.state = Holder.State.ASKED;
         long request = out.newRequest();
         listings.put(request, new Listing(need.stage, holder));
-        out.add(new Command.ListRuns(request, holder.peer, need.stage.id, need.urgent));
+        out.add(new Command.ListRuns(request, holder.peer, need.stage.id, need.priority));
       }
     }
   }
@@ -209,7 +209,7 @@ final class Gathering {
             need.toBucket,
             runs,
             need.purpose,
- need.urgent));
+ need.priority));
   }
 
   private static boolean overlapsAny(Range run, List<Range> disjointInOrder) {

@@ -34,8 +34,8 @@ final class Need {
 
   int tasks;
 
-  /** Whether the latest task to want it was urgent. */
-  boolean urgent;
+  /** That of the latest task to want it. */
+  int priority;
 
   /** For a broadcast: the leader's pings since a task last ended with it. */
   int idlePings;

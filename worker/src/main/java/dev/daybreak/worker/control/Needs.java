@@ -35,7 +35,7 @@ final class Needs {
   }
 
   /** Starts to gather the slices of some splits, with neighbouring buckets in one request. */
-  List<Need> open(JobState job, List<StageId> inputs, List<Split> splits, boolean urgent) {
+  List<Need> open(JobState job, List<StageId> inputs, List<Split> splits, int priority) {
     Map<Producers, Wanted> wants = new LinkedHashMap<>();
     for (Split split : splits) {
       for (Slice slice : split.slices()) {
@@ -53,7 +53,7 @@ final class Needs {
               inputs.stream().filter(in -> in.stage() == producers.stage).findAny().orElseThrow();
           open(job.stage(id), producers.splits, wanted, needs);
         });
-    needs.forEach(need -> need.urgent = urgent);
+    needs.forEach(need -> need.priority = priority);
     needs.forEach(gathering::fill);
     return needs;
   }

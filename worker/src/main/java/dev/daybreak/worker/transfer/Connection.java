@@ -2,6 +2,7 @@ package dev.daybreak.worker.transfer;
 
 import dev.daybreak.plan.JobException;
 import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Priorities;
 import dev.daybreak.wire.Frames;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.store.FileStore;
@@ -15,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +61,13 @@ final class Connection extends ByteToMessageDecoder {
 
   boolean isIdle() {
     return unsent.isEmpty() && sent.isEmpty();
+  }
+
+  /** Whether the call would wait here for one that it should pass. */
+  boolean holdsUp(Call call) {
+    return Priorities.isUrgent(call.priority())
+        && Stream.concat(sent.stream(), unsent.stream())
+            .anyMatch(earlier -> Priorities.displaces(call.priority(), earlier.priority()));
   }
 
   boolean isTrusted() {

@@ -61,6 +61,10 @@ final class Connections {
     }
   }
 
+  boolean holdsUp(Peer peer, Call call) {
+    return byPeer.get(peer) instanceof Connection connection && connection.holdsUp(call);
+  }
+
   void disconnect(String name) {
     List.copyOf(byPeer.values()).stream()
         .filter(connection -> connection.peer.name().equals(name))

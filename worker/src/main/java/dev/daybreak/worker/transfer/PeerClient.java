@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 
 /** Carries out the commands that ask peers for something. Any thread may call it; none waits. */
 public final class PeerClient implements AutoCloseable {
-  private static final int MOST_BUSY_FOR_TASKS = 24;
   private static final int MOST_BUSY_IN_BACKGROUND = 4;
   private static final int FIRST_RELAY_WAIT_MILLIS = 5;
   private static final int LAST_RELAY_WAIT_MILLIS = 200;
@@ -23,13 +22,11 @@ public final class PeerClient implements AutoCloseable {
   private final Consumer<Event> events;
   private final Broadcasts broadcasts;
   private final Transport transport;
-  // Replies come in order, so what no task waits for has connections of its own, and so has what
-  // must pass the fetches of other tasks.
-  private final Connections passing;
-  private final Connections forTasks;
+  // Replies come in order, so what no task waits for has connections of its own.
+  private final TaskConnections forTasks;
   private final Connections background;
 
-  /** Keeps up to {@code mostOpen} connections for tasks, and half as many of each other kind. */
+  /** Keeps up to {@code mostOpen} connections for tasks, as many for passing, and half as many for the background. */
   public PeerClient(
       Peer self,
       NodeCredentials credentials,
@@ -41,8 +38,7 @@ public final class PeerClient implements AutoCloseable {
     this.events = events;
     this.broadcasts = broadcasts;
     transport = new Transport(credentials, "fetch", 1);
-    forTasks = new Connections(transport, store, MOST_BUSY_FOR_TASKS, mostOpen);
-    passing = new Connections(transport, store, MOST_BUSY_FOR_TASKS, mostOpen / 2);
+    forTasks = new TaskConnections(transport, store, mostOpen);
     background = new Connections(transport, store, MOST_BUSY_IN_BACKGROUND, mostOpen / 2);
   }
 
@@ -56,28 +52,26 @@ public final class PeerClient implements AutoCloseable {
                     : failed);
     Request request = new Request.ListRuns(order.stage());
     callForTask(
-        order.urgent(),
         order.peer(),
-        new Call(request, -1, onReply, Incoming::discard, () -> events.accept(failed)));
+        new Call(request, -1, order.priority(), onReply, Incoming::discard, () -> events.accept(failed)));
   }
 
   public void fetch(Command.Fetch order) {
     var buckets =
         new Request.Buckets(order.stage(), order.fromBucket(), order.toBucket(), order.ranges());
-    Call plain = forBlocks(buckets, order.file(), order.ranges(), events);
+    Call plain = forBlocks(buckets, order.file(), order.priority(), order.ranges(), events);
     switch (order.purpose()) {
-      case TASK -> callForTask(order.urgent(), order.peer(), plain);
-      case EARLY -> call(background, order.peer(), plain);
+      case TASK -> callForTask(order.peer(), plain);
+      case EARLY -> callInBackground(order.peer(), plain);
       case BROADCAST -> fetchBroadcast(order, buckets);
     }
   }
 
   public void copy(Command.Copy order) {
     List<Range> ranges = List.of(order.run().range());
-    call(
-        background,
+    callInBackground(
         order.peer(),
-        forBlocks(new Request.Copy(order.run()), order.file(), ranges, events));
+        forBlocks(new Request.Copy(order.run()), order.file(), 0, ranges, events));
   }
 
   public void disconnect(String peer) {
@@ -85,7 +79,6 @@ public final class PeerClient implements AutoCloseable {
         .executor()
         .execute(
             () -> {
-              passing.disconnect(peer);
               forTasks.disconnect(peer);
               background.disconnect(peer);
             });
@@ -103,8 +96,8 @@ public final class PeerClient implements AutoCloseable {
           broadcasts.ended(buckets, order.file());
           events.accept(outcome);
         };
-    Call direct = forBlocks(buckets, order.file(), order.ranges(), whenEnded);
-    Runnable askHolder = () -> callForTask(order.urgent(), order.peer(), direct);
+    Call direct = forBlocks(buckets, order.file(), order.priority(), order.ranges(), whenEnded);
+    Runnable askHolder = () -> callForTask(order.peer(), direct);
     Consumer<Incoming> onRelayed =
         blocks -> {
           // Whatever goes wrong on the way round is not the holder's fault.
@@ -116,52 +109,50 @@ public final class PeerClient implements AutoCloseable {
           }
         };
     Call relayed =
-        new Call(new Request.Relayed(buckets), order.file(), _ -> {}, onRelayed, askHolder);
+        new Call(new Request.Relayed(buckets), order.file(), order.priority(), _ -> {}, onRelayed, askHolder);
     Consumer<Reply> onReply =
         reply -> {
           if (reply instanceof Reply.AskPeer(Peer parent)) {
-            askRelay(order.urgent(), parent, relayed, 1);
+            askRelay(parent, relayed, 1);
           } else {
             askHolder.run();
           }
         };
     Request request = new Request.Broadcast(buckets, self);
     callForTask(
-        order.urgent(),
         order.peer(),
-        new Call(request, order.file(), onReply, direct.onBlocks(), direct.onFailure()));
+        new Call(request, order.file(), order.priority(), onReply, direct.onBlocks(), direct.onFailure()));
   }
 
   /** Polls, because a reply that waited for the relay's own fetch would hold up those behind it. */
-  private void askRelay(boolean urgent, Peer relay, Call relayed, int tries) {
+  private void askRelay(Peer relay, Call relayed, int tries) {
     Consumer<Reply> onNotYet =
         _ -> {
           int wait = Math.min(LAST_RELAY_WAIT_MILLIS, FIRST_RELAY_WAIT_MILLIS * tries);
           Runnable next =
               tries < MOST_RELAY_TRIES
-                  ? () -> askRelay(urgent, relay, relayed, tries + 1)
+                  ? () -> askRelay(relay, relayed, tries + 1)
                   : relayed.onFailure();
           var _ = transport.executor().schedule(next, wait, TimeUnit.MILLISECONDS);
         };
     callForTask(
-        urgent,
         relay,
         new Call(
-            relayed.request(), relayed.file(), onNotYet, relayed.onBlocks(), relayed.onFailure()));
+            relayed.request(), relayed.file(), relayed.priority(), onNotYet, relayed.onBlocks(), relayed.onFailure()));
   }
 
   private static Call forBlocks(
-      Request request, long file, List<Range> ranges, Consumer<Event> outcome) {
+      Request request, long file, int priority, List<Range> ranges, Consumer<Event> outcome) {
     Runnable fail = () -> outcome.accept(new Event.FetchFailed(file));
     return new Call(
-        request, file, _ -> fail.run(), blocks -> outcome.accept(blocks.keep(ranges)), fail);
+        request, file, priority, _ -> fail.run(), blocks -> outcome.accept(blocks.keep(ranges)), fail);
   }
 
-  private void callForTask(boolean urgent, Peer peer, Call call) {
-    call(urgent ? passing : forTasks, peer, call);
+  private void callForTask(Peer peer, Call call) {
+    transport.executor().execute(() -> forTasks.call(peer, call));
   }
 
-  private void call(Connections connections, Peer peer, Call call) {
-    transport.executor().execute(() -> connections.call(peer, call));
+  private void callInBackground(Peer peer, Call call) {
+    transport.executor().execute(() -> background.call(peer, call));
   }
 }

@@ -53,13 +53,13 @@ class TransferThreadsTest implements Host {
       Peer peer = new Peer("server", address.getHostString(), address.getPort());
 
       trap.set(true);
-      client.list(new Command.ListRuns(1, peer, PRODUCER, false));
+      client.list(new Command.ListRuns(1, peer, PRODUCER, 0));
       assertThat(events.take()).isEqualTo(new Event.ListFailed(1));
       trap.set(true);
-      client.fetch(new Command.Fetch(2, peer, PRODUCER, 0, 1, RANGES, Command.Purpose.TASK, false));
+      client.fetch(new Command.Fetch(2, peer, PRODUCER, 0, 1, RANGES, Command.Purpose.TASK, 0));
       assertThat(events.take()).isEqualTo(new Event.FetchFailed(2));
 
-      client.list(new Command.ListRuns(3, peer, PRODUCER, false));
+      client.list(new Command.ListRuns(3, peer, PRODUCER, 0));
       assertThat(events.take()).isEqualTo(new Event.Listed(3, RANGES));
     }
   }
