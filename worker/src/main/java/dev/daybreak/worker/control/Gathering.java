@@ -209,7 +209,7 @@ final class Gathering {
             need.toBucket,
             runs,
             need.purpose,
- need.priority));
+            need.priority));
   }
 
   private static boolean overlapsAny(Range run, List<Range> disjointInOrder) {

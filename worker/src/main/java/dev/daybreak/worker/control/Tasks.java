@@ -88,7 +88,8 @@ final class Tasks {
       out.tell(new ToLeader.TaskFailed(order.task(), ErrorCode.INTERNAL_ERROR, message, 0));
     } else if (!waiting.containsKey(order.task()) && !running.containsKey(order.task())) {
       var work = new Command.Work(order.task(), order.run(), definition.program(), order.splits());
-      List<Need> wanted = needs.open(stage.job, definition.inputs(), order.splits(), order.priority());
+      List<Need> wanted =
+          needs.open(stage.job, definition.inputs(), order.splits(), order.priority());
       waiting.put(order.task(), new Waiting(order, work, stage, wanted));
     }
   }

@@ -26,7 +26,10 @@ public final class PeerClient implements AutoCloseable {
   private final TaskConnections forTasks;
   private final Connections background;
 
-  /** Keeps up to {@code mostOpen} connections for tasks, as many for passing, and half as many for the background. */
+  /**
+   * Keeps up to {@code mostOpen} connections for tasks, as many for passing, and half as many for
+   * the background.
+   */
   public PeerClient(
       Peer self,
       NodeCredentials credentials,
@@ -53,7 +56,13 @@ public final class PeerClient implements AutoCloseable {
     Request request = new Request.ListRuns(order.stage());
     callForTask(
         order.peer(),
-        new Call(request, -1, order.priority(), onReply, Incoming::discard, () -> events.accept(failed)));
+        new Call(
+            request,
+            -1,
+            order.priority(),
+            onReply,
+            Incoming::discard,
+            () -> events.accept(failed)));
   }
 
   public void fetch(Command.Fetch order) {
@@ -70,8 +79,7 @@ public final class PeerClient implements AutoCloseable {
   public void copy(Command.Copy order) {
     List<Range> ranges = List.of(order.run().range());
     callInBackground(
-        order.peer(),
-        forBlocks(new Request.Copy(order.run()), order.file(), 0, ranges, events));
+        order.peer(), forBlocks(new Request.Copy(order.run()), order.file(), 0, ranges, events));
   }
 
   public void disconnect(String peer) {
@@ -109,7 +117,13 @@ public final class PeerClient implements AutoCloseable {
           }
         };
     Call relayed =
-        new Call(new Request.Relayed(buckets), order.file(), order.priority(), _ -> {}, onRelayed, askHolder);
+        new Call(
+            new Request.Relayed(buckets),
+            order.file(),
+            order.priority(),
+            _ -> {},
+            onRelayed,
+            askHolder);
     Consumer<Reply> onReply =
         reply -> {
           if (reply instanceof Reply.AskPeer(Peer parent)) {
@@ -121,7 +135,13 @@ public final class PeerClient implements AutoCloseable {
     Request request = new Request.Broadcast(buckets, self);
     callForTask(
         order.peer(),
-        new Call(request, order.file(), order.priority(), onReply, direct.onBlocks(), direct.onFailure()));
+        new Call(
+            request,
+            order.file(),
+            order.priority(),
+            onReply,
+            direct.onBlocks(),
+            direct.onFailure()));
   }
 
   /** Polls, because a reply that waited for the relay's own fetch would hold up those behind it. */
@@ -138,14 +158,24 @@ public final class PeerClient implements AutoCloseable {
     callForTask(
         relay,
         new Call(
-            relayed.request(), relayed.file(), relayed.priority(), onNotYet, relayed.onBlocks(), relayed.onFailure()));
+            relayed.request(),
+            relayed.file(),
+            relayed.priority(),
+            onNotYet,
+            relayed.onBlocks(),
+            relayed.onFailure()));
   }
 
   private static Call forBlocks(
       Request request, long file, int priority, List<Range> ranges, Consumer<Event> outcome) {
     Runnable fail = () -> outcome.accept(new Event.FetchFailed(file));
     return new Call(
-        request, file, priority, _ -> fail.run(), blocks -> outcome.accept(blocks.keep(ranges)), fail);
+        request,
+        file,
+        priority,
+        _ -> fail.run(),
+        blocks -> outcome.accept(blocks.keep(ranges)),
+        fail);
   }
 
   private void callForTask(Peer peer, Call call) {

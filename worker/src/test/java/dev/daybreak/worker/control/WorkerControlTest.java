@@ -122,6 +122,15 @@ class WorkerControlTest {
     assertThat(all(Command.Start.class)).map(s -> s.work().task()).containsExactly(1L, 2L);
   }
 
+  @Test
+  void aTasksRequestsToPeersHaveItsPriority() {
+    ToWorker.RunTask task = consume(100, 0, 4, 2);
+    order(holders(A), new ToWorker.RunTask(100, task.run(), task.splits(), -7, false));
+    Command.ListRuns list = one(Command.ListRuns.class);
+    step(new Event.Listed(list.request(), List.of(r(0, 2))));
+    assertThat(List.of(list.priority(), one(Command.Fetch.class).priority())).containsOnly(-7);
+  }
+
   /** MAPREDUCE-6302 and FLINK-31386: consumers that wait leave the only slot to the repair. */
   @Test
   void aWaitingConsumerHoldsNoSlot() {
