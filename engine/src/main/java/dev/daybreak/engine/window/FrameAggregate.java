@@ -6,11 +6,13 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.WindowCall;
 import dev.daybreak.plan.WindowCall.Side;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +73,9 @@ final class FrameAggregate implements WindowKernel {
   FrameAggregate(WindowCall call, Outline outline) {
     frames = outline.frames(call.frame());
     fixedStart = call.frame().start().side() == Side.UNBOUNDED_PRECEDING;
-    args = outline.rows().reader(call.args());
+    boolean countsRows =
+        call.aggregate() == AggregateFunction.COUNT && outline.rows().haveNoNull(call.args());
+    args = outline.rows().reader(countsRows ? List.of() : call.args());
     states = accumulator(call);
     keepsValues = Objects.requireNonNull(call.aggregate()).joinsStrings();
     batchRows = outline.rows().batchRows();

@@ -57,6 +57,16 @@ final class OrderedRows implements AutoCloseable {
     return batchRows;
   }
 
+  /** Whether these are columns that are known to have no null. */
+  boolean haveNoNull(List<? extends Expr> exprs) {
+    return sorted instanceof SortedRows.InMemory(var columns, _)
+        && exprs.stream()
+            .allMatch(
+                each ->
+                    each instanceof Symbol symbol
+                        && columns[layout.indexOf(symbol)].nulls() == null);
+  }
+
   /** A reader of some columns, or literals, that is independent of all others. */
   RowReader reader(List<? extends Expr> exprs) {
     List<Symbol> symbols =
