@@ -97,8 +97,9 @@ class StagingTest {
       strings = {"v, id", "v DESC, id DESC", "k NULLS FIRST, id", "k DESC, v DESC NULLS FIRST, id"})
   void theEndsOfFewGroupsNeedNoSort(String order) {
     String sql =
-        "SELECT tag, first(k ORDER BY %s) AS a, last(id ORDER BY %s) AS b, max(v) AS c FROM facts GROUP BY tag";
-    assertThat(run(sql.formatted(order, order)))
+        "SELECT tag, first(k ORDER BY %s) AS a, last(id ORDER BY %s) AS b, max(v) AS c FROM facts GROUP BY tag"
+            .formatted(order, order);
+    assertThat(run(sql))
         .allMatch(stage -> Nodes.find(stage.program().root(), Node.Window.class).isEmpty());
   }
 

@@ -68,7 +68,9 @@ final class Casts {
       return multiplied(Civil.MICROS_PER_DAY, rowWise(Casts::dateToTimestamp));
     }
     if (from.kind() == Kind.TIMESTAMP && (to.kind() == Kind.DATE || to.kind() == Kind.TIME)) {
-      return result.unary(to.kind() == Kind.DATE ? Civil::dateOf : Civil::timeOf);
+      return to.kind() == Kind.DATE
+          ? result.unary(Casts::timestampToDate)
+          : FiniteTimes.only(call, result.unary(Civil::timeOf));
     }
     return rowWise((_, _) -> false);
   }
@@ -152,7 +154,17 @@ final class Casts {
     };
   }
 
+  private static long timestampToDate(long micros) {
+    return Civil.isInfinite(Kind.TIMESTAMP, micros)
+        ? Long.signum(micros) * Civil.infinity(Kind.DATE)
+        : Civil.dateOf(micros);
+  }
+
   private static boolean dateToTimestamp(Row row, Result out) {
+    if (Civil.isInfinite(Kind.DATE, row.number(0))) {
+      out.set(Long.signum(row.number(0)) * Civil.infinity(Kind.TIMESTAMP));
+      return true;
+    }
     out.set(row.number(0) * Civil.MICROS_PER_DAY);
     return Math.abs(row.number(0)) <= Long.MAX_VALUE / Civil.MICROS_PER_DAY;
   }

@@ -33,7 +33,7 @@ final class Kernels {
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, INTEGER_DIVIDE, MODULO, NEGATE, ABS, SIGN ->
           call.args().getFirst().type().floating()
               ? RealFunctions.kernel(call)
-              : ExactArithmetic.kernel(call);
+              : FiniteTimes.only(call, ExactArithmetic.kernel(call));
       case MEAN -> Mean.kernel(call);
       case ROUND, TRUNCATE, FLOOR, CEIL ->
           call.type().floating() ? RealFunctions.kernel(call) : Rounding.kernel(call);
@@ -97,8 +97,8 @@ final class Kernels {
       case REGEXP_MATCHES, REGEXP_FULL_MATCH, REGEXP_EXTRACT, REGEXP_REPLACE ->
           Regexes.kernel(call);
       case DATE_PART, DATE_TRUNC, DATE_DIFF, DATE_SUB, ADD_MONTHS, LAST_DAY, MAKE_DATE, MAKE_TIME ->
-          DateFunctions.kernel(call);
-      case STRFTIME, STRPTIME, TRY_STRPTIME -> TimeFormat.kernel(call);
+          FiniteTimes.only(call, DateFunctions.kernel(call));
+      case STRFTIME, STRPTIME, TRY_STRPTIME -> FiniteTimes.only(call, TimeFormat.kernel(call));
     };
   }
 

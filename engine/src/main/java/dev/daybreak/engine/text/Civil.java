@@ -1,5 +1,6 @@
 package dev.daybreak.engine.text;
 
+import dev.daybreak.plan.Type;
 import java.time.Month;
 import java.time.Year;
 import java.util.stream.IntStream;
@@ -23,6 +24,16 @@ public final class Civil {
       IntStream.range(0, 1 << 15).map(days -> (int) computeFields(days)).toArray();
 
   private Civil() {}
+
+  /** How DuckDB and its files hold an infinite DATE or TIMESTAMP. Negated, it is minus infinity. */
+  public static long infinity(Type.Kind kind) {
+    return kind == Type.Kind.DATE ? Integer.MAX_VALUE : Long.MAX_VALUE;
+  }
+
+  public static boolean isInfinite(Type.Kind kind, long value) {
+    return (kind == Type.Kind.DATE || kind == Type.Kind.TIMESTAMP)
+        && (value == infinity(kind) || value == -infinity(kind));
+  }
 
   /** A date's fields in one long, for {@link #year}, {@link #month} and {@link #day}. */
   public static long fields(long days) {

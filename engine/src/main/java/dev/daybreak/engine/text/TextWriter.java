@@ -69,6 +69,10 @@ public final class TextWriter {
 
   /** Appends a value that is held as a long. */
   public void write(Type type, long value) {
+    if (Civil.isInfinite(type.kind(), value)) {
+      append(value < 0 ? "-infinity" : "infinity");
+      return;
+    }
     switch (type.kind()) {
       case BOOLEAN -> append(value != 0 ? "true" : "false");
       case TINYINT, SMALLINT, INTEGER, BIGINT -> writeInteger(value, 1);

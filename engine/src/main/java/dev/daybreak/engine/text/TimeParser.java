@@ -51,6 +51,12 @@ final class TimeParser {
   }
 
   private long dateAndTime(Type.Kind kind) {
+    if (take("infinity")) {
+      return Civil.infinity(kind);
+    }
+    if (take("-infinity")) {
+      return -Civil.infinity(kind);
+    }
     long days = take("epoch") ? 0 : date();
     long time = 0;
     if (days != INVALID && (take(' ') || take('T'))) {

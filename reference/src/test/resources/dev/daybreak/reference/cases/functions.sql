@@ -47,3 +47,6 @@ SELECT w // 2, h // 2, w % 4, h % 4, h * g, w * g, h + w, h * d, h + d, floor(h)
   typeof(h), typeof(w), typeof(h + i), typeof(h * w), typeof(99999999999999999999)
 FROM (SELECT *, i::DECIMAL(38, 0) AS w, i::HUGEINT AS h FROM mid);
 SELECT TRY_CAST('epoch' AS DATE), TRY_CAST('epoch' AS TIMESTAMP);
+SELECT d, t, d::VARCHAR, t::VARCHAR, d::TIMESTAMP, t::DATE, d = t, d > DATE '2024-01-01', t < 'infinity', d = TIMESTAMP 'infinity',
+  epoch_ms(t), try(year(d)), try(hour(t)), try(date_diff('day', DATE '2020-01-01', d))
+FROM (SELECT v::DATE AS d, v::TIMESTAMP AS t FROM (VALUES ('infinity'), ('-infinity'), ('2024-02-29')) moments(v));

@@ -170,9 +170,14 @@ public final class TimeFunctions {
         "epoch_us",
         1,
         1,
-        args ->
-            Intervals.reinterpret(
-                Type.BIGINT, args.get(0).type().interval() ? args.get(0) : args.timestamp(0)));
+        args -> {
+          Expr micros =
+              Intervals.reinterpret(
+                  Type.BIGINT, args.get(0).type().interval() ? args.get(0) : args.timestamp(0));
+          long infinity = Civil.infinity(Type.Kind.TIMESTAMP);
+          List<Expr> infinite = List.of(Build.bigint(infinity), Build.bigint(-infinity));
+          return Build.onlyIf(Build.not(Comparisons.in(micros, infinite)), micros);
+        });
     functions.define(
         "epoch_ms",
         1,

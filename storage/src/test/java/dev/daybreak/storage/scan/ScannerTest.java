@@ -101,9 +101,11 @@ class ScannerTest {
 
   @Test
   void aLookupFetchesOnlyTheKeyOfRowGroupsWithoutAMatch() throws IOException {
-    String query = "SELECT i * 7919 %% %d AS key, i, md5(i::VARCHAR) AS wide FROM range(%1$d) t(i)";
+    String query =
+        "SELECT i * 7919 %% %d AS key, i, md5(i::VARCHAR) AS wide FROM range(%1$d) t(i)"
+            .formatted(ROWS);
     try (DuckFiles files = new DuckFiles(folder)) {
-      Path file = files.write("3.parquet", query.formatted(ROWS), "ROW_GROUP_SIZE 10240");
+      Path file = files.write("3.parquet", query, "ROW_GROUP_SIZE 10240");
       store.put(FILE, Files.readAllBytes(file), Condition.ALWAYS);
       Reading lookup = new Reading(store, TableSpec.of(TABLE));
       Literal wanted = Literal.of(Type.BIGINT, 100_000L * 7919 % ROWS);
