@@ -61,8 +61,21 @@ and a long negative decimal was one bit off as a double. The tolerance had hidde
 The commonest refusals were then built, and the queries that they made pass are `cases/everyday.sql`
 and `cases/tables.sql`. What is left is mostly rare functions, columns of lists, and time zones as a type.
 
-One known difference remains that can change a value. `DECIMAL(38, 0)` also stands for DuckDB's
-`HUGEINT`, so `//` and `median` treat a true decimal of that type as an integer.
+## The listed differences, read again
+
+The manual's list of differences had become a place to leave faults. Each line was read for a value that
+changes without an error, and that determinism does not force.
+
+| Fault | Cause and change |
+|---|---|
+| `//` and `median` took a true `DECIMAL(38, 0)` for an integer, and an unsigned 64-bit column for a decimal | That type stood for `HUGEINT`, which is now a kind of its own that kernels hold as a decimal. A flag in `Type` would have touched less of the engine, but changed every stored type |
+| A negative quantile of a decimal of over 18 digits was one last digit lower | DuckDB rounds those towards zero, and narrower ones down. The first case for the line above found it |
+| An infinite date from DuckDB's Parquet had the year 5,881,580, and `TRY_CAST('infinity' AS DATE)` was null | It is now a value that can be compared, cast and written, and arithmetic on it fails. Refusing the file was simpler, but `valid_to > today` had been right |
+
+Of the 51 queries of seed 7349 that failed only here, 28 overflow on a real row of the table, which
+DuckDB's order of conditions, or its folding of them, happens to skip. We left those. The other 23 were refused for a
+correlated `LIMIT` or window, though most had one that only lay inside a correlated subquery. That part
+is now computed once and shared, and two fresh seeds had 3 and 4 such refusals.
 
 ## Where DuckDB 1.5.1 was the one that was wrong
 
@@ -78,11 +91,12 @@ Each disagreement was read before the generator was steered away from it. So the
 | `(a, b) NOT IN (…)` where the subquery has any null | Null for every row | True if a known value differs |
 | `count(*)` of a correlated `SELECT max(…) … UNION ALL …` that no row passes. It was 2 of 20,000 queries of seed 5081 | 0 | 2, as it gives with a constant in place of the outer column |
 | A `DECIMAL(27, 4)` of -0.0005 `IN` a subquery that gives 0.00 as a `DECIMAL(38, 2)`. The generator still writes this, once in 20,000 queries of seed 7349 | true | false, as its own `=` says |
+| `RANGE 1.5 PRECEDING` over a `DECIMAL(38, 0)` | Rows that are 2 away | Those that it gives for a `DECIMAL(9, 0)` |
 | `round(7.0, -1)` | 0 | 10 |
 | `round` of the least `BIGINT` to hundreds | …775700 | …775800 |
 | `var_pop(x + 1e9)` | Differs from `var_pop(x)` in the tenth digit | The same value |
 
-The generator also avoids two places where DuckDB is merely odd, and we do not follow it: it reads
-the text `' - '` as the decimal 0, and it drops the fraction where a `DECIMAL(38, 0)` meets another
-decimal. When an answer differs, the test
+The lost rows of correlated aggregates are avoided only where the aggregate has no key, and `cases/subqueries.sql`
+holds their right answers. The generator also avoids two places where DuckDB is merely odd, and we do
+not follow it: it reads the text `' - '` as the decimal 0, and it formats a negated NaN as `-nan`. When an answer differs, the test
 asks DuckDB again with its optimizer off, which settles a few more.

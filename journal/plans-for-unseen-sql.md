@@ -110,7 +110,7 @@ TPC-DS and the night did not change. Two of the clicks did: `COUNT(DISTINCT)` by
   and 3,902 after, on five queries full of nulls. Not kept.
 - Equal subqueries that are written out twice are still computed twice (q44, q65), as are the fifteen scans of
   q9. Those are near DuckDB's time or under it.
-- One key's rows take 268 ms against DuckDB's 20, probably because it reads Parquet's Bloom filters and we do not.
+- One key's rows took 268 ms against DuckDB's 20. That was [mended later](slow-features.md#limits-lookups-first-and-last).
 - The row with a column's maximum takes 612 ms against 179: footers answer no aggregate here. A limit above an
   inner join takes 1,016 against 609, since the join may drop the rows with the best keys.
 - Join order is still greedy. Of some forty plans read stage by stage, two had a large needless result: q24, from

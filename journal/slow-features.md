@@ -30,12 +30,31 @@ A batch that is all of one group is now totalled in a register.
 The index only narrows the rows to try, and the condition is still tested. So it can use abbreviated
 words for any type. A bound that fails to evaluate narrows nothing, since an earlier condition may guard it.
 
+## Limits, lookups, first and last
+
+These were not on the list, and are what an analyst types first. Times are the least CPU time of nine
+runs on 10 million rows of 15 columns, in milliseconds. CPU time counts the threads that read ahead, which elapsed time had hidden.
+
+| Query | Before | After | Cause and change |
+|---|--:|--:|---|
+| `SELECT * … LIMIT 10` | 620 | 30 | Ties break on the first column, so it is a limit in that column's order. A row group with enough rows and no null bounds the last key, and that prunes the others |
+| `ORDER BY id DESC LIMIT 100` | 130 | 30 | The same bound replaces the first pass |
+| `SELECT * … WHERE k = …` | 300 | 80 | We had blamed Bloom filters, but DuckDB writes them only for dictionaries. The time went on fetching 14 columns that were never decoded. The key is now tried first |
+| The same, with a match in every row group | 500 | 540 | The key is fetched twice, and the rest not ahead. So a key of few values is not tried first |
+| `first` and `last` by a time, 5 groups | 700 | 160 | They numbered the rows by a sort. `OrderedEnds` gives `ARG_MIN` the sort's keys |
+| Three `last` in stored order, 200 groups | 1,040 | 990 | Its worst case: a tenth of the rows lead their group. More groups keep the sort |
+| `median` | 540 | 500 | The count of values read them all in sorted order, to find no null |
+
+A loop over the batch for `power`, in place of a call for each row, gave 830 against 850 and was not kept.
+
 ## What is still slow, and why
 
 - **A job has 4 to 10 ms of fixed cost** in one process: planning, threads, and syncing the output, which
   DuckDB does not do. That is most of `count(*)`, and of every query on 10,000 rows.
 - **`row_number() OVER ()` and `LIMIT` without an order** must not depend on which rows come first, so
-  they order by the remaining columns. DuckDB takes the rows as they come.
+  they order by the remaining columns. DuckDB takes the rows as they come. Unless the table is stored in
+  the order of its first column, such a `LIMIT` reads all of that column.
+- **A value that a column of few values lacks** costs a fetch of every column, where DuckDB reads a Bloom filter.
 - **Several `DISTINCT` aggregates** share one wide key. A scan for each would have narrow keys, and was not built.
 - **`median` sorts**, where DuckDB selects in an array that it holds in memory. The sort is what lets one
   group be larger than memory, and be shared among machines.
