@@ -59,6 +59,10 @@ final class Job {
 
   Tier tier = Tier.ORDINARY;
   boolean small;
+
+  /** The only worker that runs it, if it has been given one of the {@link Homes}. */
+  @Nullable Worker home;
+
   int priority = Integer.MAX_VALUE;
   double remainingMicros;
 

@@ -25,6 +25,7 @@ final class Ranking {
   final Hurry hurry = new Hurry();
   private final State state;
   private final Shares shares;
+  private final Homes homes;
   private long rankedAt;
   private boolean stale;
   private double backlogMicros;
@@ -32,6 +33,7 @@ final class Ranking {
   Ranking(State state) {
     this.state = state;
     this.shares = new Shares(state.jobs);
+    this.homes = new Homes(state);
     this.rankedAt = state.now;
   }
 
@@ -76,6 +78,7 @@ final class Ranking {
     double shortLimit = shortLimitMicros(jobs);
     jobs.forEach(job -> job.tier = tier(job, atRisk.contains(job), shortLimit));
     hurry.update(jobs, state.now, slots, nightMicros());
+    homes.update(jobs);
     CrewSizes.set(jobs, state.pool);
 
     jobs.sort(

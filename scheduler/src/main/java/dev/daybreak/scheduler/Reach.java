@@ -10,6 +10,9 @@ final class Reach {
   private Reach() {}
 
   static boolean admits(StageState stage, Worker worker) {
+    if (Homes.keepsAway(stage, worker)) {
+      return false;
+    }
     return stage.defined.contains(worker)
         || hasVacancy(stage, worker.slots)
         || (2 * worker.active <= worker.slots && isCrowdedOut(stage, worker.slots));

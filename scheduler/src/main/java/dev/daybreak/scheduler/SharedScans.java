@@ -43,9 +43,8 @@ final class SharedScans {
   /** Work that is lost, stuck or wanted for a deadline goes wherever it can. */
   static boolean keepsLanes(StageState stage) {
     return stage.sharedScan
-        && !stage.behindTheFront()
-        && stage.writtenOff == 0
-        && stage.suspects.isolated().isEmpty()
+        && stage.isUntroubled()
+        && stage.job.home == null
         && stage.job.tier != Tier.DEADLINE;
   }
 

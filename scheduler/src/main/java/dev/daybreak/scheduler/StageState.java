@@ -167,4 +167,9 @@ final class StageState {
         && width <= plan.maxRange()
         && range.equals(Range.aligned(range.start(), width, splits.count()));
   }
+
+  /** Whether none of its work is lost, stuck or under suspicion. */
+  boolean isUntroubled() {
+    return !behindTheFront() && writtenOff == 0 && suspects.isolated().isEmpty();
+  }
 }
