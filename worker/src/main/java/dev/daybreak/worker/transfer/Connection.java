@@ -31,8 +31,6 @@ final class Connection extends ByteToMessageDecoder {
   /** Timer ticks since a byte came. Unlike a clock, they stand still while this process does. */
   int quietTicks;
 
-  Runnable changed = () -> {};
-
   private final Transport transport;
   private final FileStore store;
   private final IntSupplier graceMillis;
@@ -72,19 +70,6 @@ final class Connection extends ByteToMessageDecoder {
             .anyMatch(earlier -> Priorities.displaces(call.priority(), earlier.priority()));
   }
 
-  int priority() {
-    return sent.stream().mapToInt(Call::priority).min().orElse(Integer.MAX_VALUE);
-  }
-
-  /** Stops reading while a more urgent call is under way, which leaves it the link. */
-  void giveWayTo(int priority) {
-    if (trusted && channel != null) {
-      boolean paused = !sent.isEmpty() && Priorities.displaces(priority, priority());
-      channel.config().setAutoRead(!paused);
-      quietTicks = paused ? 0 : quietTicks;
-    }
-  }
-
   boolean isTrusted() {
     return trusted;
   }
@@ -107,7 +92,6 @@ final class Connection extends ByteToMessageDecoder {
             channel.write(Frames.encode(channel.alloc(), call.request()), channel.voidPromise());
       }
       channel.flush();
-      changed.run();
     }
   }
 
@@ -124,7 +108,6 @@ final class Connection extends ByteToMessageDecoder {
       incoming.discard();
     }
     whenIdleOrClosed.accept(this);
-    changed.run();
     sent.forEach(call -> call.onFailure().run());
     unsent.forEach(call -> call.onFailure().run());
   }
@@ -157,7 +140,6 @@ final class Connection extends ByteToMessageDecoder {
       if (isIdle()) {
         whenIdleOrClosed.accept(this);
       }
-      changed.run();
     }
     if (closed) {
       in.skipBytes(in.readableBytes());
@@ -187,12 +169,6 @@ final class Connection extends ByteToMessageDecoder {
     sent.element().onBlocks().accept(blocks);
     sent.remove();
     return true;
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    // The decoder would ask for more, even of a channel that has given way.
-    discardSomeReadBytes();
   }
 
   @Override

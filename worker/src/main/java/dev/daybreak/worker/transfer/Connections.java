@@ -33,8 +33,7 @@ final class Connections {
   private final int mostBusy;
   private final int mostOpen;
   private final Map<Peer, Connection> byPeer = new HashMap<>();
-  Runnable changed = () -> {};
-  final Set<Connection> busy = new HashSet<>();
+  private final Set<Connection> busy = new HashSet<>();
   private final SequencedSet<Connection> waiting = new LinkedHashSet<>();
 
   Connections(Transport transport, FileStore store, int mostBusy, int mostOpen) {
@@ -53,7 +52,6 @@ final class Connections {
         byPeer.computeIfAbsent(
             peer,
             _ -> new Connection(peer, transport, store, this::graceMillis, this::idleOrClosed));
-    connection.changed = changed;
     connection.add(call);
     if (busy.contains(connection)) {
       connection.send();
@@ -75,7 +73,6 @@ final class Connections {
 
   private void idleOrClosed(Connection connection) {
     busy.remove(connection);
-    connection.giveWayTo(0);
     if (connection.isClosed()) {
       waiting.remove(connection);
       byPeer.remove(connection.peer, connection);

@@ -24,13 +24,6 @@ final class TaskConnections {
     for (int set = 0; set < FURTHER_SETS; set++) {
       sets.add(new Connections(transport, store, MOST_BUSY, mostOpen / FURTHER_SETS));
     }
-    sets.forEach(set -> set.changed = this::giveWay);
-  }
-
-  private void giveWay() {
-    List<Connection> busy = sets.stream().flatMap(set -> set.busy.stream()).toList();
-    int first = busy.stream().mapToInt(Connection::priority).min().orElse(0);
-    busy.forEach(connection -> connection.giveWayTo(first));
   }
 
   void call(Peer peer, Call call) {
