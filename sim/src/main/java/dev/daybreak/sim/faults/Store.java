@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An object store with S3's conditional writes and multipart uploads. */
 final class Store {
+  @SuppressWarnings("ArrayRecordComponent") // Objects are told apart by their ETags.
   record Stored(byte[] bytes, String etag, @Nullable String owner) {}
 
   record OpenUpload(String url, String owner, Map<Integer, byte[]> parts) {}

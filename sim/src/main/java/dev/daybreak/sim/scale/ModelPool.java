@@ -54,7 +54,8 @@ final class ModelPool {
     scenario.leaderDeaths().forEach(micros -> time.after(micros, leader::die));
     leader.start();
     if (!time.runUntil(48 * HOUR, () -> tally.finishedMicros.size() == scenario.jobs().size())) {
-      throw new IllegalStateException("The jobs never ended");
+      throw new IllegalStateException(
+          "The jobs had not ended after 48 hours. Are there too few workers?");
     }
     leader.closeAccounts();
     tally.makespanMicros = time.now();

@@ -449,6 +449,7 @@ final class S3Store implements ObjectStore {
     return bytes;
   }
 
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing newer.
   private static InputStream streamOf(Iterator<ByteBuffer> content) {
     return new SequenceInputStream(
         new Enumeration<InputStream>() {
