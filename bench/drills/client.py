@@ -1,15 +1,16 @@
 """Runs each night of a timetable, checks it, and prints its figures as a line of JSON."""
 
 import json
-import math
 import statistics
 import subprocess
 import time
 from datetime import datetime
 from pathlib import Path
 
+from harness.model import SMALL_JOB_SUFFIX, Json, p95
+
 from . import answers
-from .nights import LOUD_TEAM, QUIET_TEAM, SMALL_SUFFIX, Json, original_name
+from .nights import LOUD_TEAM, QUIET_TEAM, original_name
 from .pool import BUCKET, DAYBREAK, ask
 from .timetable import DRILLS, ONE_FAULT_AT, Turn, sleep_until
 
@@ -75,15 +76,15 @@ def small_job_seconds(statuses: list[Json], by_original: bool = False) -> dict[s
         original_name(job["name"]) if by_original else job["name"]: moment(job["finished_at"])
         - moment(job["submitted_at"])
         for job in statuses
-        if job["name"].endswith(SMALL_SUFFIX)
+        if job["name"].endswith(SMALL_JOB_SUFFIX)
     }
 
 
 def slowdowns(statuses: list[Json], alone_s: dict[str, float]) -> Json:
-    ratios = sorted(seconds / alone_s[original_name(name)] for name, seconds in small_job_seconds(statuses).items())
+    ratios = [seconds / alone_s[original_name(name)] for name, seconds in small_job_seconds(statuses).items()]
     return {
         "median_slowdown": round(statistics.median(ratios), 2),
-        "p95_slowdown": round(ratios[math.ceil(0.95 * len(ratios)) - 1], 2),
+        "p95_slowdown": round(p95(ratios), 2),
     }
 
 

@@ -9,11 +9,10 @@ import random
 import re
 import shutil
 from pathlib import Path
-from typing import Any
 
-Json = dict[str, Any]
+from harness.model import SMALL_JOB_SUFFIX, Json
 
-SMALL_SUFFIX, LARGEST_SUFFIX = "_day", "_month"
+LARGEST_SUFFIX = "_month"
 QUIET_TEAM, LOUD_TEAM = "quiet", "loud"
 SUBMISSIONS_PER_S = 20
 ALONE_GAP_S = 0.8
@@ -59,17 +58,17 @@ class LongNights:
     def trickle(self) -> list[Json]:
         """The larger jobs come first, and the small ones at random through most of the night."""
         jobs = self.repeated("", self.rounds)
-        larger = spaced([job for job in jobs if not job["name"].endswith(SMALL_SUFFIX)], 1 / SUBMISSIONS_PER_S)
-        small = self.repeated(SMALL_SUFFIX, self.rounds)
+        larger = spaced([job for job in jobs if not job["name"].endswith(SMALL_JOB_SUFFIX)], 1 / SUBMISSIONS_PER_S)
+        small = self.repeated(SMALL_JOB_SUFFIX, self.rounds)
         return larger + [job | {"submit_at_s": self.random.uniform(0, 0.85 * self.length_s)} for job in small]
 
     def alone(self) -> list[Json]:
-        return spaced(self.repeated(SMALL_SUFFIX, 1), ALONE_GAP_S)
+        return spaced(self.repeated(SMALL_JOB_SUFFIX, 1), ALONE_GAP_S)
 
     def flood(self, deadline_s: float | None) -> list[Json]:
         """One team has the largest jobs. Another offers small ones faster than its half of the pool can take."""
         quiet = [job | {"team": QUIET_TEAM, "submit_at_s": 0} for job in self.repeated(LARGEST_SUFFIX, self.rounds)]
-        small = self.repeated(SMALL_SUFFIX, FLOOD_ROUNDS_PER_ROUND * self.rounds)
+        small = self.repeated(SMALL_JOB_SUFFIX, FLOOD_ROUNDS_PER_ROUND * self.rounds)
         loud: list[Json] = [job | {"team": LOUD_TEAM} for job in spaced(small, 0.6 * self.length_s / len(small))]
         if deadline_s is not None:
             loud = [job | {"deadline_s": job["submit_at_s"] + deadline_s} for job in loud]

@@ -8,8 +8,10 @@ import subprocess
 from collections import Counter
 from pathlib import Path
 
+from harness.model import REPLACE_AFTER_S
+
 from .pool import ask
-from .timetable import LEADER_DIES_AT, LOSSES_AT, ONE_FAULT_AT, REPLACE_AFTER_S, Turn, sleep_until
+from .timetable import LEADER_DIES_AT, LOSSES_AT, ONE_FAULT_AT, Turn, sleep_until
 
 BACK_BEFORE_NEXT_S = 6
 

@@ -1,13 +1,11 @@
 """The cluster and the store that the environment names."""
 
 import functools
-import json
 import os
 import subprocess
-from pathlib import Path
 from typing import Any
 
-from daybreak.connection import LeaderConnection
+from daybreak.connection import LeaderConnection, read_cluster_file
 
 BUCKET = "night"
 DAYBREAK = os.environ.get("DAYBREAK", "daybreak")
@@ -15,10 +13,7 @@ DAYBREAK = os.environ.get("DAYBREAK", "daybreak")
 
 @functools.cache
 def leader() -> LeaderConnection:
-    file = Path(os.environ["DAYBREAK_CLUSTER"])
-    cluster = json.loads(file.read_text())
-    authority = file.parent / cluster["authority"] if cluster.get("authority") else None
-    return LeaderConnection(cluster["coordinators"], cluster["token"], authority, patience_s=60)
+    return LeaderConnection(*read_cluster_file(), patience_s=60)
 
 
 def ask(path: str) -> Any:

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 LOSSES_AT = (0.52, 0.60, 0.68, 0.76, 0.84)
 LEADER_DIES_AT = 0.64
 ONE_FAULT_AT = 0.6
-REPLACE_AFTER_S = 2
 
 # The night that each drill runs.
 DRILLS = {

@@ -11,6 +11,7 @@ from matplotlib.figure import Figure
 
 COLOURS = {"clean": "#2b6cb0", "losses": "#dd6b20"}
 NAMES = {"daybreak": "Daybreak", "comet": "Spark + Comet", "spark": "Spark", "duckdb": "DuckDB, one process"}
+WORKLOADS = {"night": "The night", "tpch": "TPC-H", "keys": "Many keys", "skew": "A hot key"}
 SCENARIOS = {"clean": "no faults", "losses": "three late losses"}
 
 
@@ -30,7 +31,7 @@ def draw(runs_file: Path, picture: Path) -> None:
             axes.annotate(f"{median:.1f} s", (max(makespans), row), (6, 0), textcoords="offset points", va="center")
         axes.set_yticks(range(len(bars)), [f"{NAMES.get(e, e)}, {SCENARIOS[s]}" for e, s in bars])
         kind, scale, _ = workload.split("-")
-        axes.set_title(f"{'TPC-H' if kind == 'tpch' else 'The night'} at scale {scale}: makespan, s", loc="left")
+        axes.set_title(f"{WORKLOADS[kind]} at scale {scale}: makespan, s", loc="left")
         axes.invert_yaxis()
         axes.margins(x=0.12)
         axes.spines[["top", "right"]].set_visible(False)

@@ -86,8 +86,12 @@ class Outcome:
 
     @property
     def small_job_p95_s(self) -> float | None:
-        small = sorted(s for name, s in self.job_s.items() if name.endswith(SMALL_JOB_SUFFIX))
-        return small[math.ceil(0.95 * len(small)) - 1] if small else None
+        small = [s for name, s in self.job_s.items() if name.endswith(SMALL_JOB_SUFFIX)]
+        return p95(small) if small else None
+
+
+def p95(values: list[float]) -> float:
+    return sorted(values)[math.ceil(0.95 * len(values)) - 1]
 
 
 def seconds(ticks: Counter[str]) -> dict[str, float]:

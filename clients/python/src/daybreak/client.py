@@ -1,6 +1,5 @@
 """Submits, follows and cancels jobs."""
 
-import json
 import os
 import time
 import uuid
@@ -13,13 +12,12 @@ from pathlib import Path
 from typing import Any, Self
 from urllib.parse import quote, urlencode
 
-from .connection import LeaderConnection
-from .model import DaybreakError, Job, State, Table, Unreachable
+from .connection import LeaderConnection, read_cluster_file
+from .model import Job, State, Table, Unreachable
 
 Parameter = str | int | float | bool | Decimal | date
 Location = str | os.PathLike[str]
 
-CLUSTER_FILE_VERSION = 1
 POLL_S = 10.0
 MAX_WAIT_S = 30.0
 
@@ -35,18 +33,7 @@ class Client:
     @classmethod
     def from_file(cls, path: Location | None = None, *, patience_s: float = 60) -> Self:
         """Connect as a `cluster.json` says: by default, the one that DAYBREAK_CLUSTER names."""
-        name = path or os.environ.get("DAYBREAK_CLUSTER")
-        if not name:
-            raise DaybreakError("Set DAYBREAK_CLUSTER to the path of a cluster.json.")
-        file = Path(name)
-        try:
-            cluster = json.loads(file.read_bytes())
-            coordinators, token = cluster["coordinators"], cluster["token"]
-        except (OSError, ValueError, KeyError, TypeError) as error:
-            raise DaybreakError(f"Cannot read {file} as a cluster.json: {error!r}") from error
-        if cluster.get("version", CLUSTER_FILE_VERSION) > CLUSTER_FILE_VERSION:
-            raise DaybreakError(f"{file} needs a newer client.")
-        authority = file.parent / cluster["authority"] if cluster.get("authority") else None
+        coordinators, token, authority = read_cluster_file(path)
         return cls(coordinators, token, authority=authority, patience_s=patience_s)
 
     def submit(

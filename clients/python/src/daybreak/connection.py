@@ -1,6 +1,7 @@
 """Repeats a request, from coordinator to coordinator, until the leader answers it."""
 
 import json
+import os
 import ssl
 import time
 from collections.abc import Sequence
@@ -11,10 +12,28 @@ from typing import Any
 from urllib.error import HTTPError
 from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
-from .model import Refused, Unreachable
+from .model import DaybreakError, Refused, Unreachable
 
 FIRST_TIMEOUT_S = 3.0
 PAUSE_BETWEEN_ROUNDS_S = 0.2
+CLUSTER_FILE_VERSION = 1
+
+
+def read_cluster_file(path: str | os.PathLike[str] | None = None) -> tuple[list[str], str, Path | None]:
+    """The coordinators, token and authority in a `cluster.json`."""
+    name = path or os.environ.get("DAYBREAK_CLUSTER")
+    if not name:
+        raise DaybreakError("Set DAYBREAK_CLUSTER to the path of a cluster.json.")
+    file = Path(name)
+    try:
+        cluster = json.loads(file.read_bytes())
+        coordinators, token = cluster["coordinators"], cluster["token"]
+    except (OSError, ValueError, KeyError, TypeError) as error:
+        raise DaybreakError(f"Cannot read {file} as a cluster.json: {error!r}") from error
+    if cluster.get("version", CLUSTER_FILE_VERSION) > CLUSTER_FILE_VERSION:
+        raise DaybreakError(f"{file} needs a newer client.")
+    authority = file.parent / cluster["authority"] if cluster.get("authority") else None
+    return coordinators, token, authority
 
 
 class LeaderConnection:
