@@ -41,6 +41,21 @@ against AWS itself. Each fix has a test that failed before it.
 | We write a zero minimum as −0.0, and write `column_orders` | `ColumnOrder` |
 | A gzip page may have several members | `Compression.md`. The JDK reads on whatever `available()` says, and the page's length is checked |
 
+## Later assumptions
+
+Another model read those that came after `be10f5e`. None was a mismatch.
+
+| Assumption | Source |
+|---|---|
+| A write that is answered with 500 may have taken effect, so the key is still looked at | The user guide's [error best practices](https://docs.aws.amazon.com/AmazonS3/latest/userguide/ErrorBestPractices.html) |
+| A part that is on its way may outlive an abort | `AbortMultipartUpload`, as the SDKs carry it |
+| A true denial is not taken for a wrong clock for ever: the SDK corrects its clock after any refusal whose dates are 4 minutes apart, which is the test that `WrongClock` uses too | `ClockSkew.java` at 0131c08 and `AwsServiceException.java`, both of other versions than the build's |
+| An interval's days and milliseconds are unsigned and independent, so over a day of milliseconds is valid | The format's text on `INTERVAL`, as other projects quote it |
+| A 404 to `HeadBucket` means that the bucket is missing | `HeadBucket` also allows a 404 for a lack of rights. It is asked only after the key's `HEAD` gave 404, and the nodes need the right to list anyway |
+
+No source was found for two, which `docs/promises.md` therefore states as assumptions: that a call which is
+answered with 500 or 503 takes no effect *later*, and that none does after 15 minutes.
+
 ## Departures that stay
 
 - Without `column_orders` the format leaves `min_value` undefined. We use it for signed numbers,

@@ -52,8 +52,9 @@ that if the list grew much longer.
 ## What we assume of Calcite's parser
 
 These were read against the sources of calcite-core 1.42.0: the generated `SqlParserImpl`, whose
-productions Babel shares, `SqlLiteral`, `SqlIdentifier` and `SqlCase`. Babel's own additions were
-tried by query only.
+productions Babel shares, `SqlLiteral`, `SqlIdentifier` and `SqlCase`. The last five rows were read against
+`SqlBabelParserImpl`, `SqlPivot`, `SqlUnpivot` and `SqlStdOperatorTable`. Babel's own additions were
+tried by query only. Nothing of Calcite but its parser and syntax tree is used.
 
 | Assumption | What the source does | Outcome |
 |---|---|---|
@@ -71,6 +72,11 @@ tried by query only.
 | A literal is valid Unicode | By query: an escape gives one UTF-16 unit, paired or not | Wrong: half a pair could not be encoded for the log. It is now refused |
 | Numbers are exact | A `BigDecimal` of any length. `5.` has scale 0 | Values hold. `5.` is now cast to a decimal. `.5` and `00.1` get other precisions than in DuckDB |
 | `WHERE` can stand alone | It is read only after `FROM` | `Shorthands` adds a `FROM` of one row |
+| Each query of a `WITH RECURSIVE` is marked so | `WithList` gives the flag to every item | Holds |
+| The table of a `PIVOT` or `UNPIVOT` is its first operand, and an entry is a list, perhaps under `AS` | `getOperandList`, `AddPivotValue`, `AddUnpivotValue` | Holds |
+| `UNPIVOT` drops nulls unless told otherwise | `Unpivot` | Holds |
+| `usedColumnNames` gives the columns that a `PIVOT` does not group by | It gives the last part of every identifier in the aggregates, column or not | Holds where it was tried: the names of types and units do not count, in 13 queries that agree with DuckDB. A subquery's names do, and DuckDB refuses that query |
+| A marker between two `+`, or two `*` or `%`, stays in one chain | They bind to the left, at precedence 40 and 60 | Holds |
 
 ## Subqueries
 
