@@ -15,6 +15,11 @@ import dev.daybreak.coordinator.witness.Mark;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.scheduler.Legacy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -82,6 +87,24 @@ class StoredTest {
     assertThat(testimony.changes().decode(Snapshot.class)).isEqualTo(log.since(0));
     assertThat(testimony.marks()).containsEntry("c", new Mark(3, 4));
     assertThat(testimony.generation().members()).containsExactly(new Member("c", "host", 1, 2, 3));
+  }
+
+  @Test
+  void aSavedEntryWithTheFieldsThatCameLaterStillMeansTheSame() throws IOException {
+    var task = new RunId(new StageId("j", 1, "digest"), new Range(2, 4));
+    var legacy =
+        new Legacy(
+            List.of(new Legacy.Crash(task, "w", true, "cause")),
+            List.of(new Legacy.Meter("w", 5, new ToLeader.Metered(6, 7, 8))),
+            9);
+    var batch =
+        new Batch(
+            7,
+            List.of(
+                new Change.UploadOpened("j", 0, "first", true),
+                new Change.UploadDropped("j", 0, false, true),
+                new Change.Tallied(new Tally(SlotSeconds.NONE, List.of(), legacy))));
+    assertThat(Stored.decode(sample("batch-later-fields"), Batch.class)).isEqualTo(batch);
   }
 
   @Test
