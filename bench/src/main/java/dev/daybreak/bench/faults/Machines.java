@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -105,14 +106,35 @@ final class Machines {
     copy(copies.resolve(dead.name()), Path.of(dead.dir()));
   }
 
-  /** The workers' runs, fetched blocks and spill files. */
+  /** The workers' runs, fetched blocks and spill files, even those that are deleted but open. */
   List<Path> workerFiles() {
-    return all(Role.WORKER).stream()
-        .flatMap(
-            worker -> Stream.of(new File(worker.dir(), "runs"), new File(worker.dir(), "spill")))
-        .flatMap(folder -> Stream.ofNullable(folder.listFiles()).flatMap(Stream::of))
+    List<Path> files = new ArrayList<>();
+    for (Node worker : all(Role.WORKER)) {
+      for (Path folder : List.of(Path.of(worker.dir(), "runs"), Path.of(worker.dir(), "spill"))) {
+        files.addAll(entries(folder));
+        openFiles(worker).stream().filter(file -> file.startsWith(folder)).forEach(files::add);
+      }
+    }
+    return files.stream().distinct().sorted().toList();
+  }
+
+  /** Empty where there is no {@code /proc}. */
+  private static List<Path> openFiles(Node node) {
+    List<Path> files = new ArrayList<>();
+    for (Path descriptor : entries(Path.of("/proc/" + node.pid(), "fd"))) {
+      try {
+        files.add(Files.readSymbolicLink(descriptor));
+      } catch (IOException _) {
+        // It has been closed since the listing.
+      }
+    }
+    return files;
+  }
+
+  private static List<Path> entries(Path folder) {
+    return Stream.ofNullable(folder.toFile().listFiles())
+        .flatMap(Stream::of)
         .map(File::toPath)
-        .sorted()
         .toList();
   }
 
