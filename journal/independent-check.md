@@ -17,13 +17,18 @@ the system and fixed none of it. [The fault check](../docs/fault-check.md) says 
 | A task that is paused for urgent work goes on, and a deleted broadcast is fetched again | `LOST_JOB`, `WRONG_OUTPUT` |
 | A repeated key gives the same job | `DUPLICATE_JOB` |
 | Jobs finish while a majority of coordinators and one worker are reachable | `LOST_JOB`, under each night's lasting faults |
-| No run, spill file or open upload remains, even on a worker that was away | `LEFT_BEHIND` |
+| No run, spill file or open upload remains, even on a worker that was away. No part outlives its upload | `LEFT_BEHIND` |
 | A restarted node rejoins | `NODE_FAILED` |
 | Work flows within 3 s of the leader's death with nothing made again, and within 5 s of a worker's silence; a busy pool suspects no one | `--recovery` |
 
-Not seen from outside, and so left to the simulator and the unit tests: the exact cover itself, the
-size of the leader's state, and eviction by rank. A split that kills its worker is tried by hand (below)
-and by `CrashTest`, since the judge could excuse its job's failure only by reading the faults.
+A split that kills its worker is tried by hand (below) and by `CrashTest`, since the judge could excuse its
+job's failure only by reading the faults. These promises are left to the simulator and the other tests:
+
+- Not seen from outside: the exact cover itself, the size of the leader's state, and eviction by rank.
+- Never asked by the check's clients: `UPSTREAM_FAILED`, a key that comes again with other SQL, named tables,
+  a team's rights, the closed folders, and the limits on requests.
+- Never injected: five coordinators or a changed list of them, a damaged spill file, another program's upload
+  to a job's key, aborts that fail for a day, and a leader that sleeps through 100 others.
 
 ## Method
 
@@ -38,6 +43,8 @@ and by `CrashTest`, since the judge could excuse its job's failure only by readi
   its last has ended.
 - **Runs stay in memory for 10 s**, so files are damaged at the end of a round, when a fault has held
   jobs up, and damage counts as a fault only if it met a file.
+- **Spill files are unlinked as they are opened**, so no listing could show one that had leaked. Since seed 104
+  the check also looks at the files that workers hold open.
 - The first version healed every fault within 20 s. That cannot tell a job that routes round a dead
   node from one that waits for it, so nights now end with faults that are never healed.
 
@@ -61,7 +68,7 @@ two `MISSING_OUTPUT`s.
 | 10 | A split that exhausts the heap, by hand (`-Xmx100m`) | The job failed in 3.4 s with the cause, but left three of four workers dead, and nothing restarts those of `up`. A smaller pool would have had none | 060f52f: one suspect at a time, and the second crash fails the job if a third would take the last worker | `BlameTest` only |
 | 11 | `NODE_FAILED` | Two usable workers both had damaged runs. Benching one put the other back early, and each return doubled its term: from 2 s to 34 minutes within 27 s | 486dd65: double only after a term that was served | `BenchTest` |
 | 12 | Runs left behind, in the simulator's seed 42,714 | One coordinator led two terms on one link. It took a worker's answer to the first for its answer to the second, and sent it tasks. The real answer, made before those arrived, replaced the session, so the worker was never told to drop that job | 98387b4: the new session keeps the old one's jobs | That seed is a test, and the 100,000 were run again |
-| 13 | `LEFT_BEHIND`, on separate machines | The workers were cut off from the store for 45 s with a part on its way. Afterwards the job succeeded, and 0.25 s later MinIO wrote that part again, of 168 kB, and listed the upload once more. Presumably the first connection's bytes had waited in the kernel, where the worker cannot hold them back | **Still open.** Closing a timed-out connection with a reset should discard them | No reader sees it. The manual lists it as a limit |
+| 13 | `LEFT_BEHIND`, on separate machines | The workers were cut off from the store for 45 s with a part on its way. Afterwards the job succeeded, and 0.25 s later MinIO wrote that part again, of 168 kB, and listed the upload once more. A cancelled duplicate of the task had gone on sending. Our first guess, bytes that waited in the kernel, was wrong | e66fdda: [reset a cancelled part](late-parts.md), and wait for that | On separate machines: two parts in five such cuts before, and none in four after |
 
 Four `UNJUSTIFIED_ENDING`s in the run with seed 35 looked like the eighth again, and were the check's own
 fault. Its wrong clock also refused requests that were signed by that very clock, which no store does, so
@@ -69,7 +76,7 @@ their 403 was rightly believed. They came within 2 s of that fault, and not agai
 
 Seed 42 also gave 2,510 `UNJUSTIFIED_ENDING`s, all refusals at admission within 15 s. Half of the workers
 had full disks while the other half were cut off, so promise 4 allows them, though the judge does not. The
-reason gave the disks as up to 433% full. The next run kept those two faults apart.
+reason gave the disks as up to 433% full. Later runs keep those two faults apart.
 
 The sixth needs a fault within milliseconds of a success, and a client that asks again at once. The
 hour did not meet it; two shorter runs did, once each. It was nearly missed, as one line among
@@ -94,7 +101,7 @@ Each change to an existing fault test since be10f5e was read, to see whether it 
 
 | Test | Verdict |
 |---|---|
-| `BlameTest`, a split that kills its workers | **Weaker, by design.** Five deaths with no report used to fail the job. Now only reported crashes do, so a split that draws the kernel's out-of-memory killer never ends. The manual lists this limit |
+| `BlameTest`, a split that kills its workers | **Weaker, by design.** Five deaths with no report used to fail the job. Now only reported crashes do, so a split that draws the kernel's out-of-memory killer never ends. Since b603bd4 a worker takes no more memory than its machine has, which leaves other programs as the cause |
 | `FaultCheckTest`, which nobody had touched | **Had become weaker.** Since small jobs run as one split, its faults had few runs to destroy. It now cuts its jobs finely. Its seed also draws other faults now, since kinds were added |
 | `NightTest`, losing workers and the leader | As strict. The faults now always land, on the workers that hold most. Jobs may by then be waiting to upload, so a loss in mid-shuffle is left to the fault check |
 | `CommitTest`, a commit that cannot be aborted | As strict. It now fails where it waited, and new cases hold that it waits while a call may be under way |
@@ -102,8 +109,11 @@ Each change to an existing fault test since be10f5e was read, to see whether it 
 | `WitnessTest`, a writer's own repeated write | As strict. It needs one doubtful write more to reach the same state |
 | `WorkerTest`, a leftover spill file | As strict. The new name has the prefix of every real spill file |
 | `CrashTest`, three workers for two | Needed for three crashes, since with the last worker at stake two now fail a job. The design's invariant 8 says three |
-| The simulator | Stricter on leftover uploads, of which none is now excused. It lets urgent tasks start beyond the slots, up to three a slot |
-| `RandomQueries`, no correlated aggregate under a set operation | Justified: where no row matches, DuckDB 1.5.1 loses the row of `max` under `UNION ALL`, and Daybreak rightly keeps it. It also leaves out grouped queries there, which DuckDB may get right |
+| The simulator's leftover uploads | Stricter: none is now excused |
+| The simulator's promise on slots | The same for ordinary tasks, and **weaker for urgent ones**, which may start beyond the slots, up to three a slot. It takes the product's word for which task gives way, and does not simulate the pause. That only one task computes in a slot now rests on `HeldSlotTest` |
+| The simulator's draws of a loss rate, in place of a policy of copies | As strict. Of seeds 1 to 1,500, runs were copied in 468 before 39701a6 and 494 at e66fdda, and pulled early in 351 and 725. A third of the calm seeds still check invariant 10 |
+| `BlameTest`, `NightTest`, `WitnessTest` and `HeldSlotTest`, after d727f61 | As strict. Their set-up moved or gained a clock, and no assertion changed |
+| `RandomQueries`, no correlated aggregate under a set operation | Justified: where no row matches, DuckDB 1.5.1 loses the row of `max` under `UNION ALL`, and Daybreak rightly keeps it. Grouped queries with a key were left out too, and are back. It now ignores the sign that `format` gives a NaN |
 
 ## The runs
 
@@ -138,6 +148,11 @@ first run of all, with seed 1, ended when the machine's disk filled, and was rep
 | 51cc294 | 37, scale 0.02, cut finely | 904 | 129 | 4,757, 1,008 | 0 |
 | db72c5e | 42, scale 0.1, separate machines | 640 | 25 | 10,807, 4,586 | Finding 13, once, and the refusals above |
 | 3dd0740 | 44, scale 0.03, cut finely; stopped for a newer commit | 118 | 19 | 616, 131 | 0 |
+| d727f61 | 101, scale 0.02, cut finely | 990 | 142 | 3,055, 733 | 0 |
+| d727f61 | 102, scale 0.1, separate machines | 679 | 17 | 4,066, 888 | Finding 13, twice |
+| d727f61 | 103, scale 0.01 | 686 | 79 | 3,224, 698 | 0 |
+| e66fdda | 104, scale 0.2, 320 MB workers | 527 | 85 | 314, 96 | 0 |
+| 82b4731 | 105, scale 0.1, separate machines | 698 | 14 | 3,057, 702 | 58, of the run's own making |
 
 The two hours made 223,690 and 200,722 reads, and saw no wrong, partial, duplicate or missing output and
 no lost job. The first ran before every fix above, and the second before fixes 9 to 12. Damaged
@@ -147,12 +162,18 @@ deadlines, wrong clocks, damaged uploads and writes after an error joined with s
 Seeds 32 and 34 had three coordinators and four workers. Seed 34 lost power on all coordinators and on
 all workers, and had one-way partitions, full disks and slow ones.
 
-Seeds 42 and 46 had three coordinators and twelve workers, with mutual TLS and one MinIO, and 25 faults
+Seed 42 had three coordinators and twelve workers, with mutual TLS and one MinIO, and 25 faults
 from a fixed list: ten partitions, five of them one-way; power lost twice on all coordinators and twice
 on half of the workers; two workers and a coordinator destroyed and replaced; a wiped and a paused leader;
 full disks, slow disks, and a slow, lossy worker; and clock jumps on all coordinators and six workers.
-In seed 42 the only gaps of over 7 s between successes, of 46, 18 and 13 s, began when all workers or a
+The only gaps of over 7 s between successes, of 46, 18 and 13 s, began when all workers or a
 majority of coordinators lost the store, or all coordinators their power. Afterwards no worker had a file.
+
+Seeds 102 and 105 had such a pool too, and cut all workers off from the store for 45 s, five and four times. In
+seed 105 our script took the coordinators for alive after their power was cut, and did not restart them. They
+were down for 5 minutes, so the clients gave 29 jobs up. That made 41 `LOST_JOB`s, and 17 `MISSING_OUTPUT`s for
+jobs whose success came after their last read; those reads were not kept. Once the coordinators were started,
+every acknowledged job ended within 20 s, and the store held no upload.
 
 For seeds 21 and 22 the separate machines were also virtual: three coordinators and 14 workers, then 12 (twice), with mutual TLS and
 one MinIO. Their faults came from a fixed list, injected from outside: partitions between workers,
