@@ -122,7 +122,7 @@ final class Attempts {
   /** Jobs rise and fall in rank, and a task that was left behind could be passed for ever. */
   void followRanks() {
     for (Attempt attempt : byId.values()) {
-      int priority = Tier.priorityOf(attempt.stage);
+      int priority = attempt.job().priority;
       if (attempt.priority != priority && attempt.priority != Tier.REPAIR_PRIORITY) {
         attempt.priority = priority;
         state.outbox.send(attempt.worker, new ToWorker.SetPriority(attempt.id, priority));

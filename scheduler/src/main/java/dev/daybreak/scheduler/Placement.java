@@ -48,18 +48,9 @@ final class Placement {
     for (Job job : state.jobs.repairing) {
       repair(job, newlyRunnable.contains(job));
     }
-    byRank(pool.idle, job -> fillCrew(job, pool.idle, _ -> true));
+    byRank(pool.idle, job -> fillCrew(job, pool.idle));
     byRank(pool.idle, this::borrow);
-    byRank(
-        pool.roomy,
-        job ->
-            fillCrew(
-                job,
-                pool.roomy,
-                stage ->
-                    job.tier.goesAhead()
-                        || (job.tier != Tier.FLOODING && !stage.inputs.isEmpty())));
-    byRank(pool.roomy, job -> fillCrew(job, pool.roomy, _ -> true));
+    byRank(pool.roomy, job -> fillCrew(job, pool.roomy));
     urgent.forEach(this::overtake);
     newlyRunnable.forEach(this::overtake);
     reindex();
@@ -85,18 +76,6 @@ final class Placement {
     widths.survey();
     for (Worker worker : List.copyOf(state.pool.usable)) {
       int stalled = worker.stalledSlots(state.now);
-      if (stalled > 0) {
-        for (Job job : state.jobs.runnable) {
-          if (worker.active < 5 * worker.slots) {
-            handOneOfAnyLane(
-                job,
-                worker,
-                stage ->
-                    !stage.inputs.isEmpty()
-                        && worker.attempts.stream().noneMatch(a -> a.stage == stage && !a.started));
-          }
-        }
-      }
       for (Iterator<Job> jobs = state.jobs.runnable.iterator(); stalled > 0 && jobs.hasNext(); ) {
         Job job = jobs.next();
         while (stalled > 0 && handOneOfAnyLane(job, worker, stage -> stage.inputs.isEmpty())) {
@@ -153,31 +132,26 @@ final class Placement {
     }
   }
 
-  private void fillCrew(Job job, Set<Worker> open, Predicate<StageState> allowed) {
-    if (job.runnable.stream().noneMatch(allowed)) {
-      return;
-    }
+  private void fillCrew(Job job, Set<Worker> open) {
     Crew crew = job.crew;
     List<Worker> ready =
         crew.members().size() < open.size()
             ? crew.members().stream().filter(open::contains).toList()
             : open.stream().filter(crew::contains).toList();
-    if (job.runnable.stream().filter(SharedScans::keepsLanes).anyMatch(allowed)) {
-      dealSharedScans(job, open, open::contains);
-    }
-    deal(job, ready, open::contains, allowed);
+    dealSharedScans(job, open, open::contains);
+    deal(job, ready, open::contains, _ -> true);
     if (crew.hasVacancy()) {
-      recruit(job, open, allowed);
+      recruit(job, open);
     }
   }
 
   /** Adds workers one at a time, each filled before the next, so a small job needs only one. */
-  private void recruit(Job job, Set<Worker> open, Predicate<StageState> allowed) {
+  private void recruit(Job job, Set<Worker> open) {
     for (Worker worker : firstOf(open, job)) {
       if (!job.crew.hasVacancy() || !hasWork(job)) {
         return;
       }
-      while (open.contains(worker) && handOne(job, worker, allowed)) {
+      while (open.contains(worker) && handOne(job, worker, _ -> true)) {
         job.crew.add(worker);
       }
     }
@@ -286,10 +260,7 @@ final class Placement {
         widths.handedOut(stage, range);
         stage.lastHandedMicros = state.now;
         attempts.handOut(
-            worker,
-            stage,
-            range,
-            stage.behindTheFront() ? Tier.REPAIR_PRIORITY : Tier.priorityOf(stage));
+            worker, stage, range, stage.behindTheFront() ? Tier.REPAIR_PRIORITY : job.priority);
         state.jobs.touch(job);
         return true;
       }

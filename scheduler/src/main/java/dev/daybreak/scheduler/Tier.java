@@ -49,13 +49,6 @@ enum Tier {
         };
   }
 
-  static int priorityOf(StageState stage) {
-    Job job = stage.job;
-    return stage.inputs.isEmpty() || job.tier == FLOODING
-        ? job.priority
-        : Math.min(job.priority, OWED.firstPriority());
-  }
-
   @SuppressWarnings("EnumOrdinal") // The tiers are declared in their order.
   private int firstPriority() {
     return REPAIR_PRIORITY + 1 + ordinal() * PRIORITIES;
