@@ -12,6 +12,12 @@ final class CrewSizes {
   /** A job that is passing others gets this many times its part, to find slots sooner. */
   private static final double SPARE = 2;
 
+  /**
+   * An ordinary job gets this many times its part. It may well be the last to end, and the whole
+   * pool then reads its runs through the links of the crew that wrote them.
+   */
+  private static final double ORDINARY_SPARE = 16;
+
   /** A worker joins a crew only for at least this much work for each of its slots. */
   private static final long MIN_SLOT_MICROS = 20 * Micros.MILLI;
 
@@ -36,7 +42,8 @@ final class CrewSizes {
             case SHORT -> Math.min(similarMicros, shortMicros) / SPARE;
             case OWED -> Math.min(similarMicros, owedMicros) / SPARE;
             case PACING -> pacingMicros;
-            case ORDINARY, FLOODING -> allMicros;
+            case ORDINARY -> allMicros / ORDINARY_SPARE;
+            case FLOODING -> allMicros;
           };
       double part = (job.remainingMicros + 1) / (rivalsMicros + 1);
       double useful = job.remainingMicros / (MIN_SLOT_MICROS * pool.slotsPerWorker());

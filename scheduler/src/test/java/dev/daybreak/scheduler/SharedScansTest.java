@@ -20,6 +20,9 @@ class SharedScansTest {
   private static final int LANE_SPLITS = 4;
   private static final int JOBS = 12;
 
+  /** So many that each one's crew is a single worker. */
+  private static final int CROWD = 64;
+
   @Test
   void jobsThatScanOneTableSendMostPiecesToTheSameWorkers() {
     assertThat(shareInOwnLanes(_ -> "s3://one")).isGreaterThan(0.85);
@@ -28,7 +31,7 @@ class SharedScansTest {
 
   @Test
   void anIdleWorkerTakesTheLaneOfOneThatIsStuck() {
-    Rig rig = submitAll(_ -> "s3://one");
+    Rig rig = submitAll(JOBS, _ -> "s3://one");
     rig.finishWhile(task -> !task.worker().equals("w0"));
 
     assertThat(rig.finished).hasSize(JOBS * WORKERS * LANE_SPLITS - rig.on("w0").size());
@@ -36,7 +39,7 @@ class SharedScansTest {
 
   @Test
   void aBusyPoolDoesNotWaitLongForAnOwnerThatIsStuck() {
-    Rig rig = submitAll(_ -> "s3://one");
+    Rig rig = submitAll(JOBS, _ -> "s3://one");
     rig.submit("endless", Rig.scan(0, 100_000));
     rig.on("w0").forEach(rig::begin);
     for (long end = rig.now + 30 * SECOND; rig.now < end; rig.pass(100 * MILLI)) {
@@ -49,9 +52,9 @@ class SharedScansTest {
   }
 
   private static double shareInOwnLanes(IntFunction<String> tableOfJob) {
-    Rig rig = submitAll(tableOfJob);
+    Rig rig = submitAll(CROWD, tableOfJob);
     rig.finishAll();
-    assertThat(rig.finished).hasSize(JOBS * WORKERS * LANE_SPLITS);
+    assertThat(rig.finished).hasSize(CROWD * WORKERS * LANE_SPLITS);
     return rig.finished.stream().filter(SharedScansTest::isInOwnLane).count()
         / (double) rig.finished.size();
   }
@@ -60,9 +63,9 @@ class SharedScansTest {
     return task.worker().equals("w" + task.range().start() / LANE_SPLITS);
   }
 
-  private static Rig submitAll(IntFunction<String> tableOfJob) {
+  private static Rig submitAll(int jobs, IntFunction<String> tableOfJob) {
     Rig rig = new Rig(WORKERS, 1);
-    for (int job = 0; job < JOBS; job++) {
+    for (int job = 0; job < jobs; job++) {
       rig.submit("job" + job, scanOf(tableOfJob.apply(job)));
     }
     return rig;
