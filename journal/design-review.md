@@ -119,3 +119,48 @@ These stay:
 - `SnappyDecoder` has two fast loops of one shape, for speed. The clone detector's other 23 pairs share only a shape.
 - `StandInPlanning` is now the base of the three stand-in planners. It is in the product, and only tests
   and simulators use it.
+
+The missing bucket, the kernel's kills, the witness's objects and the place of `StandInPlanning` have since been mended.
+
+## A third reading
+
+A third model, which had also written none of the code, read the benchmarks' Python and shell, and every
+change to code and tests from `c801a24` to `de7a922`, as a diff. It read the README, `CONTRIBUTING.md` and `docs/`,
+but for most rows of the table in `features.md`. Its own mends, below, have had no second reader.
+**No review has read most tests that are older than `c801a24`.**
+
+| Found | Now | Commit |
+|---|---|---|
+| A CSV file without a header lost its first record if that began with a word, as `Oslo,2.5` does. The manual said so, in place of a fix | The first line is compared with the next, and such a file is refused | `1e686c2` |
+| The demo's night had become so short that 2 of 11 runs ended before the kill, and exited with 1 | Five times the data; 12 of 12 runs passed, on a busier machine. It is still a race | `b8a214d` |
+| `StandInPlanning` was in the product | It is in `testkit`. It does not name `Planning`, so there is no cycle | `7ffd5fa` |
+| Error Prone gave 68 warnings, so a new one would not be seen. None was a fault | None is left. The check that objects to `instanceof` as a test for null is off. A warning still does not fail the build | `7a43fe5`, `f92ab08` |
+| The drills had their own percentile, constants and reader of `cluster.json`. The chart called every workload but TPC-H the night | They use the harness's and the client's | `923911f` |
+| The log's newer fields had no saved sample | They have one | `d7ab3c4` |
+| Two figures named no commit, and three stood twice. The changelog lacked the new meaning of `waiting`, three refusals and the steps of an upgrade | Mended. The UI's figure and the planted bugs' counts name the commits that recorded them, and were not measured again | `746e1a6` |
+
+The rule for headers refuses some true ones, such as `size,38,40` above numbers. We chose that over a silent
+loss, since renaming a column mends it. A first record of words alone, or whose numbers all look like years
+above others that do not, is still taken for a header. Nothing in such a file says otherwise.
+
+These stay:
+
+- `-Ddaybreak.separateScans`, because the benchmarks give the night with and without shared scans.
+- The two loops of `SnappyDecoder`. They find tags in different ways, and share their set-up and the decoding of an offset. No merge was tried.
+- The clone detector lists 230 pairs, of which seven share text: lists of constants, fields, that set-up, and calls of one helper.
+- `CommitTest`, at 515 lines, is the only file over 500. It tests one protocol.
+- `bench/machines` and the drills each sign calls to the store with curl, one in shell and one in Python.
+- Nanoseconds in a Parquet file are rounded down to microseconds, as the manual says.
+- The saved plans predate `HUGEINT` and four optional fields.
+
+### The manual, followed
+
+The commands were run from a fresh clone, on loopback, with small sizes. That included the package, a pool
+with TLS on MinIO, the API and the Python client, `bench/machines`, four of the drills, all seven contests, and
+the recipe for a SQL function. Only the demo failed, and the `night` contest on 50 workers, whose message now says why.
+
+A pool of `be10f5e` was stopped with 28 jobs running, and started with `1e686c2`. All 80 answers were right, and its keys,
+tokens and named table were kept.
+
+These were not run: the whole of `./check`, `bench/compare`, the systemd and `useradd` steps, the Airflow example,
+the drills `clean`, `death`, `pause`, `flood` and `deadlines`, ten of the eleven planted bugs (each still applies), and the other three recipes.
