@@ -62,8 +62,45 @@ Five losses and a leader's death on 32 workers first cost 1.03 times the clean n
 `0dbf3ab`). That flattered us. Those workers shared four machines, whose network left half of the slots idle, and repairs ran in
 the gaps. On 32 machines the same drill costs 1.20 ([the figures](../docs/scheduling.md#on-real-processes)). Only 170 of 5,400
 slot-seconds are redone, and the workers' CPU time grows by 7%. Idle slot time grows by 1,500 s, so most of the cost is a stall, as
-it was in the five-hour job. We did not find out whether it is the cascades, the new leader, or cold replacements on one core. One
+it was in the five-hour job. One
 death with no replacement cost about 4%, on another pool.
+
+## The stall was a few full links
+
+We suspected the cascades, the new leader's wait, and cold replacements. To see, we logged every task's hand-out, start
+and end in the leader. The pool was ten one-core workers on one machine, each in a network namespace with a link of
+1 Gbit/s, with TLS. It ran two rounds of the drill at scale 2.5, lost three workers and the leader, and was idle for 30% of its
+slot time, as the 32 machines had been. Other work kept the machine's other cores busy.
+
+- Most repairs took under a second, and the failover about two. Neither was the stall.
+- The last third of the night was only fetches. The largest jobs had scanned side by side, and their
+  consumers then waited 1 to 2.5 s each for input, with a third of the slots in use.
+- A stage is read no faster than its fullest holder can send. In the clean night's last jobs that holder had 21% of a stage's
+  bytes, on average; 10% would be even. With losses it had 24 to 34%, and some stages lay wholly on one worker.
+- The cause was the crews. In a clean night a large job's team is soon owed time, which gives the job a wide crew. A new
+  leader owes nobody anything, so the same jobs became ordinary, and scanned on their part of the pool: one to four workers.
+  When they were the last ones left, all ten read from those.
+
+Runs are packed to the bit, so compression had little to offer. Three rules were tried. Each figure is one night, and
+the nights with losses mostly took turns on one pool:
+
+| Rule | Clean, s | With losses, s | The fullest holder's share, with losses |
+|---|---|---|---|
+| As it was | 70.6 | 79.9, 80.2, 77.0 | 34%, 29%, 24% |
+| Consumers before scans, to keep the links busy earlier | 68.0 | | |
+| That, and a stalled worker fetches for more stages at once | 68.2 | | |
+| **An ordinary job's crew is 16 times its part (kept)** | 64.5 | 72.6, 72.1, 75.4 | Not taken, 19%, 17% |
+| That, and more stages at once | | 76.0, 70.3 | |
+| All three | 60.5 | 70.0 | |
+
+The first two rules are `061ecac`, removed by `814010b`. Together with wide crews they may be worth a few percent more, but
+that is one pair of nights on a warmer pool, and they let any job's consumers pass a team that is owed time. On loopback their one
+night with losses was also the slowest: 19.3 s, against 17.9 with wide crews alone and 17.8 before.
+
+The factor of 16 was the only one tried. It partly undoes [the narrower crews](placement.md#crews-or-every-job-on-all-workers),
+which had tied on 105 machines, in clean nights only. The simulated full night does not change (1.006 times the packed time, one
+seed). Logging the teams' accounts, so that a new leader ranks as the old one did, would treat only this one way for a job
+to change tier.
 
 ## Blame
 

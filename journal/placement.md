@@ -36,7 +36,7 @@ explains. The first column is at `31133df` and the second at `b040597`, each wit
 
 These are few runs, and the 24.5 s also had a lower threshold for pacing jobs. The first two rows suffered
 most from failed fetches, so they overstate the gain of the reach. Crews won both times that they met all
-workers within it, by 10 and 14%. The narrower crews tied, moved the least, and were kept. The model of those
+workers within it, by 10 and 14%. The narrower crews tied, moved the least, and were kept until [a night with losses](losses.md#the-stall-was-a-few-full-links) showed their cost. The model of those
 machines sees no difference between crews and all workers on 600 (28.1 and 27.8 s), so it did not decide this.
 
 The loser is `Policy.withCrewSpread` at `4e6b39e`, and `d13094f` removed it.
