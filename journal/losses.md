@@ -77,9 +77,11 @@ slot time, as the 32 machines had been. Other work kept the machine's other core
   consumers then waited 1 to 2.5 s each for input, with a third of the slots in use.
 - A stage is read no faster than its fullest holder can send. In the clean night's last jobs that holder had 21% of a stage's
   bytes, on average; 10% would be even. With losses it had 24 to 34%, and some stages lay wholly on one worker.
-- The cause was the crews. In a clean night a large job's team is soon owed time, which gives the job a wide crew. A new
-  leader owes nobody anything, so the same jobs became ordinary, and scanned on their part of the pool: one to four workers.
-  When they were the last ones left, all ten read from those.
+- Narrow crews allow that. An ordinary job scanned on its part of the pool, which was one or two workers and whichever
+  others had a slot free. When such jobs were the last ones left, all ten read from those few.
+- Why losses make it worse is only partly known. A replacement holds nothing, so its link serves nobody. We first blamed the
+  new leader, which owes no team anything and so would give narrower crews, and the message of `de7a922` says so. That was
+  wrong: the traces show the same late scans in the ordinary tier in clean nights too.
 
 Runs are packed to the bit, so compression had little to offer. Three rules were tried. Each figure is one night, and
 the nights with losses mostly took turns on one pool:
@@ -99,8 +101,7 @@ night with losses was also the slowest: 19.3 s, against 17.9 with wide crews alo
 
 The factor of 16 was the only one tried. It partly undoes [the narrower crews](placement.md#crews-or-every-job-on-all-workers),
 which had tied on 105 machines, in clean nights only. The simulated full night does not change (1.006 times the packed time, one
-seed). Logging the teams' accounts, so that a new leader ranks as the old one did, would treat only this one way for a job
-to change tier.
+seed).
 
 ## Blame
 
