@@ -54,7 +54,7 @@ other jobs have just filled. Three remedies were built.
 | Everyone's tasks take at most 90 ms while short jobs arrive (120 ms gave 3.0, and 70 ms no more) | 2.2 | 8.7 and 10.5, on a busy machine | 1% of the makespan |
 | Stop the youngest task, for deadlines only (`f11e2ed`, removed by `a3a4d20`) | | | Its work is thrown away |
 | Pause a task between two batches, alone | 3.1 | | None that could be seen |
-| Pause, with the short tasks (kept) | 1.8 | [3.1 on one machine, 9.4 on eight](../docs/scheduling.md#on-real-processes) | 1% |
+| Pause, with the short tasks (kept) | 1.8 | 3.1 on one machine, 9.4 on eight | 1% |
 
 The slowdown is the 95th percentile in a two-minute night. A real split takes 70 to 300 ms and cannot be
 shortened by the scheduler, while the model's take 40 ms, which is why the second row did so much worse on real
@@ -81,8 +81,66 @@ The real slowdowns had also been overstated. `daybreak night` can learn of a job
 watches others, and a small job takes 200 ms. The drill takes both times from the leader.
 
 Pausing does not reach the goal of 3. On one machine, many of the slowest small jobs came in the first two seconds, with the
-burst of large ones. On separate machines we believe that their fetches wait behind those of large jobs, since replies on
-a connection come in order. Connections of their own for urgent tasks are the next thing to try.
+burst of large ones. On separate machines we guessed that their fetches waited behind those of large jobs.
+
+## Short jobs on a slow network
+
+We tested that guess on one machine: three workers of two cores in network namespaces, with each link limited to
+100 MB/s by `tc`. The night was one round of `trickle` at scale 2.5, with its 56 small jobs in 38 s. Half of the slot time
+was idle for want of bytes. This is not separate machines, and it has no delay, loss or tunnels, but it showed the same fault.
+
+A temporary trace of the leader and the workers gave each small job's critical path. These are its parts in milliseconds,
+as the mean of the 56 jobs in one night:
+
+| | Empty pool | Full, before | Full, with both remedies |
+|---|---|---|---|
+| Asking holders which runs they have | 9 | 942 | 16 |
+| Fetching | 165 | 396 | 40 |
+| Waiting for the leader to find room on a worker | 68 | 385 | 115 |
+| Running | 116 | 156 | 169 |
+| All else: planning, messages, slots, upload and commit | 176 | 328 | 419 |
+| In all | 534 | 2,207 | 759 |
+| MiB fetched by a job | 35 | 23 | 3 |
+
+The guess was right, though the longest wait was for a listing of a few bytes. It stood behind up to 4 s of other jobs'
+blocks, at every stage. The first rows below are one night each. All are set against the faster of the two `alone` nights.
+
+| Design | Slowest 5% | Median | The night, s |
+|---|---|---|---|
+| One connection to each peer | 12.1 | 3.4 | 70.9 |
+| A second for all urgent tasks (`3a482cc`) | 7.3 | 3.7 | 68.7 |
+| A call passes those of any task that its own would displace, on up to four (`4f3bc51`, kept) | 5.4 | 2.5 | 67.4 |
+| That, and replies that are passed are not read meanwhile (`e4fe327`, removed by `329fd40`) | 4.6 | 2.1 | 69.3 |
+| Passing, and a home for a job of up to 1 s while a fifth of the slots wait | 4.6 | 1.4 | 67.1 |
+| The same for up to 2 s, reacting twice as fast | 3.9 | 2.0 | 68.2 |
+| Up to 1 s, as fast, and until under a tenth wait (`bb2e020`, kept) | 3.0 | 1.5 | 65.8 |
+| Three more nights of the first row, alternating with the next | 14.2, 11.6, 10.0 | 4.0, 4.0, 4.2 | 71.4, 70.6, 68.5 |
+| Three more of `bb2e020` | 3.5, 3.0, 2.6 | 1.6, 1.4, 1.2 | 71.3, 65.0, 68.4 |
+
+The `clean` night on those six pools took 69.6, 68.6 and 67.6 s before, and 68.0, 70.1 and 69.0 s after. On unshaped links and cold
+workers it took 37.4 and 36.4 s without homes, and 36.5 and 39.0 s with them. These runs cannot show a difference of a few percent.
+[Scheduling](../docs/scheduling.md#on-real-processes) has the long nights.
+
+- **Two classes were not enough.** Jobs that read a week are short too, beside those that read a month, and they filled the
+  urgent connection. A further connection is opened only when there is something to pass, since a large pool pays for each handshake.
+- **Passing gives a turn, and no bandwidth.** A small job still moved 23 MiB over links that it shared. Not reading the other replies
+  helped a little, but one silent peer would then stop all of a worker's other fetches for seconds. Moving nothing helps more.
+- **Homes undo their own signal.** They relieve the links, so with one threshold the waiting slots fell below it, and the next jobs
+  spread and were slow. Hence the second threshold.
+- **Homes are not always on,** since a job on one worker has fewer slots and reads no other worker's cache. We did not measure that.
+  On unshaped links, at most 9% of a warm pool's slots waited for fetches. A cold pool passed 20% for about four seconds.
+- **Not built:** replies cut into pieces and interleaved on one connection. A socket's send buffer holds up to 4 MB, or 40 ms of such a link, which
+  no piece could pass.
+
+Without homes for them, jobs that come in a night's first second are often the slowest. The simulated `small` and `sharing` contests gave the
+same slowdowns, deadlines and shares as before.
+
+Two other suspects were measured, and left alone:
+
+- **The hand-over** from one task to the next on a worker takes 1.4 ms on average, which is 1.4% of slot time. A third of it is the
+  control step, and the rest is starting the next task's thread, whose median is under a millisecond.
+- **First estimates** are not five times too large in general. Over the 80 jobs they were 0.4 to 5.5 times the slot time used, with a median
+  of 0.8. Three jobs that read a month were over twice, and made the sum 1.6 times too large.
 
 ## Deadlines
 
