@@ -68,7 +68,8 @@ two `MISSING_OUTPUT`s.
 | 10 | A split that exhausts the heap, by hand (`-Xmx100m`) | The job failed in 3.4 s with the cause, but left three of four workers dead, and nothing restarts those of `up`. A smaller pool would have had none | 060f52f: one suspect at a time, and the second crash fails the job if a third would take the last worker | `BlameTest` only |
 | 11 | `NODE_FAILED` | Two usable workers both had damaged runs. Benching one put the other back early, and each return doubled its term: from 2 s to 34 minutes within 27 s | 486dd65: double only after a term that was served | `BenchTest` |
 | 12 | Runs left behind, in the simulator's seed 42,714 | One coordinator led two terms on one link. It took a worker's answer to the first for its answer to the second, and sent it tasks. The real answer, made before those arrived, replaced the session, so the worker was never told to drop that job | 98387b4: the new session keeps the old one's jobs | That seed is a test, and the 100,000 were run again |
-| 13 | `LEFT_BEHIND`, on separate machines | The workers were cut off from the store for 45 s with a part on its way. Afterwards the job succeeded, and 0.25 s later MinIO wrote that part again, of 168 kB, and listed the upload once more. A cancelled duplicate of the task had gone on sending. Our first guess, bytes that waited in the kernel, was wrong | e66fdda: [reset a cancelled part](late-parts.md), and wait for that | On separate machines: two parts in five such cuts before, and none in four after |
+| 13 | `LEFT_BEHIND`, on separate machines | The workers were cut off from the store for 45 s with a part on its way. Afterwards the job succeeded, and 0.25 s later MinIO wrote that part again, of 168 kB, and listed the upload once more. A cancelled duplicate of the task had gone on sending. Our first guess, bytes that waited in the kernel, was wrong | e66fdda: [reset a cancelled part](late-parts.md), and wait for that | On separate machines: two parts in five such cuts before, and none in eleven after |
+| 14 | None: a stall of 30.6 s, on separate machines, against the goal of 3 s | The leader's machine was destroyed, and each successor's write of the next testimony timed out. MinIO locks a key for up to 30 s while a conditional `PUT` waits for its body. Presumably the leader had sent only the headers; its log went with it. A killed process closes its socket, so `--recovery` cannot meet this | **Still open.** It only delays | With `curl`, behind a `PUT` that stops short: a conditional one waited 29.3 s, and a plain one 0.01 s |
 
 Four `UNJUSTIFIED_ENDING`s in the run with seed 35 looked like the eighth again, and were the check's own
 fault. Its wrong clock also refused requests that were signed by that very clock, which no store does, so
@@ -108,6 +109,7 @@ Each change to an existing fault test since be10f5e was read, to see whether it 
 | `S3FaultsTest` | The clock's case now uses real HTTP, and is stricter. A 500 with a code is now taken as final, which is a new assumption on the store. The check breaks it on purpose, and saw no harm |
 | `WitnessTest`, a writer's own repeated write | As strict. It needs one doubtful write more to reach the same state |
 | `WorkerTest`, a leftover spill file | As strict. The new name has the prefix of every real spill file |
+| `SharedScansTest`, 64 jobs for 12 | As strict. It still fails with shared scans switched off, and with endless patience for a lane's owner |
 | `CrashTest`, three workers for two | Needed for three crashes, since with the last worker at stake two now fail a job. The design's invariant 8 says three |
 | The simulator's leftover uploads | Stricter: none is now excused |
 | The simulator's promise on slots | The same for ordinary tasks, and **weaker for urgent ones**, which may start beyond the slots, up to three a slot. It takes the product's word for which task gives way, and does not simulate the pause. That only one task computes in a slot now rests on `HeldSlotTest` |
@@ -153,6 +155,13 @@ first run of all, with seed 1, ended when the machine's disk filled, and was rep
 | d727f61 | 103, scale 0.01 | 686 | 79 | 3,224, 698 | 0 |
 | e66fdda | 104, scale 0.2, 320 MB workers | 527 | 85 | 314, 96 | 0 |
 | 82b4731 | 105, scale 0.1, separate machines | 698 | 14 | 3,057, 702 | 58, of the run's own making |
+| 82b4731 | 106, scale 0.02, cut finely | 919 | 129 | 3,525, 777 | 0 |
+| 329fd40 | 107, six workers, cut finely | 601 | 88 | 1,849, 416 | 0 |
+| **de7a922** | **201, nights of 120 s** | **2,462** | **308** | **7,789, 1,789** | **0** |
+| **de7a922** | **202, scale 0.02, cut finely** | **2,497** | **378** | **14,071, 2,962** | **0** |
+| **de7a922** | **203, scale 0.2, `--recovery`** | **435** | **16** | **1,927, 429** | **0** |
+| **de7a922** | **204, scale 0.1, separate machines** | **1,400** | **38** | **7,819, 1,799** | **0, and finding 14** |
+| **de7a922** | **205, scale 0.2, 320 MB workers** | **1,198** | **220** | **1,932, 527** | **0** |
 
 The two hours made 223,690 and 200,722 reads, and saw no wrong, partial, duplicate or missing output and
 no lost job. The first ran before every fix above, and the second before fixes 9 to 12. Damaged
@@ -188,6 +197,38 @@ The `night` command was also run on local files with the leader paused for good,
 workers paused for good, all coordinators wiped, all workers wiped, every node killed, and the leader
 killed three times. Each gave the same 80 digests as a night with no fault, and left no file.
 
+## The final code
+
+Seeds 201 to 205 ran side by side on de7a922, and none was repeated or left out. On that commit too:
+
+| Check | Result |
+|---|---|
+| The simulator, seeds 1 to 100,000 and 300,001 to 400,000 | None failed, in 1,917,631 faults and 699,777 right outputs. Nor had 10,000 others on d727f61 and 82b4731 |
+| `scripts/plant-bugs` | All 11 caught |
+| 20,000 random queries, seed 60417, with a real cluster; run for us by another model | No wrong answer. Daybreak alone failed 28: 24 overflows, a cast out of range and 3 refusals |
+
+Seed 204 had three coordinators and twelve workers, each on a virtual machine of one core, with mutual TLS and one MinIO.
+
+| Faults, from a fixed list | Number |
+|---|---|
+| All workers cut off from the store for 45 s, twice one-way | 7 |
+| Other partitions, of workers, coordinators, the store and the clients, four of them one-way | 12 |
+| Power lost on all coordinators (twice), on half of the workers, and on all | 4 |
+| Machines destroyed and replaced: two workers and the leader | 3 |
+| Clocks moved by 30 or 48 hours and back, on all coordinators (once across a loss of power) or six workers | 3 |
+| The leader wiped (twice); all coordinators on disks 9 minutes old | 3 |
+| The leader paused; six workers paused | 2 |
+| Full disks; slow disks; a slow, lossy worker; a drain | 4 |
+
+Afterwards no worker had a file, open or not, and MinIO's folder of uploads was empty. A team's weight, a
+token and a revocation from before the first fault still held. But for finding 14, every gap of over 7 s between
+successes began while the workers or a majority of coordinators were down or cut off.
+
+Seed 201 had gaps of 60 and 51 s after its store was healed. Each time a reply was being lost as the leader wrote a
+checkpoint of some megabytes, and every repeat of that write then went unanswered. That is probably the proxy's
+doing, for it hangs up if MinIO refuses a body before reading it all. Without the proxy, repeats of up to 12 MB got
+their refusal. It does show that a leader that cannot write a checkpoint hands over after 60 s, not the usual 6.
+
 ## Recovery under load
 
 `bench faults --recovery`, four workers and eight clients, on 12 cores of a machine whose load
@@ -202,3 +243,12 @@ average was 60 to 90. Seed 3 at scale 0.2 on 98b3c10, and seed 8 at scale 0.3 on
 No leader's death lowered a job's count of finished splits, or added recomputed slot time. Both are
 the leader's own figures, and the first also fell by one in a trial with no fault. No worker was
 suspected or benched in any of the 29 busy, healthy periods of 10 s.
+
+On de7a922 (seed 203, scale 0.2, 12 cores, load average about 55) no healthy period raised an alarm, and no
+leader's death lost a split:
+
+| Fault | Trials | Work resumed | The next success | All jobs that were running had ended |
+|---|---|---|---|---|
+| None | 9 | | 0.05 to 0.8 s | 1.7 to 8.7 s |
+| The leader is killed | 8 | 0.8 to 1.6 s | 1.0 to 1.9 s | 2.0 to 8.4 s |
+| A worker is paused | 8 | 3.2 to 3.6 s | 3.3 to 4.3 s | 6.9 to 11.0 s |
