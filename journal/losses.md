@@ -100,8 +100,8 @@ that is one pair of nights on a warmer pool, and they let any job's consumers pa
 night with losses was also the slowest: 19.3 s, against 17.9 with wide crews alone and 17.8 before.
 
 The factor of 16 was the only one tried. It partly undoes [the narrower crews](placement.md#crews-or-every-job-on-all-workers),
-which had tied on 105 machines, in clean nights only. The simulated full night does not change (1.006 times the packed time, one
-seed).
+which had tied on 105 machines, in clean nights only. The simulated full night is as long as before (1.006 times the packed time, 20
+seeds). Its half-way forecast is worse than at `a0dd053`, 3.5% off against 0.4%, and 23% in one seed. We did not find which change did that.
 
 ## Blame
 
