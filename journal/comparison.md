@@ -13,23 +13,32 @@
 - **The generator and the oracle are Java, and only the process handling is Python**, so that the demo needs
   no Python and the night is defined once.
 
-## What was missed, or not measured
+## How the final figures were taken
 
-- **Sixteen cores are 2.2 times as fast as four**, against a goal of 3.5 (one run of 49.1 s, two of 23.3 and
-  20.7). The same night cost 181 useful slot-seconds on two workers and 286 to 319 on eight, and 248 CPU-seconds
-  against 380 to 418. Eight JVMs each compile the engine and shuffle between processes, and the virtual cores
-  may be hyperthreads or share caches. We did not separate these causes.
-- **Slots are idle for 10% to 12% of the clean night, and wait for input for another 4% to 5%** (`c2cdda9`). The
-  first version waited for 8% and was idle for 6%.
-- **Losses cost more than they did**: 1.23 times the clean night, against 1.12 for the first version in the same
-  sitting. Only 8 to 17 slot-seconds are recomputed, while idle time grows by 13 to 27. So the cost is a stall or
-  a tail, not redone work; we have not found which.
-- **A window over a hot key takes 1.43 times as long as with even keys**, against a goal of 1.3 (one run: 1.99 s
-  and 1.39 s).
-- **Sharing scans showed no gain** on this night: 23.3 and 20.7 s with it, 20.6 and 20.4 s without. Nor can two
-  runs of 18.5 and 24.1 s say whether 50 ms of store latency costs less than 15%.
-- **Not measured**: scale 5, the bytes moved between workers, a third round of Comet beside the final code, and
-  Spark and DuckDB in that same sitting. Each needed more time than was left.
+Each round was several calls of `bench/compare --rounds 1` with one work folder, so that the first version
+and the switch for shared scans could take turns with the other engines. All five ran on one machine within
+50 minutes, on a fresh seed. The final code is 1.65 times as fast as [the first version](baseline.md)
+clean, and 1.58 times with losses, on 60% of its CPU time.
 
-The ratio to Comet is larger here than it would be against Comet's 52 s on the Xeon that it was tuned on. Every
-engine that ran on both was slower on this EPYC: Comet by 1.35 times, Spark by 1.1, DuckDB by 1.15 to 1.7.
+## What was missed
+
+- **Sixteen cores are 2.3 times as fast as four**, against a goal of 3.5 (`737038d`). The machine itself gave
+  only 2.7 to 3.6 times, and eight JVMs each compile the engine where two did. We did not measure how much of the gap
+  each cause explains.
+- **Workers send each other 10.5 GB**, against a goal of 5.3, a third of Comet's. At `737038d` it was 9.4 to 10.4.
+  [Placement alone can meet the goal](night-budget.md#bytes-between-workers), at a fifth more makespan.
+
+## What the figures do not show
+
+- **Scale, four cores and store latency were not measured again** after `737038d`. The scheduler has changed
+  since, and gives ordinary jobs wider crews.
+- **The cost of store latency is known only roughly.** The medians give 1.10, against a limit of 1.15, but the clean
+  runs span 16.8 to 23.4 s. [Two pairs on a faster machine](parquet-scan.md#hiding-the-stores-latency) gave 1.09 and 1.15.
+- **So is the gain from sharing scans.** All three nights without it were slower than all three with it, by 2% to 32%
+  in each round. Without it the night is still 3.8 times as fast as on Comet.
+- **Slots are idle for 8% to 11% of the clean night**, and wait for input for 1%. The first version waited for
+  7% to 20%.
+- **Losses make the night 1.16 times as long**, against 1.11 for the first version, though both lose about 2.5 s.
+  Only 14 to 17 slot-seconds are recomputed; [the replacements start cold](cold-workers.md).
+- **The ratio to Comet may be smaller on the Xeon that Comet was tuned on.** Comet took 52 s there and 62 s here, DuckDB
+  24 s and 33 s, and Spark 128 s and 129 s. Daybreak was not timed there.
