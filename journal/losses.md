@@ -60,10 +60,9 @@ redid 17 of 387 slot-seconds. The rest of the cost was [the replacements' cold s
 
 Five losses and a leader's death on 32 workers first cost 1.03 times the clean night (114.9 s against 111.1, medians of three,
 `0dbf3ab`). That flattered us. Those workers shared four machines, whose network left half of the slots idle, and repairs ran in
-the gaps. On 32 machines the same drill costs 1.20 ([the figures](../docs/scheduling.md#on-real-processes)). Only 170 of 5,400
-slot-seconds are redone, and the workers' CPU time grows by 7%. Idle slot time grows by 1,500 s, so most of the cost is a stall, as
-it was in the five-hour job. One
-death with no replacement cost about 4%, on another pool.
+the gaps. On 32 machines the same drill cost 1.20 (157.2 s against 130.8, `db72c5e`). Only 170 of 5,400
+slot-seconds were redone, and the workers' CPU time grew by 7%. Idle slot time grew by 1,500 s, so most of the cost was a stall, as
+it was in the five-hour job. One death with no replacement cost about 4%, on another pool.
 
 ## The stall was a few full links
 
@@ -102,6 +101,19 @@ night with losses was also the slowest: 19.3 s, against 17.9 with wide crews alo
 The factor of 16 was the only one tried. It partly undoes [the narrower crews](placement.md#crews-or-every-job-on-all-workers),
 which had tied on 105 machines, in clean nights only. The simulated full night is as long as before (1.006 times the packed time, 20
 seeds). Its half-way forecast is worse than at `a0dd053`, 3.5% off against 0.4%, and 23% in one seed. We did not find which change did that.
+
+### Back on 32 machines
+
+On `de7a922`, and another set of machines, clean nights took 134.8, 128.7 and 134.3 s, and those with losses 148.9, 151.9 and
+142.3 s, in turn. That is 1.11, against a goal of 1.10. Other changes came with the wider crews, and the clean night is no faster
+than before, so this does not show how much of the gain is theirs.
+
+What is left is in the last third of the night, when no scan remains to fill a gap. A loss there takes 1.5 to 1.8 GB of runs. They are
+remade on 31 workers in 2.5 to 5.6 s, and for about as long again only 6 to 30 of the 64 slots are in use, where a clean night has 30 to 50.
+Pricing that stall into the choice of runs to copy is the next thing to try, though copies would use the same full links.
+
+Small jobs' slowdown on this pool was 6.2 and 5.1 at the 95th percentile; a third night had not ended when the machines were given up.
+The 9.4 in [sharing.md](sharing.md) was on eight larger machines, so the two cannot be compared. We did not look for its cause here.
 
 ## Blame
 
