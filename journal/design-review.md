@@ -164,3 +164,4 @@ tokens and named table were kept.
 
 These were not run: the whole of `./check`, `bench/compare`, the systemd and `useradd` steps, the Airflow example,
 the drills `clean`, `death`, `pause`, `flood` and `deadlines`, ten of the eleven planted bugs (each still applies), and the other three recipes.
+All of these were run afterwards on `de7a922`, but for the systemd and `useradd` steps, the recipes, and the Airflow example, which only its test covers.
