@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake extends ByteToMessageDecoder {
   /** Raised whenever a message, a block or the hash of a key changes its meaning. */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   static final int MAGIC = 0x44425257;
   private static final int CHALLENGE_BYTES = 16;

@@ -19,7 +19,13 @@ import java.util.zip.GZIPOutputStream;
 
 /** The format of all that coordinators store: a version byte, then gzipped Smile. */
 public final class Stored {
-  private static final int VERSION = 1;
+  /**
+   * Raised by every release that stores a new field. An older one would pass over the field, and
+   * then write the state back without it.
+   */
+  private static final int VERSION = 2;
+
+  private static final int OLDEST_VERSION = 1;
 
   private Stored() {}
 
@@ -42,10 +48,10 @@ public final class Stored {
   public static <T> T decode(byte[] bytes, Class<T> type) {
     var in = new ByteArrayInputStream(bytes);
     int version = in.read();
-    if (version != VERSION) {
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
-          "A stored %s has format %d, and this Daybreak reads format %d. Run the newer version."
+          "A stored %s has format %d, and this Daybreak reads up to %d. Run the newer version."
               .formatted(type.getSimpleName(), version, VERSION));
     }
     try (var unzipped = new GZIPInputStream(in, 8192)) {

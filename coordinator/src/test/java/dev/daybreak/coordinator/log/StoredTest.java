@@ -217,9 +217,17 @@ class StoredTest {
 
   @Test
   void aLaterFormatIsRefusedByName() throws IOException {
-    byte[] bytes = sample("batch");
+    byte[] bytes = Stored.encode(batch());
     bytes[0]++;
-    assertThatThrownBy(() -> Stored.decode(bytes, Batch.class)).hasMessageContaining("format 2");
+    assertThatThrownBy(() -> Stored.decode(bytes, Batch.class)).hasMessageContaining("format 3");
+  }
+
+  /** Versions 0.1.0 and 0.2.0 read format 1 only, and drop the fields that they do not know. */
+  @Test
+  void whatIsStoredNowHasAFormatThatOlderVersionsRefuse() throws IOException {
+    byte[] saved = Files.readAllBytes(SAMPLES.resolveSibling("stored-v2/batch"));
+    assertThat(Stored.decode(saved, Batch.class)).isEqualTo(batch());
+    assertThat(Stored.encode(batch())[0]).isEqualTo(saved[0]).isGreaterThan(sample("batch")[0]);
   }
 
   @Test
