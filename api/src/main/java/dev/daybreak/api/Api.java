@@ -7,8 +7,11 @@ import java.util.Map;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.type.LogicalType;
 
 /** The API's routes, limits and JSON conventions. Each route names its request and its reply. */
 public final class Api {
@@ -94,12 +97,19 @@ public final class Api {
   /** A longer wait is cut to this. */
   public static final long MAX_WAIT_MS = 30_000;
 
-  /** Names are snake_case, times are ISO 8601, and an absent list or map is empty. */
+  /**
+   * Names are snake_case, times are ISO 8601, and an absent list or map is empty. A choice is given
+   * by its name, and a switch as a boolean: a stray number must not come to mean "overwrite".
+   */
   public static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .withCoercionConfig(
+              LogicalType.Boolean,
+              switches -> switches.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .withConfigOverride(List.class, lists -> lists.setNullHandling(emptyIfAbsent()))
           .withConfigOverride(Map.class, maps -> maps.setNullHandling(emptyIfAbsent()))

@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a table's {@code --option}s, which have the names that they have in JSON. */
@@ -38,7 +37,6 @@ final class TableOptions {
             Api.JSON
                 .readerFor(TextOptions.class)
                 .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                .with(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
                 .readValue(json);
       } catch (JacksonException _) {
         throw UserFiles.invalid("%s is no option. There are %s.".formatted(option, KNOWN));
