@@ -1,5 +1,7 @@
 package dev.daybreak.cli.command;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.api.Account;
 import dev.daybreak.api.JobState;
 import dev.daybreak.cli.Exit;
@@ -44,7 +46,7 @@ public final class NightCommand implements Callable<Integer> {
   String output;
 
   @Option(names = "--format", description = "parquet (the default), csv or iceberg.")
-  Format format = Format.PARQUET;
+  @Nullable Format format;
 
   @Option(names = "--overwrite", description = "Replace outputs that exist.")
   boolean overwrite;
@@ -62,12 +64,16 @@ public final class NightCommand implements Callable<Integer> {
           "--report must be a file that you can write, in a folder that exists.");
     }
     boolean tables = format == Format.ICEBERG || IcebergUrl.is(output);
+    if (tables && format != null && format != Format.ICEBERG) {
+      throw UserFiles.invalid(
+          "--output names tables, and --format names objects. Leave out --format, or give a plain folder.");
+    }
     var places =
         new NightRun.Places(
             nightFile,
             data,
-            UserFiles.absolute(tables ? IcebergUrl.place(output) : output),
-            Words.lowerCase(tables ? Format.ICEBERG : format),
+            IcebergUrl.isInCatalog(output) ? output : UserFiles.absolute(IcebergUrl.place(output)),
+            Words.lowerCase(tables ? Format.ICEBERG : requireNonNullElse(format, Format.PARQUET)),
             overwrite);
     NightRun night = new NightRun(cluster.connect(), places);
     NightReport report = night.run();

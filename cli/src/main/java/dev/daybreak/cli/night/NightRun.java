@@ -72,6 +72,7 @@ public final class NightRun {
     this.night = NightFile.read(places.nightFile());
     this.tables = night.tablesBelow(places.dataUrl());
     for (NightFile.Job job : night.jobs()) {
+      var _ = TableWrite.of(outputOf(job), overwrites(job), job.write());
       ids.put(job.name(), new CompletableFuture<>());
       sqlByFile.computeIfAbsent(
           job.sql(), file -> UserFiles.readText(places.nightFile().resolveSibling(file)));
@@ -136,6 +137,10 @@ public final class NightRun {
     return places.extension().equals("iceberg");
   }
 
+  private boolean overwrites(NightFile.Job job) {
+    return places.overwrite() && (job.write() == null || job.write().mode() == null);
+  }
+
   private String outputOf(NightFile.Job job) {
     if (IcebergUrl.isInCatalog(places.outputUrl())) {
       return places.outputUrl() + "." + job.name();
@@ -146,7 +151,6 @@ public final class NightRun {
 
   private void submit(NightFile.Job job, Instant began) {
     double submittedS = elapsedS();
-    TableWrite write = writesTables() ? job.write() : null;
     try {
       Submission submission =
           new Submission(
@@ -154,13 +158,13 @@ public final class NightRun {
               tables,
               Map.of(),
               outputOf(job),
-              places.overwrite() && (write == null || write.mode() == null),
+              overwrites(job),
               job.team(),
               job.name(),
               null,
               job.deadlineS() == null ? null : began.plusNanos(nanos(job.deadlineS())),
               job.after().stream().distinct().map(this::acknowledgedId).toList(),
-              write);
+              job.write());
       JobStatus status = client.submit(submission);
       update(new Live(job, submittedS, status));
       idOf(job.name()).complete(Optional.of(status.id()));
