@@ -47,7 +47,7 @@ final class JobRoutes {
             .gives(JobStatus.class)
             .by(this::submit),
         Route.of("GET", Api.JOBS, TOKEN, "Lists jobs, the newest first")
-            .query("team", "state", "name", "late", "since", "limit", "before")
+            .query("team", "key", "state", "name", "late", "since", "limit", "before")
             .gives(JobList.class)
             .by(this::list),
         Route.of("GET", Api.JOB, TOKEN, "Gives a job's status, after waiting for its end if asked")
@@ -137,7 +137,9 @@ final class JobRoutes {
   }
 
   private JobList list(Request request) {
-    String team = request.query("team");
+    String key = request.query("key");
+    // A key is one team's, as in a submission.
+    String team = key == null ? request.query("team") : request.team(request.query("team"));
     Optional<JobState> state =
         request.query(
             "state",
@@ -149,11 +151,16 @@ final class JobRoutes {
     long before = request.query("before", Long::valueOf, "a page's 'next'").orElse(Long.MAX_VALUE);
     int asked = request.query("limit", Integer::valueOf, "a whole number").orElse(DEFAULT_PAGE);
     int limit = Math.clamp(asked, 1, MAX_JOBS_AT_ONCE);
+    if (key != null) {
+      // The caller acts on "there is none", which a deposed leader cannot know.
+      var _ = supervisor.leadership().propose(new Change.Barrier());
+    }
     return read(
         reports -> {
           List<LoggedJob> found =
               reports.log().jobs().headMap(before, false).descendingMap().values().stream()
                   .filter(job -> team == null || team.equals(job.team()))
+                  .filter(job -> key == null || key.equals(job.submission().key()))
                   .filter(job -> job.ending() == null || !job.ending().at().isBefore(since))
                   .filter(job -> state.isEmpty() || state.get() == reports.state(job))
                   .filter(job -> name == null || isCalled(job, name))
