@@ -72,7 +72,7 @@ public final class AdaptiveStager implements Stager {
     if (remainder.inputs().stream()
         .anyMatch(input -> surprises(input, complete.get(input.stage())))) {
       node =
-          ColumnPruning.apply(
+          ColumnPruning.keepingTies(
               new JoinOrder(cutter.estimator(), cutter.ids()).apply(node), node.outputs());
     }
     return query.output() instanceof TableOutput table

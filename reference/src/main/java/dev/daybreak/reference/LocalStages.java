@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 /** Runs stages one at a time on a pool of threads, and keeps their runs in a scratch folder. */
 final class LocalStages implements AutoCloseable {
   private static final String JOB = "reference";
+  private static final String ONLY_PLAN = "";
 
   private record Run(int firstSplit, RunFile file, StageSummary summary) {}
 
@@ -75,6 +76,7 @@ final class LocalStages implements AutoCloseable {
           new Task(
               JOB,
               stage.id(),
+              ONLY_PLAN,
               stage.program(),
               first,
               stage.splits().subList(first, Math.min(count, first + width)));

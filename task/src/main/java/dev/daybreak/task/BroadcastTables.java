@@ -26,7 +26,8 @@ final class BroadcastTables {
     }
   }
 
-  private record Key(String job, int read) {}
+  /** A job that is planned again may give the same numbers to other stages and reads. */
+  private record Key(String job, int stage, String digest, int read) {}
 
   private final MemoryPool pool;
   private final Map<Key, Copy> broadcasts = new ConcurrentHashMap<>();
@@ -35,8 +36,9 @@ final class BroadcastTables {
     this.pool = pool;
   }
 
-  Loan borrow(String job, int read, Maker<?> maker) {
-    return broadcasts.computeIfAbsent(new Key(job, read), _ -> new Copy()).borrow(maker);
+  Loan borrow(Task task, int read, Maker<?> maker) {
+    Key key = new Key(task.job(), task.stage(), task.digest(), read);
+    return broadcasts.computeIfAbsent(key, _ -> new Copy()).borrow(maker);
   }
 
   void release(String job) {

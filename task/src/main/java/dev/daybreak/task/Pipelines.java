@@ -246,7 +246,7 @@ final class Pipelines {
   private <T> @Nullable T borrow(Node.Read copied, Class<T> type, BroadcastTables.Maker<T> maker) {
     BroadcastTables.Loan loan = loans.get(copied.id());
     if (loan == null) {
-      loan = context.withoutPause(() -> broadcasts.borrow(task.job(), copied.id(), maker));
+      loan = context.withoutPause(() -> broadcasts.borrow(task, copied.id(), maker));
       loans.put(copied.id(), loan);
     }
     return type.cast(loan.value());

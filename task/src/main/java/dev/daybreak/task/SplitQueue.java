@@ -36,6 +36,7 @@ final class SplitQueue {
         : new Task(
             task.job(),
             task.stage(),
+            task.digest(),
             task.program(),
             task.firstSplit() + taken,
             task.splits().subList(taken, taken + count));

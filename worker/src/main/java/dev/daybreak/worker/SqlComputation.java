@@ -58,6 +58,11 @@ final class SqlComputation implements Computation {
   private static Task task(Work work) {
     StageId stage = work.run().stage();
     return new Task(
-        stage.job(), stage.stage(), work.program(), work.run().range().start(), work.splits());
+        stage.job(),
+        stage.stage(),
+        stage.digest(),
+        work.program(),
+        work.run().range().start(),
+        work.splits());
   }
 }

@@ -20,11 +20,23 @@ import java.util.Set;
 public final class ColumnPruning {
   private final Map<Integer, Set<Symbol>> usedOfDefinition = new HashMap<>();
 
-  private ColumnPruning() {}
+  private final boolean keepsTies;
+
+  private ColumnPruning(boolean keepsTies) {
+    this.keepsTies = keepsTies;
+  }
 
   /** The node with exactly these outputs. */
   public static Node apply(Node root, List<Symbol> needed) {
-    return Nodes.select(new ColumnPruning().prune(root, needed), needed);
+    return Nodes.select(new ColumnPruning(false).prune(root, needed), needed);
+  }
+
+  /**
+   * The same for a query that is partly in stages. The optimizer has settled the columns on which
+   * ties break, so they stay, even if their only user has run by now.
+   */
+  public static Node keepingTies(Node root, List<Symbol> needed) {
+    return Nodes.select(new ColumnPruning(true).prune(root, needed), needed);
   }
 
   /** The node with only the needed outputs, in the order that it had them. */
@@ -78,8 +90,8 @@ public final class ColumnPruning {
       case Node.Window n -> window(n, kept);
       case Node.TopPerGroup n ->
           Nodes.withInput(
-              n, prune(n.input(), with(Nodes.concat(kept, n.partition()), columns(n.order()))));
-      case Node.Sort n -> Nodes.withInput(n, prune(n.input(), with(kept, columns(n.order()))));
+              n, ordered(n.input(), with(Nodes.concat(kept, n.partition()), columns(n.order()))));
+      case Node.Sort n -> Nodes.withInput(n, ordered(n.input(), with(kept, columns(n.order()))));
       case Node.Union n ->
           new Node.Union(
               n.inputs().stream()
@@ -129,7 +141,12 @@ public final class ColumnPruning {
     }
     Set<Symbol> used = with(Nodes.concat(kept, node.partition()), columns(node.order()));
     calls.forEach(call -> used.addAll(Exprs.symbols(call.args())));
-    return new Node.Window(prune(node.input(), used), node.partition(), node.order(), calls);
+    return new Node.Window(ordered(node.input(), used), node.partition(), node.order(), calls);
+  }
+
+  /** The input of an operator that breaks ties on its columns. */
+  private Node ordered(Node input, Set<Symbol> used) {
+    return prune(input, keepsTies ? input.outputs() : used);
   }
 
   private static List<Symbol> columns(List<SortKey> order) {
