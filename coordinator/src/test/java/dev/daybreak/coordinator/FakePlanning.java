@@ -49,18 +49,20 @@ public final class FakePlanning extends StandInPlanning implements Planning {
   @Override
   public Step advance(
       Query query, Remainder remainder, Map<Integer, StageSummary> complete, PoolShape pool) {
+    int id = remainder.nextStage();
     if (remainder.inputs().isEmpty()) {
       var sink = new Sink.Single(List.of(), 0);
       var split = new Split(List.of(), List.of(), 1, 1000, null);
-      var scan = new Stage(0, "scan", programOf(sink), List.of(split, split), 1, 2);
-      var input = new Remainder.Input(0, List.of(), sink, 2, 1, 2, List.of(), false);
-      return new Step(List.of(scan), new Remainder(NOTHING, List.of(input), 1000, 1, 0));
+      var scan = new Stage(id, "scan", programOf(sink), List.of(split, split), 1, 2);
+      var input = new Remainder.Input(id, List.of(), sink, 2, 1, 2, List.of(), false);
+      return new Step(List.of(scan), new Remainder(NOTHING, List.of(input), 1000, id + 1, 0));
     }
     if (complete.isEmpty()) {
       return new Step(List.of(), remainder);
     }
-    var all = new Slice(0, 0, 0, 1, 0, 2, false, 2);
+    var all = new Slice(0, id - 1, 0, 1, 0, 2, false, 2);
     var split = new Split(List.of(), List.of(all), 1, 1000, null);
-    return new Step(List.of(new Stage(1, "upload", programOf(UPLOAD), List.of(split), 1, 0)), null);
+    return new Step(
+        List.of(new Stage(id, "upload", programOf(UPLOAD), List.of(split), 1, 0)), null);
   }
 }

@@ -32,6 +32,8 @@ public final class FakeWorker {
   private final Map<StageId, Program> programs = new HashMap<>();
   private final Map<RunId, String> etags = new LinkedHashMap<>();
   private final List<Supplier<String>> partsSent = new ArrayList<>();
+  private final List<Integer> stagesRun = new ArrayList<>();
+  private final List<Sink.Target> targets = new ArrayList<>();
   private int scansDone;
   private long term;
   private boolean holdsTasks;
@@ -51,6 +53,16 @@ public final class FakeWorker {
 
   public synchronized int partsSent() {
     return partsSent.size();
+  }
+
+  /** The stage of each task so far. */
+  public synchronized List<Integer> stagesRun() {
+    return List.copyOf(stagesRun);
+  }
+
+  /** Where each part so far was sent. */
+  public synchronized List<Sink.Target> targets() {
+    return List.copyOf(targets);
   }
 
   /** Sends the first part again, as a paused process would on waking. */
@@ -113,7 +125,9 @@ public final class FakeWorker {
 
   private ToLeader run(ToWorker.RunTask task) {
     String etag = "";
+    stagesRun.add(task.run().stage().stage());
     if (programs.get(task.run().stage()).sink() instanceof Sink.Upload upload) {
+      targets.add(upload.target());
       ByteBuffer content = UTF_8.encode(task.run().stage().job());
       partsSent.add(
           () ->

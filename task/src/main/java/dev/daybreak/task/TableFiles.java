@@ -53,6 +53,7 @@ final class TableFiles {
   private final int mostFiles;
   private final KeyBucket bucket;
   private final String folder;
+  private final int firstFile;
   private final OutputEncoder encoder;
   private final Reservation held;
   private final List<FileReport> written = new ArrayList<>();
@@ -70,6 +71,7 @@ final class TableFiles {
     bucket = layout.files().bucketOf(task.firstSplit());
     Sink.Target target = requireNonNull(sink.target(), "The upload is not open");
     folder = TableOutput.dataFolder(target.url(), target.uploadId());
+    firstFile = target.firstFile();
     encoder = OutputEncoder.of(table, requireNonNull(layout.version()));
     held = context.newReservation();
   }
@@ -146,7 +148,7 @@ final class TableFiles {
     byte[] content = file.put(footer).array();
     chunks.clear();
     chunkBytes = 0;
-    String name = bucket.fileName(task.firstSplit(), written.size());
+    String name = bucket.fileName(task.firstSplit(), firstFile + written.size());
     written.add(checked(FileReport.of(name, content, partition)));
     var _ = context.slot().lendDuring(() -> put(folder + "/" + name, content));
     held.resize(0);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * other's challenge with the cluster's secret. No message is parsed before both have passed.
  */
 final class Handshake extends ByteToMessageDecoder {
-  /** Raised whenever a message, a block or the hash of a key changes its meaning. */
+  /** Raised whenever a message, a block, the hash of a key or a kernel's answer changes. */
   static final int VERSION = 5;
 
   static final int MAGIC = 0x44425257;

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
@@ -15,6 +16,7 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.wire.Transport;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -178,8 +180,24 @@ public sealed interface BlockingCall {
    */
   record PlannedStep(LoggedStep logged, Blob blob, List<Outline> outlines) {}
 
-  /** What the log holds of a step. Its figures let a profile outlive the leader that saw them. */
-  record LoggedStep(Step step, List<StageProfile> finished) {}
+  /**
+   * What the log holds of a step. Its figures let a profile outlive the leader that saw them.
+   *
+   * @param engine that of the runs which it counted; null if 0.1.0 or 0.2.0 logged it
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record LoggedStep(Step step, List<StageProfile> finished, @Nullable Integer engine) {
+    /** Workers of one protocol make the same runs, and keep no others. */
+    static final int ENGINE = Transport.PROTOCOL_VERSION;
+
+    LoggedStep(Step step, List<StageProfile> finished) {
+      this(step, finished, ENGINE);
+    }
+
+    boolean outdated() {
+      return engine == null || engine != ENGINE;
+    }
+  }
 
   /**
    * A stage without its splits.

@@ -195,7 +195,9 @@ final class JobRun implements Commit.Context {
     if (news != null) {
       leader.schedule(news);
     }
-    PoolShape pool = plan.canAdvance() && !stepping ? leader.poolFor(this) : null;
+    // An output that another version has finished stands, unless its upload comes to be dropped.
+    boolean advances = plan.canAdvance() && !stepping && !job.upload().publishable();
+    PoolShape pool = advances ? leader.poolFor(this) : null;
     if (pool != null) {
       stepping = true;
       run(plan.advance(job.team(), pool, leader.exchanges()::open, leader.profile(this).stages()));

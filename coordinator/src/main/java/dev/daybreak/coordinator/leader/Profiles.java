@@ -77,7 +77,11 @@ final class Profiles {
       bytes = earlier.bytes();
       hotKeys = earlier.hotKeys();
     }
-    StageProfile.State state = stateOf(view, rows != null || figures.finishedAt() != null);
+    boolean finished = rows != null || figures.finishedAt() != null;
+    StageProfile.State state =
+        !finished && staging.isOutdated(outline.id())
+            ? StageProfile.State.SKIPPED
+            : stateOf(view, finished);
     // The runs of a stage that has succeeded are deleted once they have been read.
     int done = view == null ? 0 : view.splitsDone();
     return new StageProfile(

@@ -6,6 +6,7 @@ import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Select;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.SharedExchange;
@@ -34,6 +35,9 @@ final class Staging {
 
   /** Teams share these, so none must be able to make one that equals another. */
   private static final int SHARED_DIGEST_LENGTH = 40;
+
+  /** More than one split may write to a table. */
+  private static final int FILE_NUMBERS_PER_ENGINE = 1_000_000;
 
   /** What a complete stage wrote. */
   record Written(long rows, long bytes, List<StageSummary.HotKey> hotKeys) {}
@@ -88,6 +92,12 @@ final class Staging {
   /** The upload attempt that may have parts of that layout; null until it has been seen. */
   private @Nullable Integer spoiltAttempt = -1;
 
+  /** The first stage after those that another version planned; 0 if none did. */
+  private int firstCurrent;
+
+  /** Whether another version's workers may have written files, whose names must not come again. */
+  private boolean outdatedLayout;
+
   /** Whether the stager has yet to hear of something. */
   private boolean hasNews;
 
@@ -98,7 +108,7 @@ final class Staging {
     this.digest = queryBlob.digest();
     loaded.steps().forEach(this::add);
     inherited = new TreeMap<>(recorded);
-    hasNews = loaded.steps().isEmpty();
+    hasNews = remainder == null && layout == null;
   }
 
   /** Takes in a step that has been logged. */
@@ -108,6 +118,10 @@ final class Staging {
     outlines.addAll(planned.outlines());
     planned.logged().finished().forEach(stage -> recorded.putIfAbsent(stage.id(), stage));
     Step step = planned.logged().step();
+    if (planned.logged().outdated()) {
+      giveUp(step);
+      return;
+    }
     if (layout != null) {
       layout = null;
       firstAfterLayout = step.stages().getFirst().id();
@@ -125,6 +139,24 @@ final class Staging {
       }
     }
     complete.keySet().retainAll(remainderInputs());
+  }
+
+  /**
+   * Invariant: the scheduler hears of no stage that another version planned. Its splits count off
+   * the rows and bytes of that version's runs, and would cut this one's short.
+   */
+  private void giveUp(Step step) {
+    firstCurrent = step.stages().stream().mapToInt(Stage::id).max().orElseThrow() + 1;
+    if (step.remainder() == null) {
+      outdatedLayout = true;
+      firstAfterLayout = firstCurrent;
+      spoiltAttempt = null;
+    }
+  }
+
+  /** Whether another version planned the stage, and the job has started over since. */
+  boolean isOutdated(int stage) {
+    return stage < firstCurrent && firstCurrent <= outlines.getLast().id();
   }
 
   private Event.LoggedStage named(Stage stage, @Nullable String sharedAs) {
@@ -228,6 +260,10 @@ final class Staging {
                 .from(layout.id() + Math.max(0, toldAttempt) + 1);
     offering = before == null ? open.get() : toOffer;
     toOffer = null;
+    if (before == null && firstCurrent > 0) {
+      Select select = query.select();
+      before = new Remainder(select.root(), List.of(), 0, firstCurrent, select.nextId());
+    }
     if (offering != null) {
       everOffered.addAll(offering);
     }
@@ -265,7 +301,9 @@ final class Staging {
         && !abandonsLayout()
         && !isSpoilt(upload)) {
       toldAttempt = upload.attempt();
-      Stage stage = layout.forUpload(layout.id() + toldAttempt, new Sink.Target(url, id));
+      int firstFile = outdatedLayout ? BlockingCall.LoggedStep.ENGINE * FILE_NUMBERS_PER_ENGINE : 0;
+      Stage stage =
+          layout.forUpload(layout.id() + toldAttempt, new Sink.Target(url, id, firstFile));
       untold.add(new Event.LoggedStage(stage, extend(id)));
     }
   }

@@ -10,6 +10,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.FakePlanning;
 import dev.daybreak.coordinator.FakeWorker;
 import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
@@ -22,6 +23,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +45,7 @@ final class World {
 
   private final BlockingCalls calls;
   private final Deque<Effect> pending = new ArrayDeque<>();
+  private final List<Batch> batches = new ArrayList<>();
   private JobLog committed = new JobLog();
   private Snapshot witnessed = committed.since(0);
   private LeaderCore leader;
@@ -118,6 +121,26 @@ final class World {
     return left;
   }
 
+  /** Restarts every node, as if an earlier version had logged every step so far. */
+  void upgrade() {
+    committed = new JobLog();
+    for (Batch batch : batches) {
+      committed.apply(
+          new Batch(batch.epoch(), batch.changes().stream().map(World::outdated).toList()));
+    }
+    worker.wipe();
+    crash(false);
+  }
+
+  private static Change outdated(Change change) {
+    if (!(change instanceof Change.Stepped stepped)) {
+      return change;
+    }
+    var step = stepped.step().decode(BlockingCall.LoggedStep.class);
+    Blob old = Blob.of(new BlockingCall.LoggedStep(step.step(), step.finished(), null));
+    return new Change.Stepped(stepped.job(), stepped.number(), old, stepped.at());
+  }
+
   void crashWithWorker() {
     workerIsUp = false;
     crash(false);
@@ -125,7 +148,12 @@ final class World {
 
   /** Adds to the log behind the leader's back, for the next one to find. */
   void commit(Change change) {
-    committed.apply(new Batch(epoch, List.of(change)));
+    append(new Batch(epoch, List.of(change)));
+  }
+
+  private void append(Batch batch) {
+    batches.add(batch);
+    committed.apply(batch);
   }
 
   /** Runs until the worker has uploaded a part, and replaces it before it can say so. */
@@ -188,7 +216,7 @@ final class World {
               .flatMap(message -> worker.answer(message).stream())
               .forEach(reply -> tell(new Input.FromPool(new Event.Received(send.worker(), reply))));
       case Effect.Append(Batch batch) -> {
-        committed.apply(Stored.decode(Stored.encode(batch), Batch.class));
+        append(Stored.decode(Stored.encode(batch), Batch.class));
         tell(new Input.Appended());
       }
       case Effect.Testify() -> {

@@ -183,6 +183,14 @@ public sealed interface Sink {
     }
   }
 
-  /** An open multipart upload. */
-  record Target(String url, String uploadId) {}
+  /**
+   * An open multipart upload.
+   *
+   * @param firstFile for a table, the number in the name of each split's first file
+   */
+  record Target(String url, String uploadId, int firstFile) {
+    public Target(String url, String uploadId) {
+      this(url, uploadId, 0);
+    }
+  }
 }
