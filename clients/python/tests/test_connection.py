@@ -29,3 +29,28 @@ def test_only_a_leader_is_waited_for(monkeypatch: pytest.MonkeyPatch, leading: b
             with pytest.raises(Unreachable):
                 leader.send("GET", "/v1/jobs")
         server.shutdown()
+
+
+@pytest.mark.parametrize("status", [301, 302, 307, 404])
+def test_a_gateways_reply_is_not_the_leaders(status: int) -> None:
+    paths = []
+
+    class Gateway(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            paths.append(self.path)
+            self.send_response(200 if self.path == "/elsewhere" else status)
+            self.send_header("Location", "/elsewhere")
+            self.end_headers()
+            self.wfile.write(b"{}")
+
+        do_GET = do_POST
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Gateway) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        leader = connection.LeaderConnection([f"http://127.0.0.1:{server.server_port}"], "token", None, patience_s=0)
+        try:
+            with pytest.raises(Unreachable, match=str(status)):
+                leader.send("POST", "/v1/jobs/j1/cancel")
+        finally:
+            server.shutdown()
+    assert paths == ["/v1/jobs/j1/cancel"]

@@ -4,11 +4,12 @@ import os
 import re
 import time
 import uuid
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import asdict
 from datetime import date, datetime
 from decimal import Decimal
+from enum import Enum
 from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode
@@ -22,6 +23,16 @@ WriteMode = Literal["create", "append", "overwrite_partitions", "overwrite"]
 
 POLL_S = 10.0
 MAX_WAIT_S = 30.0
+# A subclass may show itself in any way, so each value is written as its base type would be. A subtype comes first.
+TEXT_BY_TYPE: dict[type, Callable[[Any], str]] = {
+    str: str.__str__,
+    bool: bool.__repr__,
+    int: int.__repr__,
+    float: float.__repr__,
+    Decimal: Decimal.__str__,
+    datetime: datetime.__str__,
+    date: date.__str__,
+}
 
 
 class Client:
@@ -81,6 +92,11 @@ class Client:
         wait_s = min(wait_s, MAX_WAIT_S)
         return Job.from_json(self._leader.send("GET", f"{_route(job_id)}?wait_ms={wait_s * 1000:.0f}", held_s=wait_s))
 
+    def find(self, key: str, *, team: str | None = None) -> Job | None:
+        """Return the job that `submit` would give for this key and team, if there is one."""
+        jobs = self._leader.send("GET", f"/v1/jobs?{_query(key=key, team=team)}")["jobs"]
+        return Job.from_json(jobs[0]) if jobs else None
+
     def wait(self, job_id: str, *, timeout_s: float = float("inf")) -> Job:
         """Return the job once it has ended, however it did. It keeps waiting while no leader answers."""
         give_up = time.monotonic() + timeout_s
@@ -98,13 +114,16 @@ class Client:
 
     def jobs(self, *, team: str | None = None, state: State | None = None) -> Iterator[Job]:
         """Yield the jobs in the cluster's history, newest first."""
-        query = {name: value for name, value in {"team": team, "state": state}.items() if value}
+        before = None
         while True:
-            page = self._leader.send("GET", f"/v1/jobs?{urlencode(query)}")
+            page = self._leader.send("GET", f"/v1/jobs?{_query(team=team, state=state, before=before)}")
             yield from map(Job.from_json, page["jobs"])
-            if not page.get("next"):
+            if not (before := page.get("next")):
                 return
-            query["before"] = page["next"]
+
+
+def _query(**values: str | None) -> str:
+    return urlencode({name: _text(name, value) for name, value in values.items() if value})
 
 
 def _route(job_id: str) -> str:
@@ -112,10 +131,12 @@ def _route(job_id: str) -> str:
 
 
 def _text(name: str, value: Parameter) -> str:
-    """Anything has a `str`, and a query would take None for the text 'None'."""
-    if not isinstance(value, Parameter):
-        raise TypeError(f"Parameter {name} must be a string, number, boolean or date, not {type(value).__name__}.")
-    return str(value)
+    """Anything has a `str`: a query would take None for 'None', and a member of an enum for its name."""
+    plain = value.value if isinstance(value, Enum) else value
+    for kind, text in TEXT_BY_TYPE.items():
+        if isinstance(plain, kind):
+            return text(plain)
+    raise TypeError(f"Parameter {name} must be a string, number, boolean or date, not {type(value).__name__}.")
 
 
 def _names_table(output: Location) -> bool:
@@ -126,9 +147,13 @@ def _names_table(output: Location) -> bool:
 
 
 def _absolute(location: Location) -> str:
-    text = os.fspath(location)
+    text = _text("path", os.fspath(location))
     if text.startswith("iceberg:"):
         return "iceberg:" + _absolute(text.removeprefix("iceberg:"))
+    if re.match(r"(?i)[a-z][a-z0-9+.-]+:/(?!/)", text):
+        raise ValueError(
+            f"{text} is a URL with one slash, as a Path makes it. Give s3://… as a string, or a plain path."
+        )
     return text if "://" in text or text.startswith("catalog:") else str(Path(text).absolute())
 
 

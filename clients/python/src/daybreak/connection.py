@@ -4,13 +4,15 @@ import json
 import os
 import ssl
 import time
+import uuid
 from collections.abc import Sequence
+from contextlib import suppress
 from http import HTTPStatus
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
-from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
+from urllib.request import HTTPRedirectHandler, HTTPSHandler, ProxyHandler, Request, build_opener
 
 from .model import DaybreakError, Refused, Unreachable
 
@@ -36,6 +38,13 @@ def read_cluster_file(path: str | os.PathLike[str] | None = None) -> tuple[list[
     return coordinators, token, authority
 
 
+class _NoRedirects(HTTPRedirectHandler):
+    """The API sends none. Following a gateway's would turn a POST into a GET, and hand the token on."""
+
+    def redirect_request(self, *_: object, **__: object) -> None:
+        return None
+
+
 class LeaderConnection:
     def __init__(self, coordinators: Sequence[str], token: str, authority: Path | None, patience_s: float) -> None:
         if not coordinators:
@@ -44,7 +53,7 @@ class LeaderConnection:
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._patience_s = patience_s
         self._opener = build_opener(
-            ProxyHandler({}), HTTPSHandler(context=ssl.create_default_context(cafile=authority))
+            ProxyHandler({}), _NoRedirects(), HTTPSHandler(context=ssl.create_default_context(cafile=authority))
         )
 
     def send(self, method: str, path: str, body: object = None, held_s: float = 0) -> Any:
@@ -52,12 +61,17 @@ class LeaderConnection:
         give_up = time.monotonic() + self._patience_s
         timeout_s = FIRST_TIMEOUT_S
         troubles: dict[str, str] = {}
+        data = None if body is None else json.dumps(body).encode()
+        # All tries of a change share one name, so that a copy that arrives late does nothing.
+        headers = self._headers if method == "GET" else self._headers | {"Idempotency-Key": str(uuid.uuid4())}
         while True:
             urls = list(self._coordinators)
             silent = []
             for url in urls:
                 try:
-                    status, reply = self._exchange(method, url + path, body, timeout_s + held_s)
+                    status, reply = self._exchange(
+                        Request(url + path, data, headers, method=method), timeout_s + held_s
+                    )
                 except (OSError, HTTPException, json.JSONDecodeError) as error:
                     troubles[url] = str(error)
                     if isinstance(error, TimeoutError):
@@ -84,15 +98,17 @@ class LeaderConnection:
 
     def _leads(self, url: str) -> bool:
         try:
-            return bool(self._exchange("GET", url + "/healthz", None, FIRST_TIMEOUT_S)[1].get("leading"))
+            return bool(self._exchange(Request(url + "/healthz"), FIRST_TIMEOUT_S)[1].get("leading"))
         except (OSError, HTTPException, json.JSONDecodeError):
             return False
 
-    def _exchange(self, method: str, url: str, body: object, timeout_s: float) -> tuple[int, Any]:
-        request = Request(url, None if body is None else json.dumps(body).encode(), self._headers, method=method)
+    def _exchange(self, request: Request, timeout_s: float) -> tuple[int, Any]:
         try:
             with self._opener.open(request, timeout=timeout_s) as reply:
                 return HTTPStatus.OK, json.load(reply)
         except HTTPError as error:
-            with error:
-                return error.code, json.load(error)
+            with error, suppress(ValueError):
+                failure = json.load(error)
+                if isinstance(failure, dict) and {"code", "message"} <= failure.keys():
+                    return error.code, failure
+            raise HTTPException(f"it answered {error.code}, and not as a coordinator does") from error
