@@ -56,7 +56,7 @@ class Airflow:
                     )
                 )
         until(lambda: "startup complete" in (self.home / "api-server.log").read_text())
-        until(lambda: len(self.query("SELECT dag_id FROM serialized_dag")) == 2)
+        until(lambda: len(self.query("SELECT dag_id FROM serialized_dag")) == 3)
 
     def stop(self) -> None:
         for service in self.services:
@@ -78,13 +78,17 @@ class Airflow:
         sql = "SELECT state, try_number FROM task_instance WHERE task_id = ?"
         until(lambda: self.query(sql, task_id) == [(state, try_number)])
 
-    def mark_failed(self, dag_id: str) -> None:
+    def kill(self, name: str) -> None:
+        os.killpg(self.services[SERVICES.index(name)].pid, signal.SIGKILL)
+
+    def mark_failed(self, dag_id: str, task_id: str | None = None) -> None:
+        """Mark the task, or else the whole run."""
         [(run_id,)] = self.query("SELECT run_id FROM dag_run WHERE dag_id = ?", dag_id)
         with httpx.Client(base_url=self.url, trust_env=False, timeout=60) as api:
             headers = {"Authorization": "Bearer " + api.get("/auth/token").json()["access_token"]}
-            api.patch(
-                f"/api/v2/dags/{dag_id}/dagRuns/{run_id}", json={"state": "failed"}, headers=headers
-            ).raise_for_status()
+            run = f"/api/v2/dags/{dag_id}/dagRuns/{run_id}"
+            path, field = (f"{run}/taskInstances/{task_id}", "new_state") if task_id else (run, "state")
+            api.patch(path, json={field: "failed"}, headers=headers).raise_for_status()
 
 
 @pytest.fixture
@@ -131,3 +135,20 @@ def test_failing_a_run_cancels_the_jobs_of_its_running_and_deferred_tasks(cluste
     until(lambda: any("starting" in log.read_text() for log in airflow.home.glob("logs/**/*.trigger.*")))
     airflow.mark_failed("doomed")
     until(lambda: [job.state for job in jobs_of(cluster, "doomed")] == [State.CANCELLED] * 2)
+
+
+def test_deferred_tasks_that_fail_while_no_triggerer_runs_lose_their_jobs(cluster: Cluster, airflow: Airflow) -> None:
+    airflow.kill("triggerer")
+    cluster.hold_work()
+    airflow.run("dags", "trigger", "unwatched")
+
+    def cancelled() -> set[str | None]:
+        return {job.name for job in jobs_of(cluster, "unwatched") if job.state is State.CANCELLED}
+
+    for task_id, state in {"marked": "deferred", "left": "deferred", "timed": "failed"}.items():
+        airflow.await_task(task_id, state)
+    assert cancelled() == {"unwatched.timed"}
+    airflow.mark_failed("unwatched", "marked")
+    assert cancelled() == {"unwatched.timed", "unwatched.marked"}
+    airflow.mark_failed("unwatched")
+    assert cancelled() == {"unwatched.timed", "unwatched.marked", "unwatched.left"}

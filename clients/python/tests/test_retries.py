@@ -1,38 +1,150 @@
-"""What a retried Airflow task submits, by how its earlier job ended."""
+"""What a try of an Airflow task submits, by what became of the tries before."""
 
+from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 from typing import Any
 
 import pytest
-from airflow.exceptions import AirflowFailException
+from airflow.exceptions import AirflowFailException, AirflowTaskTimeout, TaskDeferralTimeout, TaskDeferred
 
-from daybreak import Client, Job, JobFailed, State
+from daybreak import Client, Job, JobFailed, Refused, State, Table
 from daybreak.airflow import DaybreakOperator
 
+BEGAN = datetime(2026, 1, 2, tzinfo=UTC)
 
-class FailingClient:
-    def __init__(self, code: str) -> None:
-        self.keys: list[str] = []
-        self.job = Job("j1", None, "default", State.FAILED, "A reason.", code, "out.csv", 1.0, None)
 
-    def submit(self, _sql: str, *, key: str, **_: object) -> Job:
-        self.keys.append(key)
-        return self.job
+@dataclass
+class Pool:
+    """Keeps keys as the cluster does. Each new job has `state` and `code`."""
 
-    def wait(self, _id: str) -> Job:
-        return self.job
+    state: State = State.SUCCEEDED
+    code: str | None = None
+    jobs: dict[str, Job] = field(default_factory=dict)
+    parameters: dict[str, object] = field(default_factory=dict)
+    cancelled: list[str] = field(default_factory=list)
+
+    def submit(self, _sql: str, *, key: str, parameters: object, **_: object) -> Job:
+        if self.parameters.setdefault(key, parameters) != parameters:
+            raise Refused("INVALID_ARGUMENT", "This key belongs to another job.")
+        new = Job(f"j{len(self.jobs) + 1}", None, "default", self.state, "A reason.", self.code, "out.csv", 1.0, None)
+        return self.jobs.setdefault(key, new)
+
+    def find(self, key: str, **_: object) -> Job | None:
+        return self.jobs.get(key)
+
+    def wait(self, job_id: str) -> Job:
+        return next(job for job in self.jobs.values() if job.id == job_id)
+
+    def cancel(self, job_id: str) -> None:
+        self.cancelled.append(job_id)
+
+
+@pytest.fixture
+def pool(monkeypatch: pytest.MonkeyPatch) -> Pool:
+    pool = Pool()
+    monkeypatch.setattr(Client, "from_file", lambda _: pool)
+    return pool
+
+
+def a_try(
+    number: int, max_tries: int = 3, run_began: datetime = BEGAN, after_success: bool = False, **options: Any
+) -> tuple[DaybreakOperator, Any]:
+    options.setdefault("retries", 3)
+    operator = DaybreakOperator(task_id="t", sql="SELECT 1", output_url="out.csv", **options)
+    task = SimpleNamespace(dag_id="d", run_id="r", task_id="t", map_index=-1, max_tries=max_tries, try_number=number)
+    task.start_date = datetime.now(UTC)
+    task._ti_context_from_server = SimpleNamespace(xcom_keys_to_clear=["return_value"] * after_success)
+    return operator, {"ti": task, "task": operator, "dag_run": SimpleNamespace(start_date=run_began)}
+
+
+def run(number: int, **options: Any) -> str:
+    operator, context = a_try(number, **options)
+    return operator.execute(context)
 
 
 @pytest.mark.parametrize(
     ("code", "raised", "jobs"), [("OUTCOME_UNKNOWN", AirflowFailException, 1), ("BAD_DATA", JobFailed, 2)]
 )
 def test_only_a_job_that_surely_published_nothing_is_run_again(
-    monkeypatch: pytest.MonkeyPatch, code: str, raised: type[Exception], jobs: int
+    pool: Pool, code: str, raised: type[Exception], jobs: int
 ) -> None:
-    client = FailingClient(code)
-    monkeypatch.setattr(Client, "from_file", lambda _: client)
-    second_try = SimpleNamespace(dag_id="d", run_id="r", task_id="t", map_index=-1, max_tries=1, try_number=2)
-    context: Any = {"ti": second_try}
-    with pytest.raises(raised):
-        DaybreakOperator(task_id="t", sql="SELECT 1", output_url="out.csv").execute(context)
-    assert len(set(client.keys)) == jobs
+    pool.state, pool.code = State.FAILED, code
+    for number in (1, 2):
+        with pytest.raises(raised):
+            run(number)
+    assert len(pool.jobs) == jobs
+
+
+def test_a_retry_with_other_parameters_runs_a_new_job_or_follows_the_old(pool: Pool) -> None:
+    pool.state = State.FAILED
+    with pytest.raises(JobFailed):
+        run(1, parameters={"try": 1})
+    pool.state = State.SUCCEEDED
+    assert [run(number, parameters={"try": number}) for number in (2, 3)] == ["j2", "j2"]
+
+
+def test_a_submission_that_arrives_after_its_try_died_is_the_only_job(pool: Pool) -> None:
+    run(1, parameters={"try": 1})
+    late, find = list(pool.jobs), pool.find
+    pool.find = lambda key, **_: late.remove(key) if key in late else find(key)  # type: ignore[method-assign]
+    assert run(2, parameters={"try": 2}) == "j1"
+
+
+def test_a_run_that_is_made_again_runs_a_new_job(pool: Pool) -> None:
+    assert [run(1), run(1, run_began=BEGAN + timedelta(hours=1))] == ["j1", "j2"]
+
+
+@pytest.mark.parametrize(("retries", "max_tries"), [(3, 4), (2, 3)])
+def test_a_clear_in_a_running_dag_run_runs_a_new_job(pool: Pool, retries: int, max_tries: int) -> None:
+    assert run(1) == "j1"
+    assert run(2, retries=retries, max_tries=max_tries, after_success=True) == "j2"
+    assert run(3, retries=retries, max_tries=max_tries) == "j2"
+
+
+@pytest.mark.parametrize("retries", [0, 1, 2, 4])
+def test_a_retry_follows_its_job_although_retries_has_changed(pool: Pool, retries: int) -> None:
+    assert [run(1), run(2, retries=retries)] == ["j1", "j1"]
+
+
+def test_a_try_that_cannot_tell_a_clear_from_a_retry_says_so(pool: Pool) -> None:
+    run(1)
+    with pytest.raises(AirflowFailException, match="Clear it to run a new job"):
+        run(3, retries=2)
+    assert len(pool.jobs) == 1
+
+
+def test_a_timeout_during_the_submission_cancels_its_job(pool: Pool) -> None:
+    submit = pool.submit
+
+    def interrupted(sql: str, **options: Any) -> Job:
+        pool.submit = submit  # type: ignore[method-assign]
+        raise AirflowTaskTimeout
+
+    pool.submit = interrupted  # type: ignore[assignment, method-assign]
+    operator, context = a_try(1)
+    with pytest.raises(AirflowTaskTimeout):
+        operator.execute(context)
+    operator.on_kill()
+    assert pool.cancelled == ["j1"]
+
+
+def test_a_deferred_task_keeps_its_timeout_and_cancels_its_job_at_it(pool: Pool) -> None:
+    pool.state = State.RUNNING
+    with pytest.raises(TaskDeferred) as deferral:
+        run(1, deferrable=True, execution_timeout=timedelta(days=1))
+    assert deferral.value.timeout
+    assert timedelta(hours=23) < deferral.value.timeout <= timedelta(days=1)
+
+    operator, context = a_try(1)
+    with pytest.raises(TaskDeferralTimeout):
+        operator.resume_execution("__fail__", {"error": "Trigger timeout"}, context)
+    assert pool.cancelled == ["j1"]
+
+
+def test_a_table_is_rendered_as_a_copy() -> None:
+    shared = Table("s3://lake/sales/{{ ds }}", columns={"city": "VARCHAR"}, options={"header": False})
+    operator, _ = a_try(1, tables={"sales": shared})
+    operator.render_template_fields({"ds": "2026-01-02"})
+    assert operator.tables == {"sales": replace(shared, path="s3://lake/sales/2026-01-02")}
+    assert shared.path == "s3://lake/sales/{{ ds }}"

@@ -1,20 +1,22 @@
 """An Airflow 3 operator that runs one Daybreak job."""
 
 import asyncio
-import hashlib
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import suppress
-from datetime import datetime
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
-from airflow.exceptions import AirflowFailException
+from airflow.exceptions import AirflowFailException, TaskDeferralError, TaskDeferralTimeout
 from airflow.sdk import BaseOperator, Context
 from airflow.sdk.execution_time.task_runner import RuntimeTaskInstance
 from airflow.triggers.base import BaseTrigger, TriggerEvent
 from asgiref.sync import sync_to_async
 
+from .airflow_plugin import JOB_ENDED
+from .airflow_tries import Tries
 from .client import Client, Parameter, WriteMode
-from .model import Job, JobFailed, State, Table, Unreachable
+from .model import Job, JobFailed, Refused, Table, Unreachable
 
 POLL_S = 5
 
@@ -61,39 +63,70 @@ class DaybreakOperator(BaseOperator):
         self.partition_by = partition_by
         self.cluster_file = cluster_file
         self.deferrable = deferrable
-        self._job_id: str | None = None
+        self._tries: Tries | None = None
+        self._key: str | None = None
+        self._job: Job | None = None
         self._killed = False
+
+    def render_template(self, content: Any, *args: Any, **kwargs: Any) -> Any:
+        """Airflow would render a `Table` in place or not at all, and it is frozen, as tasks may share it."""
+        if isinstance(content, Table):
+            return replace(content, **super().render_template(vars(content), *args, **kwargs))
+        return super().render_template(content, *args, **kwargs)
 
     def execute(self, context: Context) -> str:
         client = Client.from_file(self.cluster_file)
-        job = self._attach(client, context)
-        self._job_id = job.id
+        self._tries = Tries(client, self.team, context)
+        found = self._tries.job_or_next_key()
+        job = self._job = found if isinstance(found, Job) else self._start(client, found)
         self.log.info("Daybreak job %s is %s", job.id, job.state)
         if self._killed:
-            self.on_kill()  # The kill came while the job was being submitted.
+            self.on_kill()  # The kill came before there was a job.
         elif self.deferrable and not job.state.ended:
-            self.defer(trigger=JobEnded(job.id, self.cluster_file), method_name="execute_complete")
+            trigger = JobEnded(job.id, self.cluster_file)
+            self.defer(trigger=trigger, method_name="execute_complete", timeout=self._time_left(context))
         return _result(client.wait(job.id))
+
+    def resume_execution(self, next_method: str, next_kwargs: dict[str, Any] | None, context: Context) -> Any:
+        try:
+            return super().resume_execution(next_method, next_kwargs, context)
+        except (TaskDeferralError, TaskDeferralTimeout):
+            # No triggerer may be running to do this.
+            self._tries = Tries(Client.from_file(self.cluster_file), self.team, context)
+            self.on_kill()
+            raise
 
     def execute_complete(self, context: Context, event: Mapping[str, str]) -> str:
         return _result(Client.from_file(self.cluster_file).wait(event["job_id"]))
 
     def on_kill(self) -> None:
         self._killed = True
-        if self._job_id:
-            Client.from_file(self.cluster_file).cancel(self._job_id)
+        client, job = Client.from_file(self.cluster_file), self._job
+        if not job and self._key:
+            # The leader may still be at work on the submission. A repeat joins it, and so learns its id.
+            with suppress(Refused):
+                job = self._start(client, self._key)
+        elif not job and self._tries:
+            job = self._tries.latest()
+        if job:
+            client.cancel(job.id)
 
-    def _attach(self, client: Client, context: Context) -> Job:
-        """Submit under each earlier try's key in turn, and stop at the first job that is not lost."""
-        task = context["ti"]
-        # Clearing a task raises its max_tries, and a retry does not.
-        identity = (task.dag_id, task.run_id, task.task_id, task.map_index, task.max_tries)
-        stem = hashlib.sha256(repr(identity).encode()).hexdigest()
-        for attempt in range(1, task.try_number):
-            job = self._submit(client, f"{stem}-{attempt}")
-            if job.outcome_unknown or job.state not in (State.FAILED, State.CANCELLED):
+    def _time_left(self, context: Context) -> timedelta | None:
+        """Airflow applies `execution_timeout` only while a task has a process."""
+        if not self.execution_timeout:
+            return None
+        began: datetime = context["ti"].start_date
+        return max(began + self.execution_timeout - datetime.now(UTC), timedelta(seconds=1))
+
+    def _start(self, client: Client, key: str) -> Job:
+        self._key = key
+        try:
+            return self._submit(client, key)
+        except Refused:
+            # An earlier try's submission, with other values in its templates, may have got in first.
+            if job := client.find(key, team=self.team):
                 return job
-        return self._submit(client, f"{stem}-{task.try_number}")
+            raise
 
     def _submit(self, client: Client, key: str) -> Job:
         return client.submit(
@@ -127,7 +160,7 @@ class JobEnded(BaseTrigger):
         self.cluster_file = cluster_file
 
     def serialize(self) -> tuple[str, dict[str, Any]]:
-        return "daybreak.airflow.JobEnded", {"job_id": self.job_id, "cluster_file": self.cluster_file}
+        return JOB_ENDED, {"job_id": self.job_id, "cluster_file": self.cluster_file}
 
     async def run(self) -> AsyncIterator[TriggerEvent]:
         client = Client.from_file(self.cluster_file, patience_s=POLL_S)

@@ -52,3 +52,14 @@ with DAG("doomed"):
             output_url=f"{FOLDER}/{name}.csv",
             deferrable=name == "deferred",
         )
+
+with DAG("unwatched"):
+    for name in ("marked", "left", "timed"):
+        DaybreakOperator(
+            task_id=name,
+            sql="SELECT * FROM sales",
+            tables=SALES,
+            output_url=f"{FOLDER}/{name}.csv",
+            deferrable=True,
+            execution_timeout=timedelta(seconds=20) if name == "timed" else None,
+        )
