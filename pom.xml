@@ -363,7 +363,11 @@
   </build>
 
   <profiles>
-    <!-- Unchecked classes go elsewhere, or a later checked build would take them as up to date. -->
+    <!--
+      -Dquick builds sooner, by leaving out the formatter and the static checkers; by how much was not measured.
+      It is off so that no build passes unchecked by default. Give it while you edit. See journal/launcher.md.
+      Unchecked classes go elsewhere, or a later checked build would take them as up to date.
+    -->
     <profile>
       <id>quick</id>
       <activation>

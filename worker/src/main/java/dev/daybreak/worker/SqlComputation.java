@@ -16,7 +16,11 @@ import java.util.function.Consumer;
 
 /** Runs tasks on the engine. */
 final class SqlComputation implements Computation {
-  /** A system property that stops jobs from sharing reads, so that the gain can be measured. */
+  /**
+   * A system property that stops jobs from sharing reads. It gains only a figure to compare with,
+   * and is off because the night on one machine took 1.12 times as long with it, and 309 s of CPU
+   * for 265. Turn it on to measure what sharing gains on your jobs. See journal/comparison.md.
+   */
   private static final String SEPARATE_SCANS = "daybreak.separateScans";
 
   private final TaskRunner runner;
