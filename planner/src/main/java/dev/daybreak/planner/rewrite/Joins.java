@@ -54,10 +54,11 @@ public final class Joins {
         residual.add(condition);
       } else {
         boolean nullsMatch = ((Call) condition).function() == Function.NOT_DISTINCT;
+        List<List<Expr>> guards = List.of(residual);
         keys.add(
             new Node.Join.Key(
-                column(sides.getFirst(), addedLeft, ids),
-                column(sides.getLast(), addedRight, ids),
+                column(GuardedKeys.of(sides.getFirst(), left, guards), addedLeft, ids),
+                column(GuardedKeys.of(sides.getLast(), right, guards), addedRight, ids),
                 nullsMatch));
       }
     }

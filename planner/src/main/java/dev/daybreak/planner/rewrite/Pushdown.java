@@ -17,6 +17,9 @@ public final class Pushdown {
   /** A condition stops above a projection whose expressions would give it more calls than this. */
   private static final int MAX_GROWN_CALLS = 1000;
 
+  /** Nor may it grow deeper than a query's own expressions may be, since walks of it recurse. */
+  private static final int MAX_GROWN_DEPTH = 200;
+
   private Pushdown() {}
 
   public static Node apply(Node root) {
@@ -63,8 +66,7 @@ public final class Pushdown {
     // Each level that names a column twice doubles a condition on it. Those after one that stops
     // must stop too, since it may guard them.
     int moved = 0;
-    while (moved < above.size()
-        && calls(inlined.get(moved)) <= Math.max(MAX_GROWN_CALLS, calls(above.get(moved)))) {
+    while (moved < above.size() && mayGrow(above.get(moved), inlined.get(moved))) {
       moved++;
     }
     Node input = push(node.input(), inlined.subList(0, moved));
@@ -73,6 +75,17 @@ public final class Pushdown {
             ? Nodes.select(input, node.outputs())
             : new Node.Project(input, node.outputs(), exprs),
         above.subList(moved, above.size()));
+  }
+
+  private static boolean mayGrow(Expr condition, Expr grown) {
+    return calls(grown) <= Math.max(MAX_GROWN_CALLS, calls(condition))
+        && depth(grown) <= Math.max(MAX_GROWN_DEPTH, depth(condition));
+  }
+
+  private static int depth(Expr expr) {
+    return expr instanceof Call call
+        ? 1 + call.args().stream().mapToInt(Pushdown::depth).max().orElse(0)
+        : 0;
   }
 
   private static long calls(Expr expr) {
@@ -122,13 +135,15 @@ public final class Pushdown {
 
   private static Node join(Node.Join written, List<Expr> above) {
     Node.Join join = preservingLeft(strengthened(written, above));
-    List<Expr> on = Simplifier.conjuncts(Joins.conditions(join));
+    List<Expr> on =
+        GuardedKeys.withThoseOfBranches(join, Simplifier.conjuncts(Joins.conditions(join)));
     List<Expr> toLeft = List.of();
     List<Expr> toRight = List.of();
     List<Expr> kept = above;
     switch (join.kind()) {
       case INNER, SEMI -> {
-        List<Expr> all = Simplifier.conjuncts(Nodes.concat(on, above));
+        List<Expr> all =
+            Simplifier.conjuncts(Nodes.concat(on, GuardedKeys.withThoseOfBranches(join, above)));
         toLeft = ahead(join.left(), all);
         toRight = ahead(join.right(), all);
         on = without(without(all, toLeft), toRight);

@@ -4,6 +4,7 @@ import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -102,14 +103,15 @@ final class Simplifier {
 
   /**
    * Whether a term may leave its branch, and go after those that have left. One that could fail
-   * stays behind the terms that may guard it, unless a join could use it as a key.
+   * stays behind the terms that may guard it. {@link GuardedKeys} gives a join its key then.
    */
   private static boolean mayLead(Expr term, List<Expr> branch, List<Expr> leading) {
     return leading.containsAll(branch.subList(0, branch.indexOf(term)))
         || Implications.testedColumn(term) != null
         || (term instanceof Call(var function, var args, _)
             && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
-            && args.stream().noneMatch(Literal.class::isInstance));
+            && args.stream().noneMatch(Literal.class::isInstance)
+            && !Failures.mayReject(term));
   }
 
   /** Puts a comparison's constant on the right, and compares a column as it is stored. */

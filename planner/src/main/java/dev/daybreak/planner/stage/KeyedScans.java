@@ -1,6 +1,7 @@
 package dev.daybreak.planner.stage;
 
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -51,6 +52,9 @@ final class KeyedScans {
 
   /** Follows the keys down through operators where dropping a row drops only rows with its key. */
   private void find(Node node, List<Symbol> keys) {
+    if (mayReject(node)) {
+      return;
+    }
     switch (node) {
       case Node.Scan scan -> targets.add(new Target(scan, keys));
       case Node.Filter n -> find(n.input(), keys);
@@ -72,6 +76,19 @@ final class KeyedScans {
       }
       default -> {}
     }
+  }
+
+  /** Whether a filter is made depends on the pool, so it must not spare a row that would fail. */
+  private static boolean mayReject(Node node) {
+    List<Expr> computed =
+        switch (node) {
+          case Node.Scan n -> n.filters();
+          case Node.Filter n -> n.conjuncts();
+          case Node.Project n -> n.exprs();
+          case Node.Join n -> n.residual();
+          default -> List.of();
+        };
+    return computed.stream().anyMatch(Failures::mayReject);
   }
 
   /**

@@ -47,7 +47,9 @@ final class AsOfJoin {
     }
     Relation lefts = new Relation(context, left);
     List<Symbol> keys = lefts.compute(leftKeys);
-    Relation rights = new Relation(context, right);
+    Relation rights =
+        new Relation(
+            context, Trees.freeSymbols(right).isEmpty() ? right : Trees.withTiesSettled(right));
     List<Symbol> others = rights.compute(rightKeys);
     // Of right rows with the same keys and time, one is kept.
     Node numbered =

@@ -3,11 +3,10 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
-import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
-import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -28,24 +27,26 @@ import java.util.function.Predicate;
  *
  * <p>Mostly the subquery meets the outer row only in filters, which can be lifted into the join's
  * condition. Where they cannot, {@link Domain} runs it for all outer values at once.
+ *
+ * <p>Invariant: what may reject a value sees only rows that some outer row asks for.
  */
 final class Decorrelator {
   private final Context context;
   private final Set<Symbol> outerColumns;
-  private final Node base;
-  private Node outer;
+  private final OuterRows outer;
+  private final List<Expr> reach;
 
   /** Rows that do not depend on the outer row, and the conditions that pick those that are its. */
   record Lifted(Node node, List<Expr> conditions) {}
 
   /**
-   * @param base an earlier and cheaper form of the outer rows, with at least their values
+   * @param reach conditions on the outer rows that need the subquery; the others may get anything
    */
-  Decorrelator(Context context, Node outer, Node base) {
+  Decorrelator(Context context, OuterRows outer, List<Expr> reach) {
     this.context = context;
     this.outer = outer;
-    this.base = base;
-    this.outerColumns = new HashSet<>(outer.outputs());
+    this.reach = reach;
+    this.outerColumns = new HashSet<>(outer.node().outputs());
   }
 
   Node join(JoinKind kind, Node rows, List<Expr> conditions) {
@@ -62,13 +63,13 @@ final class Decorrelator {
       }
     }
     Lifted lifted = orOverDomain(lift(rows), rows);
-    return Trees.join(kind, outer, lifted.node, Nodes.concat(lifted.conditions, conditions));
+    return Trees.join(kind, outer.node(), lifted.node, Nodes.concat(lifted.conditions, conditions));
   }
 
   /** Each outer row with the columns of projections over an aggregate without keys. */
   Node joinOneRow(Node row) {
     if (!isCorrelated(row)) {
-      return Trees.join(JoinKind.INNER, outer, row, List.of());
+      return Trees.join(JoinKind.INNER, outer.node(), row, List.of());
     }
     if (row instanceof Node.Project project) {
       return projected(joinOneRow(project.input()), project);
@@ -76,14 +77,22 @@ final class Decorrelator {
     Node.Aggregate aggregate = (Node.Aggregate) row;
     Lifted input =
         orOverDomain(lift(aggregate.input()).flatMap(this::byEquality), aggregate.input());
-    return joinAggregate(outer, input, aggregate.calls(), context);
+    Lifted reached = new Lifted(input.node, Nodes.concat(reach, input.conditions));
+    return joinAggregate(outer.node(), reached, aggregate.calls(), context);
   }
 
   private Node projected(Node joined, Node.Project project) {
+    List<Symbol> columns = outer.node().outputs();
     return new Node.Project(
         joined,
-        Nodes.concat(outer.outputs(), project.outputs()),
-        Nodes.concat(outer.outputs(), project.exprs()));
+        Nodes.concat(columns, project.outputs()),
+        Nodes.concat(columns, project.exprs().stream().map(this::whereReached).toList()));
+  }
+
+  private Expr whereReached(Expr value) {
+    return reach.isEmpty() || !Failures.mayReject(value)
+        ? value
+        : Build.onlyIf(Exprs.connect(Function.AND, reach), value);
   }
 
   /**
@@ -111,15 +120,10 @@ final class Decorrelator {
       return Optional.of(new Lifted(node, List.of()));
     }
     return switch (node) {
-      case Node.Filter filter ->
-          lift(filter.input())
-              .map(
-                  input ->
-                      new Lifted(
-                          Nodes.filter(input.node, select(filter.conjuncts(), false)),
-                          Nodes.concat(input.conditions, select(filter.conjuncts(), true))));
+      case Node.Filter filter -> lift(filter.input()).map(input -> filtered(input, filter));
       case Node.Project project when select(project.exprs(), true).isEmpty() ->
           lift(project.input())
+              .map(input -> readyFor(project.exprs(), input))
               .map(
                   input -> {
                     List<Symbol> more =
@@ -149,6 +153,50 @@ final class Decorrelator {
     };
   }
 
+  private Lifted filtered(Lifted input, Node.Filter filter) {
+    Lifted rows = input;
+    List<Expr> plain = new ArrayList<>();
+    int applied = 0;
+    for (Expr conjunct : filter.conjuncts()) {
+      // If this is the join's only key, a search for the rows without it could try every pair.
+      boolean mayWait =
+          !isCorrelated(conjunct) || rows.conditions.stream().anyMatch(Decorrelator::isEquality);
+      if (rows.conditions.size() > applied && mayWait && mayRejectInnerValue(conjunct)) {
+        rows = askedFor(new Lifted(Nodes.filter(rows.node, List.copyOf(plain)), rows.conditions));
+        plain.clear();
+        applied = rows.conditions.size();
+      }
+      if (isCorrelated(conjunct)) {
+        rows = new Lifted(rows.node, Nodes.concat(rows.conditions, List.of(conjunct)));
+      } else {
+        plain.add(conjunct);
+      }
+    }
+    return new Lifted(Nodes.filter(rows.node, List.copyOf(plain)), rows.conditions);
+  }
+
+  private Lifted readyFor(List<Expr> exprs, Lifted rows) {
+    return exprs.stream().anyMatch(this::mayRejectInnerValue) ? askedFor(rows) : rows;
+  }
+
+  /** Whether it, or an operand that could become a key, may fail without any outer row. */
+  private boolean mayRejectInnerValue(Expr expr) {
+    List<Expr> parts =
+        isCorrelated(expr) && expr instanceof Call call ? call.args() : List.of(expr);
+    return select(parts, false).stream().anyMatch(Failures::mayReject);
+  }
+
+  /** The same, less the rows that the conditions pick for no outer row. */
+  private Lifted askedFor(Lifted rows) {
+    if (rows.conditions.isEmpty() || !outer.canBeCopied()) {
+      return rows;
+    }
+    Node values = outer.values(Exprs.symbols(rows.conditions), reach, true);
+    Node copy = Trees.copy(values, context);
+    List<Expr> on = Exprs.substitute(rows.conditions, values.outputs(), copy.outputs());
+    return new Lifted(Trees.join(JoinKind.SEMI, rows.node, copy, on), rows.conditions);
+  }
+
   private Optional<Lifted> liftJoin(Node.Join join) {
     List<Expr> own = select(join.residual(), true);
     if (join.kind() != JoinKind.INNER
@@ -156,9 +204,11 @@ final class Decorrelator {
       return Optional.empty();
     }
     return lift(join.left())
+        .map(left -> readyFor(join.residual(), left))
         .flatMap(
             left ->
                 lift(join.right())
+                    .map(right -> readyFor(join.residual(), right))
                     .map(
                         right ->
                             new Lifted(
@@ -185,8 +235,7 @@ final class Decorrelator {
         conditions.add(condition);
         continue;
       }
-      if (!(condition instanceof Call call)
-          || (call.function() != Function.EQUAL && call.function() != Function.NOT_DISTINCT)) {
+      if (!(condition instanceof Call call) || !isEquality(call)) {
         return Optional.empty();
       }
       List<Expr> sides =
@@ -208,36 +257,13 @@ final class Decorrelator {
     if (lifted.isPresent()) {
       return lifted.get();
     }
-    List<Symbol> used = Trees.freeSymbols(rows).stream().filter(outerColumns::contains).toList();
-    Node source = base.outputs().containsAll(used) ? base : outer;
-    if (breaksTies(source)) {
-      outer = withTiesShared(outer);
-      source = outer;
-    }
-    return new Domain(context, Trees.distinct(source, used)).run(rows);
+    boolean exact = Trees.mayReject(rows) && outer.canBeCopied();
+    return new Domain(context, outer.values(Trees.freeSymbols(rows), reach, exact)).run(rows);
   }
 
-  /** Ties break on the columns that are in use, so a narrower copy could keep other rows. */
-  private Node withTiesShared(Node node) {
-    if (!breaksTies(node)) {
-      return node;
-    }
-    if (Trees.freeSymbols(node).isEmpty()) {
-      return new Node.Shared(context.ids.fresh(), Trees.copy(node, context), node.outputs());
-    }
-    if (node instanceof Node.Sort || node instanceof Node.Window) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED,
-          "A subquery that depends on a correlated LIMIT or window is supported only with equalities.");
-    }
-    return Nodes.withInputs(node, Nodes.inputs(node).stream().map(this::withTiesShared).toList());
-  }
-
-  private static boolean breaksTies(Node node) {
-    return node instanceof Node.Sort
-        || node instanceof Node.Window
-        || (!(node instanceof Node.Shared)
-            && Nodes.inputs(node).stream().anyMatch(Decorrelator::breaksTies));
+  private static boolean isEquality(Expr condition) {
+    return condition instanceof Call call
+        && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT);
   }
 
   /** The columns of the rows that the conditions use. */
@@ -248,9 +274,11 @@ final class Decorrelator {
   }
 
   private List<Expr> select(List<Expr> exprs, boolean correlated) {
-    return exprs.stream()
-        .filter(expr -> Collections.disjoint(Exprs.symbols(expr), outerColumns) != correlated)
-        .toList();
+    return exprs.stream().filter(expr -> isCorrelated(expr) == correlated).toList();
+  }
+
+  private boolean isCorrelated(Expr expr) {
+    return !Collections.disjoint(Exprs.symbols(expr), outerColumns);
   }
 
   private boolean isCorrelated(Node node) {

@@ -111,7 +111,9 @@ public final class QueryBinder {
   private Scope declare(SqlWith with, Scope scope) {
     Scope declared = scope;
     for (SqlWithItem item : TableNames.items(with, text)) {
-      declared = declared.with(item.name.getSimple(), new WithQuery(context, item, declared));
+      String name = item.name.getSimple();
+      boolean repeated = TableNames.timesRead(with, name) > 1;
+      declared = declared.with(name, new WithQuery(context, item, declared, repeated));
     }
     return declared;
   }

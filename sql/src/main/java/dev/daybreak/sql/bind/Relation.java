@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -25,31 +26,33 @@ import java.util.stream.IntStream;
  */
 final class Relation {
   private final Context context;
-  private Node node;
+  private OuterRows rows;
 
-  /** The tree before subqueries were joined in. Its rows have every value that the tree's have. */
-  private Node base;
+  /** A subquery that is computed only for the rows that meet some conditions. */
+  private record Guarded(List<Symbol> results, List<Expr> reach) {}
+
+  /** The columns that stand for each one's results. */
+  private final Map<Guarded, List<Symbol>> guarded = new HashMap<>();
 
   Relation(Context context, Node node) {
     this.context = context;
-    this.node = node;
-    this.base = node;
+    this.rows = new OuterRows(context, node);
   }
 
   Node node() {
-    return node;
+    return rows.node();
   }
 
   /** Goes on from an operator over {@link #node}. */
   void set(Node above) {
-    node = above;
-    base = above;
+    rows = new OuterRows(context, above);
+    guarded.clear();
   }
 
   /** Makes the values columns, and gives their symbols. */
-  List<Symbol> compute(List<? extends Expr> values) {
-    joinSubqueries(values);
-    Set<Symbol> present = new HashSet<>(node.outputs());
+  List<Symbol> compute(List<? extends Expr> wanted) {
+    List<Expr> values = withSubqueries(wanted);
+    Set<Symbol> present = new HashSet<>(node().outputs());
     Map<Expr, Symbol> symbols = new HashMap<>();
     Map<Symbol, Expr> added = new LinkedHashMap<>();
     List<Symbol> result = new ArrayList<>();
@@ -61,7 +64,7 @@ final class Relation {
         added.put(result.getLast(), value);
       }
     }
-    node = Nodes.extend(node, added);
+    rows.widen(Nodes.extend(node(), added));
     return result;
   }
 
@@ -91,32 +94,87 @@ final class Relation {
               || (!later.isEmpty() && Failures.mayReject(conjunct));
       (waits ? later : first).add(conjunct);
     }
-    set(Nodes.filter(node, first));
+    set(Nodes.filter(node(), first));
     for (Expr conjunct : later) {
       boolean negated = conjunct instanceof Call call && call.function() == Function.NOT;
-      Node rows = subqueries.testedRows(negated ? ((Call) conjunct).args().getFirst() : conjunct);
-      if (rows != null && !Trees.freeSymbols(rows).isEmpty()) {
-        join(negated ? JoinKind.ANTI : JoinKind.SEMI, rows, List.of());
+      Node tested = subqueries.testedRows(negated ? ((Call) conjunct).args().getFirst() : conjunct);
+      if (tested != null && !Trees.freeSymbols(tested).isEmpty()) {
+        join(negated ? JoinKind.ANTI : JoinKind.SEMI, tested, List.of());
       } else {
-        joinSubqueries(List.of(conjunct));
-        node = Nodes.filter(node, List.of(conjunct));
+        List<Expr> test = withSubqueries(List.of(conjunct));
+        rows.narrow(Nodes.filter(node(), test));
       }
     }
   }
 
   /** Joins rows that may depend on the current row. */
-  void join(JoinKind kind, Node rows, List<Expr> conditions) {
-    joinSubqueries(List.copyOf(Trees.freeSymbols(rows)));
-    node = new Decorrelator(context, node, base).join(kind, rows, conditions);
+  void join(JoinKind kind, Node other, List<Expr> conditions) {
+    joinSubqueries(List.copyOf(Trees.freeSymbols(other)));
+    rows.narrow(new Decorrelator(context, rows, List.of()).join(kind, other, conditions));
   }
 
   void joinSubqueries(List<? extends Expr> values) {
     for (Symbol symbol : Exprs.symbols(values)) {
       Node row = context.subqueries.rowOf(symbol);
-      if (row != null && !node.outputs().contains(symbol)) {
-        joinSubqueries(List.copyOf(Trees.freeSymbols(row)));
-        node = new Decorrelator(context, node, base).joinOneRow(row);
+      if (row != null && !node().outputs().contains(symbol)) {
+        joinOneRow(row, List.of());
       }
     }
+  }
+
+  private void joinOneRow(Node row, List<Expr> reach) {
+    joinSubqueries(Nodes.concat(reach, Trees.freeSymbols(row)));
+    rows.widen(new Decorrelator(context, rows, reach).joinOneRow(row));
+  }
+
+  /** Joins the values' subqueries in, and gives the values in terms of the tree's columns. */
+  private List<Expr> withSubqueries(List<? extends Expr> values) {
+    List<Expr> replaced =
+        values.stream()
+            .map(
+                value ->
+                    Exprs.symbols(value).stream().anyMatch(this::needsGuards)
+                        ? Branches.replace(value, this::whereReached)
+                        : value)
+            .toList();
+    joinSubqueries(replaced);
+    return replaced;
+  }
+
+  /** Whether it is the result of a subquery that is yet to be joined, and may fail for a row. */
+  private boolean needsGuards(Symbol symbol) {
+    return !node().outputs().contains(symbol) && mayFail(symbol);
+  }
+
+  private boolean mayFail(Symbol symbol) {
+    return context.subqueries.rowOf(symbol) instanceof Node row
+        && !Trees.freeSymbols(row).isEmpty()
+        && Trees.mayReject(row);
+  }
+
+  /** A column that equals the symbol in the rows that meet the conditions. */
+  private Expr whereReached(Symbol symbol, List<Expr> conditions) {
+    if (!needsGuards(symbol)) {
+      return symbol;
+    }
+    // The conditions are computed for every row, so none may rest on a subquery such as this.
+    List<Expr> reach =
+        conditions.stream()
+            .filter(each -> Exprs.symbols(each).stream().noneMatch(this::mayFail))
+            .map(Failures::lenient)
+            .toList();
+    if (reach.isEmpty()) {
+      return symbol;
+    }
+    Node row = Objects.requireNonNull(context.subqueries.rowOf(symbol));
+    List<Symbol> columns =
+        guarded.computeIfAbsent(
+            new Guarded(row.outputs(), reach),
+            _ -> {
+              Node copy = Trees.copy(row, context);
+              joinOneRow(copy, reach);
+              return copy.outputs();
+            });
+    return columns.get(row.outputs().indexOf(symbol));
   }
 }

@@ -5,13 +5,17 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.WindowCall;
+import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.syntax.Limits;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -78,6 +82,35 @@ final class Trees {
     Nodes.inputs(node).forEach(input -> input.outputs().forEach(free::remove));
     Nodes.inputs(node).forEach(input -> free.addAll(freeSymbols(input)));
     return free;
+  }
+
+  /** Whether the tree itself computes anything that {@linkplain Failures may reject} a value. */
+  static boolean mayReject(Node node) {
+    return !(node instanceof Node.Shared)
+        && (exprs(node).stream().anyMatch(Failures::mayReject)
+            || Nodes.inputs(node).stream().anyMatch(Trees::mayReject));
+  }
+
+  /** Whether copies of the tree could differ in their rows, if other columns of each are used. */
+  static boolean breaksTies(Node node) {
+    return node instanceof Node.Sort
+        || node instanceof Node.Window
+        || (!(node instanceof Node.Shared)
+            && Nodes.inputs(node).stream().anyMatch(Trees::breaksTies));
+  }
+
+  /**
+   * The same rows, as a tree whose copies all break their ties alike. A filter that passes every
+   * row uses every column, so no copy is pruned more than another.
+   */
+  static Node withTiesSettled(Node node) {
+    if (!breaksTies(node)) {
+      return node;
+    }
+    List<Expr> tests = node.outputs().stream().map(Build::isNull).toList();
+    Expr first =
+        new Call(Function.COALESCE, Nodes.concat(tests, List.of(Exprs.TRUE)), Type.BOOLEAN);
+    return Nodes.filter(node, List.of(Build.isNotNull(first)));
   }
 
   /** Counts a tree against the limits. */

@@ -22,7 +22,10 @@ final class WithQuery {
 
   private final int id;
 
-  WithQuery(Context context, SqlWithItem item, Scope scope) {
+  /**
+   * @param repeated whether it may be used more than once
+   */
+  WithQuery(Context context, SqlWithItem item, Scope scope, boolean repeated) {
     this.context = context;
     this.id = context.ids.fresh();
     Table query =
@@ -33,11 +36,10 @@ final class WithQuery {
             context.text);
     List<Expr> values =
         Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList());
+    Node rows = new Node.Project(query.node(), context.symbolsLike(values), values);
+    boolean copied = repeated && !Trees.freeSymbols(rows).isEmpty();
     this.table =
-        new Table(
-            new Node.Project(query.node(), context.symbolsLike(values), values),
-            query.columns(),
-            query.order());
+        new Table(copied ? Trees.withTiesSettled(rows) : rows, query.columns(), query.order());
   }
 
   Table use() {

@@ -80,7 +80,7 @@ public final class TableNames {
 
     Set<String> names = new HashSet<>();
     for (SqlWithItem item : items) {
-      if (item.recursive.booleanValue() && reads(item.query, item.name.getSimple())) {
+      if (item.recursive.booleanValue() && timesRead(item.query, item.name.getSimple()) > 0) {
         throw text.unsupported(
             item.name, "A query that reads itself (for numbers or dates, use generate_series)");
       }
@@ -92,9 +92,10 @@ public final class TableNames {
     return items;
   }
 
-  private static boolean reads(SqlNode node, String table) {
-    return tablesOf(node).anyMatch(name -> name.toString().equalsIgnoreCase(table))
-        || Parser.children(node).stream().anyMatch(child -> reads(child, table));
+  /** How often a name stands for a table, in the query and its subqueries. */
+  public static long timesRead(SqlNode node, String table) {
+    return tablesOf(node).filter(name -> name.toString().equalsIgnoreCase(table)).count()
+        + Parser.children(node).stream().mapToLong(child -> timesRead(child, table)).sum();
   }
 
   /** The names in the FROM of a SELECT. */

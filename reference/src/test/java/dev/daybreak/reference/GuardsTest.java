@@ -1,0 +1,180 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.testkit.DuckDb;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value is computed for just the rows that reach it. DuckDB's answers use TRY_CAST. */
+class GuardsTest extends StagedQueries {
+  /** Only a note's body is no number, and only notes have a device that is not in use. */
+  @BeforeAll
+  static void makeEvents() {
+    table(
+        "events",
+        """
+        SELECT i AS id, i % 600 AS device, ['count', 'size', 'note'][least(i % 600 % 30, 2) + 1] AS kind,
+               CASE WHEN kind = 'note' THEN 'n/a' ELSE (i % 7)::VARCHAR END AS body, (i % 5)::INTEGER AS n
+        FROM range(6000) t(i)""");
+    table(
+        "devices",
+        "SELECT i AS device, i % 30 < 2 AS used, (i % 7)::INTEGER AS n FROM range(600) t(i)");
+    table("kinds", "FROM (VALUES ('count'), ('size')) k(kind)");
+    table("tied", "FROM (VALUES (1, 9, 0), (2, 5, 0)) t(a, b, c)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM events WHERE (kind = 'count' AND CAST(body AS INT) = n) OR (kind = 'size' AND CAST(body AS INT) = n)",
+        "SELECT id FROM events e WHERE kind IN (FROM kinds) AND 100 < (SELECT count(*) FROM devices d WHERE d.n < CAST(e.body AS INT))",
+        "SELECT id, (SELECT count(*) FROM devices d WHERE d.n < CAST(e.body AS INT)) AS c FROM events e WHERE kind IN (FROM kinds)",
+        "SELECT (SELECT max(CAST(body AS INT)) FROM events e WHERE e.kind = k.kind) AS x FROM kinds k",
+        "SELECT (SELECT CAST(body AS INT) FROM events e WHERE e.id = d.device) AS x FROM devices d WHERE used",
+        "SELECT (SELECT sum(CAST(body AS INT)) FROM events e WHERE e.device = d.device) AS x FROM devices d WHERE device IN (SELECT device FROM devices WHERE used)",
+        "SELECT (SELECT sum(CAST(body AS INT)) FROM events e WHERE e.device = d.device) AS x FROM (FROM devices ORDER BY used DESC LIMIT 40) d",
+        "SELECT (SELECT count(*) FROM events e WHERE e.kind = k.kind AND CAST(body AS INT) = 3) AS x FROM kinds k",
+        "SELECT (SELECT count(*) FROM events e WHERE e.device = d.device AND CAST(body AS INT) = d.n) AS x FROM devices d WHERE used",
+        "SELECT device FROM devices d WHERE used AND EXISTS (FROM events e WHERE e.device = d.device AND CAST(body AS INT) > 5)",
+        "SELECT device FROM devices d WHERE used AND n NOT IN (SELECT CAST(body AS INT) + 1 FROM events e WHERE e.device = d.device)",
+        "SELECT device, x FROM (FROM devices WHERE used) d, LATERAL (SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device)",
+        "SELECT (SELECT count(*) FROM (FROM events e WHERE e.kind = k.kind) e JOIN devices d ON CAST(body AS INT) = d.n) AS x FROM kinds k",
+        "SELECT id, (SELECT count(*) FROM devices d WHERE e.kind <> 'note' AND d.n = CAST(e.body AS INT)) AS c FROM events e",
+        "SELECT id, d.device FROM events e LEFT JOIN devices d ON kind <> 'note' AND d.device = CAST(body AS INT)",
+        "SELECT id, CASE WHEN kind <> 'note' THEN (SELECT count(*) FROM devices d WHERE d.n < CAST(e.body AS INT)) END AS c FROM events e",
+        "SELECT id, CASE WHEN kind = 'note' THEN 0 ELSE (SELECT n FROM devices d WHERE d.device = CAST(e.body AS INT)) END AS c FROM events e",
+        "SELECT id, CASE WHEN kind <> 'note' THEN (SELECT count(*) + CAST(e.body AS INT) FROM kinds) END AS c FROM events e",
+        "SELECT id, CASE WHEN kind IN (FROM kinds) THEN (SELECT count(*) FROM devices d WHERE d.n < CAST(e.body AS INT)) END AS c FROM events e",
+        "SELECT CASE WHEN EXISTS (FROM devices u WHERE u.used AND u.device = d.device) THEN (SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device) END AS x FROM (FROM devices ORDER BY device LIMIT 99) d",
+        "SELECT id FROM events e WHERE kind = 'note' OR EXISTS (FROM devices d WHERE d.device = CAST(e.body AS INT) + 597)",
+        "SELECT coalesce(CASE WHEN NOT used THEN -1 END, (SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device)) AS x FROM devices d",
+        "SELECT sum(CASE WHEN used THEN (SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device) END) AS x FROM devices d",
+        "SELECT (SELECT max((SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device AND e.kind = k.kind)) FROM devices d) AS x FROM kinds k"
+      })
+  void noCastFailsOnARowThatIsRemovedBeforeIt(String sql) {
+    check(sql, Sizing.DEFAULT);
+    check(sql, SMALL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN", "FULL JOIN", "SEMI JOIN"})
+  void aGuardedEqualityInEveryBranchIsStillAKey(String join) {
+    String sql =
+        """
+        SELECT id FROM events e %s devices d
+        ON (kind = 'count' AND CAST(body AS INT) = d.device) OR (kind = 'size' AND used AND CAST(body AS INT) = d.device)"""
+            .formatted(join);
+    assertThat(check(sql, SMALL).stream().flatMap(s -> find(s, Node.Join.class).stream()))
+        .isNotEmpty()
+        .allMatch(each -> !each.keys().isEmpty());
+  }
+
+  /** With small lanes, a key filter could drop the notes of the last two before their casts. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM events e JOIN devices d ON (kind = 'note' AND CAST(body AS INT) = d.n) OR (kind = 'size' AND CAST(body AS INT) = d.n)",
+        "SELECT (SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device) FROM devices d",
+        "SELECT CASE WHEN NOT used THEN (SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device) END FROM devices d",
+        "SELECT sum(v) FROM (SELECT device, CAST(body AS INT) AS v FROM events) JOIN devices USING (device) WHERE used AND n = 1",
+        "SELECT count(*) FROM (SELECT device FROM events WHERE CAST(body AS INT) > 0) JOIN devices USING (device) WHERE used AND n = 1"
+      })
+  void aRowThatReachesACastFailsItInEveryPlan(String sql) {
+    for (Sizing sizing : List.of(Sizing.DEFAULT, SMALL)) {
+      assertThatThrownBy(() -> write(sql, "parquet", sizing, new ArrayList<>()))
+          .isInstanceOfSatisfying(
+              JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BAD_CAST));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"devices", "(FROM devices ORDER BY device LIMIT 500)"})
+  void manyGuardedSubqueriesDoNotMultiply(String devices) {
+    String columns =
+        repeated(
+            20,
+            i ->
+                ", (SELECT max(CAST(body AS INT) + %d) FROM events e WHERE e.device = d.device) AS x%d"
+                    .formatted(i, i));
+    check(
+        "SELECT device%s FROM %s d WHERE device IN (SELECT device FROM devices WHERE used)"
+            .formatted(columns, devices),
+        Sizing.DEFAULT);
+  }
+
+  @Test
+  void manyGuardedConditionsAreNotRefused() {
+    String tests =
+        repeated(
+            20,
+            " AND EXISTS (FROM events e WHERE e.device = d.device AND CAST(body AS INT) > 4 - %d)"
+                ::formatted);
+    check("SELECT device FROM devices d WHERE used" + tests, Sizing.DEFAULT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a, b FROM tied WHERE a <= k ORDER BY c LIMIT 1",
+        "SELECT DISTINCT ON (c) a, b FROM tied WHERE a <= k",
+        "SELECT a, b FROM (SELECT a, b FROM tied ORDER BY c LIMIT 1) WHERE a <= k",
+        "SELECT first_value(a) OVER o AS a, first_value(b) OVER o AS b FROM tied WHERE a <= k WINDOW o AS (ORDER BY c)"
+      })
+  void allUsesOfACorrelatedWithHaveTheSameRows(String with) {
+    String sql =
+        "SELECT DISTINCT a, b FROM (SELECT 5 AS k), LATERAL (WITH w AS (%s) SELECT x.a, y.b FROM w x, w y)"
+            .formatted(with);
+    assertGives(sql, "SELECT 1 AS a, 9 AS b", SMALL, new ArrayList<>());
+  }
+
+  @Test
+  void aConditionGrowsNoDeeperThanAnExpressionMayBe() {
+    String steps =
+        repeated(
+            12, i -> ", w%d AS (SELECT n%s AS n FROM w%d)".formatted(i + 1, " + 1".repeat(82), i));
+    List<Stage> stages = new ArrayList<>();
+    assertGives(
+        "WITH w0 AS (SELECT n FROM events)%s SELECT count(*) AS n FROM w12 WHERE n > 985"
+            .formatted(steps),
+        "SELECT count(*) AS n FROM events WHERE n > 1",
+        Sizing.DEFAULT,
+        stages);
+    assertThat(stages.stream().flatMap(stage -> find(stage, Node.Scan.class).stream()))
+        .allMatch(scan -> scan.filters().isEmpty());
+  }
+
+  private static List<Stage> check(String sql, Sizing sizing) {
+    List<Stage> stages = new ArrayList<>();
+    assertGives(sql, sql.replace("CAST(", "TRY_CAST("), sizing, stages);
+    return stages;
+  }
+
+  private static void assertGives(String sql, String expected, Sizing sizing, List<Stage> stages) {
+    Path output = write(sql, "parquet", sizing, stages);
+    assertThat(duck.difference(expected, "FROM " + DuckDb.quote(output))).as(sql).isEmpty();
+  }
+
+  private static <T extends Node> List<T> find(Stage stage, Class<T> type) {
+    return Nodes.find(stage.program().root(), type);
+  }
+
+  private static String repeated(int count, IntFunction<String> part) {
+    return IntStream.range(0, count).mapToObj(part).collect(Collectors.joining());
+  }
+}

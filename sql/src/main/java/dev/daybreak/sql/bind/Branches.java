@@ -1,0 +1,52 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Build;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** Tells which rows reach each part of an expression, past CASE, COALESCE, AND and OR. */
+final class Branches {
+  private Branches() {}
+
+  /** Replaces each symbol, given the conditions that hold for the rows which reach it. */
+  static Expr replace(Expr expr, BiFunction<Symbol, List<Expr>, Expr> change) {
+    return replace(expr, List.of(), change);
+  }
+
+  private static Expr replace(
+      Expr expr, List<Expr> reach, BiFunction<Symbol, List<Expr>, Expr> change) {
+    if (!(expr instanceof Call(Function function, List<Expr> args, var type))) {
+      return expr instanceof Symbol symbol ? change.apply(symbol, reach) : expr;
+    }
+    List<Expr> undecided = new ArrayList<>(reach);
+    List<Expr> replaced = new ArrayList<>();
+    for (int i = 0; i < args.size(); i++) {
+      Expr arg = args.get(i);
+      if (function == Function.CASE && i % 2 == 1) {
+        Expr condition = args.get(i - 1);
+        replaced.add(replace(arg, Nodes.concat(undecided, List.of(condition)), change));
+        undecided.add(isNotTrue(condition));
+        continue;
+      }
+      replaced.add(replace(arg, undecided, change));
+      switch (function) {
+        case COALESCE -> undecided.add(Build.isNull(arg));
+        case AND -> undecided.add(Build.coalesce(arg, Exprs.TRUE));
+        case OR -> undecided.add(isNotTrue(arg));
+        default -> {}
+      }
+    }
+    return new Call(function, List.copyOf(replaced), type);
+  }
+
+  private static Expr isNotTrue(Expr condition) {
+    return Build.not(Build.coalesce(condition, Exprs.FALSE));
+  }
+}
