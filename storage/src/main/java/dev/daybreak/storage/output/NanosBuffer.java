@@ -20,6 +20,10 @@ final class NanosBuffer implements ValueBuffer {
   private final Int128 value = new Int128();
   private long[] narrow = {};
 
+  // Whether the chunk has infinities, and whether it has the times that are stored as those are.
+  private boolean infinite;
+  private boolean outermost;
+
   NanosBuffer(Field field) {
     this.field = field;
   }
@@ -37,10 +41,12 @@ final class NanosBuffer implements ValueBuffer {
 
   private long stored(Column column, int row) {
     if (value.set(column, row).fitsLong()) {
+      outermost |= Civil.isInfinite(field.type().kind(), value.low());
       return value.low();
     }
     Nanos.split(value);
     if (Civil.isInfinite(field.type().kind(), value.low())) {
+      infinite = true;
       return value.low();
     }
     throw new JobException(
@@ -54,6 +60,19 @@ final class NanosBuffer implements ValueBuffer {
 
   @Override
   public Encoding encode(ByteSink page, Statistics statistics) {
+    if (outermost && infinite) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          """
+          Parquet stores infinity as it does the last nanosecond that it can hold, and the column \
+          "%s" has both. Cast it to %s, which has microseconds."""
+              .formatted(field.name(), field.type().inMicros()));
+    }
+    if (outermost) {
+      statistics.setIs_max_value_exact(true); // So that it is not read as infinity.
+    }
+    outermost = false;
+    infinite = false;
     return longs.encode(page, statistics);
   }
 }

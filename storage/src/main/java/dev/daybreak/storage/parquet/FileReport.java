@@ -7,6 +7,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.parquet.page.ChunkStatistics;
 import dev.daybreak.storage.parquet.page.FileColumn;
+import dev.daybreak.storage.parquet.page.StatisticsTrust;
 import dev.daybreak.storage.parquet.page.Thrift;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.LittleEndian;
@@ -65,6 +66,7 @@ public record FileReport(
     FileColumn column =
         ParquetTypes.columnOf(
             required(footer.getSchema()).get(position + 1), new WriterMarks(footer));
+    var trust = StatisticsTrust.of(String.valueOf(footer.getCreated_by()));
     long bytes = 0;
     long nulls = 0;
     Bounds bounds = Bounds.ALL_NULL;
@@ -72,7 +74,7 @@ public record FileReport(
       ColumnMetaData chunk = required(required(group.getColumns()).get(position).getMeta_data());
       bytes += chunk.getTotal_compressed_size();
       nulls += required(chunk.getStatistics()).getNull_count();
-      bounds = bounds.union(ChunkStatistics.boundsOf(column, chunk, true));
+      bounds = bounds.union(ChunkStatistics.boundsOf(column, chunk, true, trust));
     }
     Literal unknown = new Literal.Null(column.type());
     return position < BOUNDED_COLUMNS && bounds.min() != null && bounds.max() != null

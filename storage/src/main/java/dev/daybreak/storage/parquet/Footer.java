@@ -35,6 +35,8 @@ public final class Footer {
    * One column of a row group.
    *
    * @param distinct how many values its writer counted, or 0
+   * @param looksEmpty whether its statistics say that it has only nulls, which may be untrue
+   * @param infinities as for a {@link FileColumn}
    */
   public record Chunk(
       long offset,
@@ -42,7 +44,27 @@ public final class Footer {
       long uncompressedLength,
       CompressionCodec codec,
       Bounds bounds,
-      long distinct) {
+      long distinct,
+      boolean looksEmpty,
+      boolean infinities) {
+    public Chunk(
+        long offset,
+        long length,
+        long uncompressedLength,
+        CompressionCodec codec,
+        Bounds bounds,
+        long distinct) {
+      this(
+          offset,
+          length,
+          uncompressedLength,
+          codec,
+          bounds,
+          distinct,
+          !bounds.mayHaveValues(),
+          false);
+    }
+
     /** What holds of this chunk and another together. */
     private Chunk and(Chunk other) {
       return new Chunk(
@@ -51,7 +73,9 @@ public final class Footer {
           uncompressedLength + other.uncompressedLength,
           codec,
           bounds.union(other.bounds),
-          0);
+          0,
+          looksEmpty && other.looksEmpty,
+          false);
     }
   }
 

@@ -11,6 +11,7 @@ import dev.daybreak.storage.parquet.page.Buffer;
 import dev.daybreak.storage.parquet.page.Bytes;
 import dev.daybreak.storage.parquet.page.ChunkStatistics;
 import dev.daybreak.storage.parquet.page.FileColumn;
+import dev.daybreak.storage.parquet.page.StatisticsTrust;
 import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.parquet.page.Thrift;
 import dev.daybreak.storage.source.Bounds;
@@ -56,18 +57,24 @@ final class FooterReader {
   private final FileMetaData metadata;
   private final long fileSize;
   private final boolean understatesChunks;
+  private final WriterMarks marks;
+  private final StatisticsTrust trust;
   private final List<FileColumn> columns = new ArrayList<>();
 
   /** For each top-level column, the position of its first leaf among a row group's chunks. */
   private final List<Integer> firstLeaves = new ArrayList<>();
+
+  private final List<SchemaElement> elements = new ArrayList<>();
 
   private int leaves;
 
   private FooterReader(FileMetaData metadata, long fileSize) {
     this.metadata = metadata;
     this.fileSize = fileSize;
-    understatesChunks =
-        EARLY_PARQUET_MR.matcher(String.valueOf(metadata.getCreated_by())).matches();
+    String writer = String.valueOf(metadata.getCreated_by());
+    understatesChunks = EARLY_PARQUET_MR.matcher(writer).matches();
+    marks = new WriterMarks(metadata);
+    trust = StatisticsTrust.of(writer);
   }
 
   static Footer read(ObjectStore store, PinnedFile file) {
@@ -158,7 +165,6 @@ final class FooterReader {
   private void readColumns() {
     List<SchemaElement> schema = required(metadata.getSchema());
     require(!schema.isEmpty(), DAMAGED);
-    WriterMarks marks = new WriterMarks(metadata);
     for (int at = 1; at < schema.size(); ) {
       FileColumn column = ParquetTypes.columnOf(schema.get(at), marks);
       boolean binary =
@@ -166,6 +172,7 @@ final class FooterReader {
               && PlainBytes.areBinary(schema.get(at), leaves, metadata);
       columns.add(binary ? column.withType(Type.BINARY) : column);
       firstLeaves.add(leaves);
+      elements.add(schema.get(at));
       for (long open = 1; open > 0; open--, at++) {
         require(at < schema.size() && schema.get(at).getNum_children() >= 0, DAMAGED);
         SchemaElement element = schema.get(at);
@@ -206,26 +213,24 @@ final class FooterReader {
             ? Math.min(length + MAX_DICTIONARY_HEADER_BYTES, fileSize - start)
             : length;
     require(about.getNum_values() == group.getNum_rows(), DAMAGED);
+    require(about.getType() == elements.get(column).getType(), DAMAGED);
+    FileColumn stored =
+        columns.get(column).withInfinities(marks.hasInfinities(columns.get(column), about));
     boolean typeOrder =
         leaf < metadata.getColumn_ordersSize()
-            && required(metadata.getColumn_orders()).get(leaf).isSetTYPE_ORDER()
-            && !misorders(columns.get(column));
+            && required(metadata.getColumn_orders()).get(leaf).isSetTYPE_ORDER();
     return new Footer.Chunk(
         start,
         length,
         Math.clamp(about.getTotal_uncompressed_size(), length, 1L << 48),
         required(about.getCodec()),
-        ChunkStatistics.boundsOf(columns.get(column), about, typeOrder),
+        ChunkStatistics.boundsOf(stored, about, typeOrder, trust),
         about.isSetStatistics()
             ? Math.clamp(
                 required(about.getStatistics()).getDistinct_count(), 0, group.getNum_rows())
-            : 0);
-  }
-
-  /** Arrow before 4.0, which signed its files so, compared each byte of a decimal as signed. */
-  private boolean misorders(FileColumn column) {
-    return column.storage() == Storage.DECIMAL_BYTES
-        && String.valueOf(metadata.getCreated_by()).startsWith("parquet-cpp version");
+            : 0,
+        stored.storage() == Storage.NULL || ChunkStatistics.claimsOnlyNulls(stored, about),
+        stored.infinities());
   }
 
   private static ColumnMetaData aboutOf(ColumnChunk chunk) {

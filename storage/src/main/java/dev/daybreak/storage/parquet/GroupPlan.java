@@ -109,10 +109,11 @@ record GroupPlan(
     int position = storedPosition(footer, column);
     return position < 0
         ? Bounds.of(file.absentValue(column))
-        : Pruning.cast(
+        : Pruning.scanned(
             group.chunks().get(position).bounds(),
             footer.columns().get(position).type(),
-            column.type());
+            column.type(),
+            request.inferred());
   }
 
   long storedBytes() {

@@ -42,6 +42,8 @@ final class ParquetTypes {
         width,
         optional,
         marks.calendarOf(meaning.type, meaning.storage),
+        meaning.storage == Storage.INT96 ? marks.hivesZone() : null,
+        false,
         element.isSetField_id() ? element.getField_id() : null);
   }
 
@@ -59,7 +61,8 @@ final class ParquetTypes {
   /** Whether an annotation can stand on this physical type. */
   private static boolean fits(Storage storage, SchemaElement element, int width) {
     return switch (storage) {
-      case INT32, UINT32, MILLIS32 -> element.getType() == org.apache.parquet.format.Type.INT32;
+      case INT32, UINT8, UINT16, UINT32, MILLIS32 ->
+          element.getType() == org.apache.parquet.format.Type.INT32;
       case INT64, UINT64, MILLIS64, NANOS64 ->
           element.getType() == org.apache.parquet.format.Type.INT64;
       case INTERVAL -> width == 12;
@@ -146,8 +149,14 @@ final class ParquetTypes {
 
   private static Meaning integer(int bits, boolean signed) {
     return switch (bits) {
-      case 8 -> new Meaning(signed ? Type.TINYINT : Type.SMALLINT, Storage.INT32);
-      case 16 -> new Meaning(signed ? Type.SMALLINT : Type.INTEGER, Storage.INT32);
+      case 8 ->
+          signed
+              ? new Meaning(Type.TINYINT, Storage.INT32)
+              : new Meaning(Type.SMALLINT, Storage.UINT8);
+      case 16 ->
+          signed
+              ? new Meaning(Type.SMALLINT, Storage.INT32)
+              : new Meaning(Type.INTEGER, Storage.UINT16);
       case 32 ->
           signed
               ? new Meaning(Type.INTEGER, Storage.INT32)

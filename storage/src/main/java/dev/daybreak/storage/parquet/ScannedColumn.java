@@ -30,6 +30,7 @@ import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.Widening;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a scan, followed from row group to row group and given the table's type. */
@@ -51,6 +52,9 @@ final class ScannedColumn {
 
   /** Whether the current row group has values for this column that the scan may use. */
   private boolean stored;
+
+  /** Why it can take no value from the current chunk, whose statistics say that it has none. */
+  private @Nullable String misfit;
 
   private int unread;
 
@@ -87,35 +91,41 @@ final class ScannedColumn {
       constant = null;
     }
     if (stored) {
-      FileColumn column = footer.columns().get(position);
+      Footer.Chunk chunk = plan.group().chunks().get(position);
+      FileColumn column = footer.columns().get(position).withInfinities(chunk.infinities());
       // Text and bytes are stored alike, and differ only in whether they must be UTF-8.
       if (column.storage() == Storage.STRING && symbol.type().bytes()) {
         column = column.withType(symbol.type());
       }
-      readerOf(column).start(pagesOf(column, plan.group().chunks().get(position), footer, plan));
+      misfit = misfitOf(column);
+      if (misfit != null && !chunk.looksEmpty()) {
+        throw new MalformedException(misfit);
+      }
+      readerOf(column).start(pagesOf(column, chunk, footer, plan));
     }
   }
 
-  private ColumnReader readerOf(FileColumn column) {
+  private @Nullable String misfitOf(FileColumn column) {
     if (column.storage() == Storage.UNREADABLE) {
       throw new MalformedException(
           ErrorCode.NOT_SUPPORTED, "it is nested, or of a type that cannot be read");
     }
+    if (!Widening.canCast(column.type(), symbol.type())) {
+      return "it is %s here, which cannot become the table's %s"
+          .formatted(column.type(), symbol.type());
+    }
+    return inferred && !Widening.keepsValues(column.type(), symbol.type())
+        ? "it is %s here, but %s in the files that were sampled. Declare the table's columns"
+            .formatted(column.type(), symbol.type())
+        : null;
+  }
+
+  private ColumnReader readerOf(FileColumn column) {
     if (reader == null || !reader.column().equals(column)) {
-      if (!Widening.canCast(column.type(), symbol.type())) {
-        throw new MalformedException(
-            "it is %s here, which cannot become the table's %s"
-                .formatted(column.type(), symbol.type()));
-      }
-      if (inferred && !Widening.keepsValues(column.type(), symbol.type())) {
-        throw new MalformedException(
-            "it is %s here, but %s in the files that were sampled. Declare the table's columns"
-                .formatted(column.type(), symbol.type()));
-      }
       reader = new ColumnReader(column, batchRows);
       Symbol raw = new Symbol(0, column.name(), column.type());
       cast =
-          column.type().equals(symbol.type())
+          misfit != null || column.type().equals(symbol.type())
               ? null
               : Evaluator.of(Widening.cast(raw, symbol.type()), List.of(raw));
     }
@@ -173,13 +183,14 @@ final class ScannedColumn {
 
   Column read(int @Nullable [] rows, int count) {
     if (!stored || reader == null) {
-      if (constant == null) {
-        constant = ConstantColumns.of(absent);
-      }
-      return constant;
+      return constant();
     }
     Column values = reader.read(unread, rows, count);
     unread = 0;
+    if (misfit != null) {
+      MalformedException.require(IntStream.range(0, count).allMatch(values::isNull), misfit);
+      return constant();
+    }
     Type from = reader.column().type();
     if (inferred && from.exact() && symbol.type().floating()) {
       requireKeptByDouble(from, values, count);
@@ -189,6 +200,13 @@ final class ScannedColumn {
     } catch (JobException e) {
       throw new MalformedException(e.getMessage().replaceFirst("\\.$", ""));
     }
+  }
+
+  private Column constant() {
+    if (constant == null) {
+      constant = ConstantColumns.of(absent);
+    }
+    return constant;
   }
 
   /** Statistics usually show such a value when the table is pinned, but a file may have none. */

@@ -3,42 +3,67 @@ package dev.daybreak.storage.parquet;
 import static dev.daybreak.storage.parquet.page.Thrift.required;
 
 import dev.daybreak.plan.Type;
+import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.parquet.page.LegacyCalendar;
 import dev.daybreak.storage.parquet.page.Storage;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.jspecify.annotations.Nullable;
 
-/** What Spark or Hive says in a footer about the dates and timestamps that it wrote. */
+/** What a footer says of how its writer meant dates and timestamps. */
 final class WriterMarks {
   private static final String PREFIX = "org.apache.spark.";
 
   private final Map<String, String> marks = new HashMap<>();
   private final boolean bySpark;
+  private final boolean byDuckDb;
+  private final boolean byDaybreak;
   private boolean hivesLegacyDates;
+  private @Nullable String hivesZone;
 
   WriterMarks(FileMetaData metadata) {
     if (metadata.isSetKey_value_metadata()) {
       for (var entry : required(metadata.getKey_value_metadata())) {
         String key = required(entry.getKey());
         hivesLegacyDates |= key.equals("writer.date.proleptic") && "false".equals(entry.getValue());
+        hivesZone = key.equals("writer.time.zone") ? entry.getValue() : hivesZone;
         if (key.startsWith(PREFIX)) {
           marks.put(key.substring(PREFIX.length()), String.valueOf(entry.getValue()));
         }
       }
     }
+    String writer = String.valueOf(metadata.getCreated_by());
+    byDuckDb = writer.startsWith("DuckDB");
+    byDaybreak = writer.startsWith("daybreak ");
     // The oldest releases left their schema, but not their version.
     bySpark =
         marks.containsKey("version")
             || marks.containsKey("legacyDateTime")
             || marks.containsKey("legacyINT96")
-            || (marks.containsKey("sql.parquet.row.metadata")
-                && String.valueOf(metadata.getCreated_by()).startsWith("parquet-mr"));
+            || (marks.containsKey("sql.parquet.row.metadata") && writer.startsWith("parquet-mr"));
   }
 
   boolean bySpark() {
     return bySpark;
+  }
+
+  /** Hive's timestamps have no zone, yet it stores them as the instants that they were in this. */
+  @Nullable String hivesZone() {
+    return bySpark ? null : hivesZone;
+  }
+
+  /**
+   * Whether a chunk's outermost nanoseconds stand for infinity. For pandas they are times, and
+   * Daybreak marks a chunk that holds them as such by calling its maximum exact.
+   */
+  boolean hasInfinities(FileColumn column, ColumnMetaData chunk) {
+    return column.type().nanos()
+        && (byDuckDb
+            || (byDaybreak
+                && !(chunk.isSetStatistics()
+                    && required(chunk.getStatistics()).isIs_max_value_exact())));
   }
 
   /** The calendar of a column, or null for the Gregorian. Spark never moves a TIMESTAMP_NTZ. */

@@ -12,6 +12,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +104,11 @@ public final class Pruning {
       case Symbol column -> statistics.of(column);
       case Literal value -> Bounds.of(value);
       case Call(var function, var args, var type) when function == Function.CAST ->
-          cast(boundsOf(args.getFirst(), statistics), args.getFirst().type(), type);
+          cast(
+              boundsOf(args.getFirst(), statistics),
+              args.getFirst().type(),
+              type,
+              bound -> Call.of(Function.CAST, type, bound));
       case Call call when coarsensTime(call) ->
           coarsened(call, boundsOf(call.args().getLast(), statistics));
       case Call _ -> Bounds.UNKNOWN;
@@ -131,24 +136,34 @@ public final class Pruning {
         : valueOf(Call.of(call.function(), call.type(), call.args().getFirst(), moment));
   }
 
-  /** The bounds of the same values once they are cast. */
-  public static Bounds cast(Bounds bounds, Type from, Type to) {
+  /**
+   * The bounds of a file's values as a scan gives them. Where it would fail and not round them,
+   * they are unknown: rounded ones could rule out the very rows that differ.
+   */
+  public static Bounds scanned(Bounds bounds, Type from, Type to, boolean inferred) {
+    if (inferred && !Widening.keepsValues(from, to)) {
+      return new Bounds(null, null, bounds.mayHaveNulls(), bounds.mayHaveValues());
+    }
+    return cast(bounds, from, to, bound -> Widening.cast(bound, to));
+  }
+
+  private static Bounds cast(Bounds bounds, Type from, Type to, UnaryOperator<Expr> cast) {
     if (from.equals(to)) {
       return bounds;
     }
     boolean keepsOrder = (from.exact() && to.exact()) || (from.moment() && to.moment());
     return new Bounds(
-        keepsOrder ? cast(bounds.min(), to) : null,
-        keepsOrder ? cast(bounds.max(), to) : null,
+        keepsOrder ? cast(bounds.min(), cast) : null,
+        keepsOrder ? cast(bounds.max(), cast) : null,
         bounds.mayHaveNulls(),
         bounds.mayHaveValues());
   }
 
-  private static @Nullable Literal cast(@Nullable Literal bound, Type to) {
-    return bound == null ? null : valueOf(Call.of(Function.CAST, to, bound));
+  private static @Nullable Literal cast(@Nullable Literal bound, UnaryOperator<Expr> cast) {
+    return bound == null ? null : valueOf(cast.apply(bound));
   }
 
-  private static @Nullable Literal valueOf(Call constant) {
+  private static @Nullable Literal valueOf(Expr constant) {
     try {
       return Constants.evaluate(constant);
     } catch (JobException outOfRange) {

@@ -48,8 +48,9 @@ final class ColumnEvidence {
     FileColumn column = footer.columns().get(position);
     List<Bounds> values =
         footer.groups().stream()
-            .map(group -> group.chunks().get(position).bounds())
-            .filter(Bounds::mayHaveValues)
+            .map(group -> group.chunks().get(position))
+            .filter(chunk -> !chunk.looksEmpty())
+            .map(Footer.Chunk::bounds)
             .toList();
     if (footer.hasTwins(name)) {
       refuse(

@@ -212,7 +212,9 @@ final class Survey {
     Map<Integer, List<Layout.Group>> layout = new TreeMap<>();
     int groupCount = 0;
     for (var entry : footers.entrySet()) {
-      List<Layout.Group> groups = groupsOf(entry.getValue(), stored, surveys);
+      List<Layout.Group> groups =
+          groupsOf(
+              entry.getValue(), stored, surveys, schema.origin() != TableSchema.Origin.DECLARED);
       if (!entry.getValue().isLarge()
           && groupCount + groups.size() <= MAX_GROUPS
           && ascend(groups)) {
@@ -228,7 +230,7 @@ final class Survey {
   }
 
   private static List<Layout.Group> groupsOf(
-      Footer footer, List<Field> columns, Map<String, ColumnSurvey> surveys) {
+      Footer footer, List<Field> columns, Map<String, ColumnSurvey> surveys, boolean inferred) {
     List<Layout.Group> groups = new ArrayList<>();
     for (Footer.Group group : footer.groups()) {
       Map<String, Bounds> bounds = new HashMap<>();
@@ -240,7 +242,8 @@ final class Survey {
         } else if (position >= 0) {
           Footer.Chunk chunk = group.chunks().get(position);
           known =
-              Pruning.cast(chunk.bounds(), footer.columns().get(position).type(), column.type());
+              Pruning.scanned(
+                  chunk.bounds(), footer.columns().get(position).type(), column.type(), inferred);
           Objects.requireNonNull(surveys.get(column.name())).add(chunk, known, group.rows());
         }
         bounds.put(column.name(), known);

@@ -3,8 +3,10 @@ package dev.daybreak.storage.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.storage.Reading;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.parquet.example.data.simple.NanoTime;
@@ -66,6 +68,43 @@ class NanosecondsTest {
         9999-12-31 23:59:59.999999999
         """;
     assertThat(Reading.of(file).csv()).isEqualTo("v\n" + rows.repeat(copies));
+  }
+
+  @Test
+  void anInt96OfHiveIsTheTimeThatItsWriterWasGiven() throws IOException {
+    long onePm = 13 * 3_600_000_000_000L + 7;
+    Path file =
+        write(
+            "optional int96 v",
+            Map.of("writer.time.zone", "America/New_York"),
+            1,
+            new NanoTime(JULIAN_DAY_OF_EPOCH, onePm),
+            new NanoTime(JULIAN_DAY_OF_EPOCH + 181, onePm));
+    assertThat(Reading.of(file).csv())
+        .isEqualTo("v\n1970-01-01 08:00:00.000000007\n1970-07-01 09:00:00.000000007\n");
+  }
+
+  @Test
+  void theLastNanosecondIsInfinityOnlyWhereItsWriterMeantThat() throws IOException {
+    Path finite =
+        write(
+            "optional int64 v (TIMESTAMP(NANOS,false))",
+            Map.of(),
+            1,
+            Long.MAX_VALUE,
+            -Long.MAX_VALUE);
+    assertReadAndCopied(
+        finite, "v\n2262-04-11 23:47:16.854775807\n1677-09-21 00:12:43.145224193\n");
+
+    FooterEdits.edit(finite, footer -> footer.setCreated_by("DuckDB version v1.5.1"));
+    assertReadAndCopied(finite, "v\ninfinity\n-infinity\n");
+  }
+
+  private void assertReadAndCopied(Path file, String rows) throws IOException {
+    Reading reading = Reading.of(file);
+    assertThat(reading.csv()).isEqualTo(rows);
+    byte[] copy = reading.encode(OutputFormat.PARQUET, reading.pieces());
+    assertThat(Reading.of(Files.write(folder.resolve("copy.parquet"), copy)).csv()).isEqualTo(rows);
   }
 
   @Test

@@ -21,39 +21,60 @@ public final class ChunkStatistics {
   private ChunkStatistics() {}
 
   /** {@code typeOrder} is whether the footer says that the bounds follow the logical type. */
-  public static Bounds boundsOf(FileColumn column, ColumnMetaData chunk, boolean typeOrder) {
-    if (column.storage() == Storage.NULL) {
+  public static Bounds boundsOf(
+      FileColumn column, ColumnMetaData chunk, boolean typeOrder, StatisticsTrust trust) {
+    if (column.storage() == Storage.NULL || (trust.any() && claimsOnlyNulls(column, chunk))) {
       return Bounds.ALL_NULL;
     }
-    Statistics statistics =
-        chunk.isSetStatistics() ? required(chunk.getStatistics()) : new Statistics();
-    boolean counted = statistics.isSetNull_count();
-    if (column.optional() && counted && statistics.getNull_count() == chunk.getNum_values()) {
-      return Bounds.ALL_NULL;
-    }
+    Statistics statistics = statisticsOf(chunk);
+    boolean noNulls =
+        trust.countOfNoNulls() && statistics.isSetNull_count() && statistics.getNull_count() == 0;
     Literal min = null;
     Literal max = null;
     boolean signed = sortsAsStored(column.storage());
-    if ((signed || typeOrder) && statistics.isSetMin_value() && statistics.isSetMax_value()) {
-      min = decode(column, statistics.getMin_value());
-      max = decode(column, statistics.getMax_value());
-    } else if (signed && statistics.isSetMin() && statistics.isSetMax()) {
-      // The old fields were compared as signed values, whatever the type.
-      min = decode(column, statistics.getMin());
-      max = decode(column, statistics.getMax());
+    try {
+      if ((signed || typeOrder) && statistics.isSetMin_value() && statistics.isSetMax_value()) {
+        min = decode(column, statistics.getMin_value());
+        max = decode(column, statistics.getMax_value());
+      } else if (signed && statistics.isSetMin() && statistics.isSetMax()) {
+        // The old fields were compared as signed values, whatever the type.
+        min = decode(column, statistics.getMin());
+        max = decode(column, statistics.getMax());
+      }
+    } catch (MalformedException outOfRange) {
+      // Nor does the other bound count, so that no filter passes over the value that fails.
+      min = null;
+    }
+    if (!trust.boundsOf(column)
+        || (min != null && max != null && Constants.compare(min, max) > 0)) {
+      min = null;
+      max = null;
     }
     if (column.type().floating()) {
       // NaN is above every number in SQL. Writers leave it out of bounds, or let it spoil both.
       min = max == null ? null : min;
       max = null;
     }
-    return new Bounds(
-        min, max, column.optional() && !(counted && statistics.getNull_count() == 0), true);
+    return new Bounds(min, max, column.optional() && !noNulls, true);
+  }
+
+  /** Whether the statistics count every value as a null, and do not contradict that by bounds. */
+  public static boolean claimsOnlyNulls(FileColumn column, ColumnMetaData chunk) {
+    Statistics statistics = statisticsOf(chunk);
+    return column.optional()
+        && statistics.isSetNull_count()
+        && statistics.getNull_count() == chunk.getNum_values()
+        && !statistics.isSetMin_value()
+        && !statistics.isSetMin();
+  }
+
+  private static Statistics statisticsOf(ColumnMetaData chunk) {
+    return chunk.isSetStatistics() ? required(chunk.getStatistics()) : new Statistics();
   }
 
   private static boolean sortsAsStored(Storage storage) {
     return switch (storage) {
-      case BOOLEAN, INT32, INT64, MILLIS32, MILLIS64, NANOS64, FLOAT, DOUBLE -> true;
+      case BOOLEAN, INT32, UINT8, UINT16, INT64, MILLIS32, MILLIS64, NANOS64, FLOAT, DOUBLE -> true;
       default -> false;
     };
   }
@@ -84,12 +105,7 @@ public final class ChunkStatistics {
     Bytes padded = new Bytes(Arrays.copyOf(bound, 2 * Buffer.PADDING), 0, bound.length);
     NumberDecoder decoder = new NumberDecoder(column, 1);
     decoder.start(padded, false);
-    Literal value;
-    try {
-      value = Constants.valueAt(decoder.read(1, null, 1), 0, column.type());
-    } catch (MalformedException outOfRange) {
-      return null;
-    }
+    Literal value = Constants.valueAt(decoder.read(1, null, 1), 0, column.type());
     return switch (value) {
       case Literal.Real real when Double.isNaN(real.value()) -> null;
       // Moving timestamps out of the legacy calendar does not keep their order.

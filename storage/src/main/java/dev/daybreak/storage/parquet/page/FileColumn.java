@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param width a PLAIN value's bytes, or {@link #VARIABLE}; a boolean takes a bit whatever this is
  * @param calendar that of its dates or timestamps, or null for the Gregorian
+ * @param zone from which its writer moved times of day to UTC, if it did
+ * @param infinities whether the two outermost counts of nanoseconds stand for infinity
  */
 public record FileColumn(
     String name,
@@ -16,15 +18,23 @@ public record FileColumn(
     int width,
     boolean optional,
     @Nullable LegacyCalendar calendar,
+    @Nullable String zone,
+    boolean infinities,
     @Nullable Integer fieldId) {
   /** Each value has its length before it. */
   public static final int VARIABLE = -1;
 
   public FileColumn withType(Type other) {
-    return new FileColumn(name, other, storage, width, optional, calendar, fieldId);
+    return new FileColumn(
+        name, other, storage, width, optional, calendar, zone, infinities, fieldId);
+  }
+
+  public FileColumn withInfinities(boolean other) {
+    return new FileColumn(name, type, storage, width, optional, calendar, zone, other, fieldId);
   }
 
   public FileColumn withName(String other) {
-    return new FileColumn(other, type, storage, width, optional, calendar, fieldId);
+    return new FileColumn(
+        other, type, storage, width, optional, calendar, zone, infinities, fieldId);
   }
 }

@@ -15,6 +15,12 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.storage.source.MalformedException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneRules;
 import org.jspecify.annotations.Nullable;
 
 /** PLAIN values of a fixed width that become one number each. */
@@ -24,8 +30,14 @@ final class NumberDecoder implements PlainDecoder {
 
   private final Type type;
   private final @Nullable LegacyCalendar calendar;
+  private final @Nullable ZoneRules zone;
+  private final boolean infinities;
   private final Storage storage;
   private final int width;
+
+  /** What the type holds, if that is less than its storage does. */
+  private final @Nullable Range range;
+
   private final long[] out;
   private final long[] high;
   private final Int128 nanos = new Int128();
@@ -34,14 +46,38 @@ final class NumberDecoder implements PlainDecoder {
   private long capacity;
   private int next;
 
+  private record Range(long min, long max) {}
+
   NumberDecoder(FileColumn source, int capacity) {
     type = source.type();
     calendar = source.calendar();
+    zone = source.zone() == null ? null : rulesOf(source.zone());
+    infinities = source.infinities();
+    range = rangeOf(source);
     high = new long[type.nanos() ? capacity : 0];
     storage = source.storage();
     width = source.width();
     out = new long[capacity];
     column = new LongColumn(out, null);
+  }
+
+  private static @Nullable Range rangeOf(FileColumn source) {
+    if (source.storage() == Storage.UINT8 || source.storage() == Storage.UINT16) {
+      long values = source.storage() == Storage.UINT8 ? 1 << Byte.SIZE : 1 << Short.SIZE;
+      return new Range(-values / 2, values - 1);
+    }
+    Type type = source.type();
+    return switch (type.kind()) {
+      case TINYINT -> new Range(Byte.MIN_VALUE, Byte.MAX_VALUE);
+      case SMALLINT -> new Range(Short.MIN_VALUE, Short.MAX_VALUE);
+      case DECIMAL ->
+          type.wide()
+              ? null
+              : new Range(
+                  1 - Math.powExact(10L, type.precision()),
+                  Math.powExact(10L, type.precision()) - 1);
+      default -> null;
+    };
   }
 
   @Override
@@ -69,13 +105,17 @@ final class NumberDecoder implements PlainDecoder {
     }
     switch (storage) {
       case BOOLEAN -> readBits(first, positions, count);
-      case INT32, UINT32, MILLIS32, FLOAT -> readInts(bytes, start, positions, count);
+      case INT32, UINT8, UINT16, UINT32, MILLIS32, FLOAT ->
+          readInts(bytes, start, positions, count);
       case INT64, MILLIS64, NANOS64, DOUBLE -> readLongs(bytes, start, positions, count);
       default -> {
         for (int i = 0; i < count; i++) {
           out[i] = unusual(bytes, start + (positions == null ? i : positions[i]) * width);
         }
       }
+    }
+    if (range != null) {
+      requireWithin(range, count);
     }
     if (storage != Storage.INT32 && storage != Storage.INT64) {
       convert(count);
@@ -86,14 +126,40 @@ final class NumberDecoder implements PlainDecoder {
     return column;
   }
 
+  private void requireWithin(Range range, int count) {
+    for (int i = 0; i < count; i++) {
+      if (out[i] < range.min || out[i] > range.max) {
+        throw new MalformedException(
+            "the stored value %d does not fit the type that the file gives it".formatted(out[i]));
+      }
+    }
+  }
+
+  private long inWritersZone(long micros) {
+    if (zone == null) {
+      return micros;
+    }
+    ZoneOffset offset = zone.getOffset(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+    return micros(offset.getTotalSeconds(), Civil.MICROS_PER_SECOND, micros);
+  }
+
+  private static ZoneRules rulesOf(String zone) {
+    try {
+      return ZoneId.of(zone, ZoneId.SHORT_IDS).getRules();
+    } catch (DateTimeException _) {
+      throw new MalformedException("its writer's time zone, '%s', is unknown".formatted(zone));
+    }
+  }
+
   private Column readNanos(byte[] bytes, int start, int @Nullable [] positions, int count) {
     long beyondLong = 0;
     for (int i = 0; i < count; i++) {
       int at = start + (positions == null ? i : positions[i]) * width;
       long stored = getLong(bytes, at);
       if (storage == Storage.INT96) {
-        Nanos.join(int96Micros(bytes, at), Math.floorMod(stored, Nanos.PER_MICRO), nanos);
-      } else if (Civil.isInfinite(type.kind(), stored)) {
+        Nanos.join(
+            inWritersZone(int96Micros(bytes, at)), Math.floorMod(stored, Nanos.PER_MICRO), nanos);
+      } else if (infinities && Civil.isInfinite(type.kind(), stored)) {
         Nanos.join(stored, 0, nanos);
       } else {
         nanos.set(stored);
@@ -161,9 +227,10 @@ final class NumberDecoder implements PlainDecoder {
   private void convert(int count) {
     long[] values = out;
     switch (storage) {
-      case UINT32 -> {
+      case UINT8, UINT16, UINT32 -> {
+        long mask = range == null ? 0xFFFFFFFFL : range.max;
         for (int i = 0; i < count; i++) {
-          values[i] &= 0xFFFFFFFFL;
+          values[i] &= mask;
         }
       }
       case MILLIS32, MILLIS64 -> {

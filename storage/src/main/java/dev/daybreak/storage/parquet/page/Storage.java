@@ -4,6 +4,9 @@ package dev.daybreak.storage.parquet.page;
 public enum Storage {
   BOOLEAN,
   INT32,
+  /** In 32 bits, to which some writers extend the top bit as if it were a sign. */
+  UINT8,
+  UINT16,
   UINT32,
   INT64,
   UINT64,
