@@ -45,7 +45,7 @@ public final class Api {
   /** GET gives {@link Outlook}; with {@code ?since=TIME}, of the jobs that ended after it. */
   public static final String OUTLOOK = "/v1/outlook";
 
-  /** GET gives the token's {@link Identity}. Every coordinator answers. */
+  /** GET gives the token's {@link Identity}. */
   public static final String ME = "/v1/me";
 
   /** PUT {@link TeamSettings}. */
@@ -89,6 +89,9 @@ public final class Api {
 
   public static final String METRICS = "/metrics";
   public static final String OPENAPI = "/openapi.json";
+
+  /** The header that names a request. All its copies act once, and get the same answer. */
+  public static final String REQUEST_NAME = "Idempotency-Key";
 
   public static final String VERSION = "0.2.0";
   public static final String DEFAULT_TEAM = "default";

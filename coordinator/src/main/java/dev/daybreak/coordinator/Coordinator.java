@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.OperatorToken;
 import dev.daybreak.coordinator.host.Leadership;
+import dev.daybreak.coordinator.host.Peers;
 import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.host.WorkerLinks;
 import dev.daybreak.coordinator.http.ApiServer;
@@ -143,8 +144,9 @@ public final class Coordinator implements AutoCloseable {
     var authentication =
         new Authentication(
             supervisor,
+            new Peers(self, credentials.tls()),
             config.operatorToken(),
-            credentials.derive(Authentication.REPLACING_PURPOSE));
+            credentials::derive);
     var api = new ApiServer(self, credentials.tls(), authentication, supervisor, submitter, guard);
     closers.push(api::close);
     supervisor.start();

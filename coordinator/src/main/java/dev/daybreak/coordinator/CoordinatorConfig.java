@@ -42,6 +42,7 @@ public record CoordinatorConfig(
           "The coordinators %s must have different names, and one must be %s."
               .formatted(names, name));
     }
+    denied.forEach(PathGuard::checkDenied);
     state = state.replaceFirst("/+$", "");
   }
 

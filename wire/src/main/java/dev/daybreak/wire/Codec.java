@@ -4,6 +4,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.dataformat.smile.SmileFactory;
 import tools.jackson.dataformat.smile.SmileMapper;
@@ -20,8 +21,16 @@ public final class Codec {
   private static final SmileMapper MAPPER =
       SmileMapper.builder(
               SmileFactory.builder()
+                  // Invariant: all that can be written can be read. A record in the log that cannot
+                  // would stop every coordinator, at every replay.
                   .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(MAX_DEPTH)
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .maxNumberLength(Integer.MAX_VALUE)
+                          .build())
+                  .disable(TokenStreamFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
                   .streamWriteConstraints(
                       StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
                   .build())
@@ -52,7 +61,7 @@ public final class Codec {
     MAPPER.writeValue(out, value);
   }
 
-  static <T> T decode(InputStream in, Class<T> type) {
+  public static <T> T decode(InputStream in, Class<T> type) {
     return MAPPER.readValue(in, type);
   }
 }

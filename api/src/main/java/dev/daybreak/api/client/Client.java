@@ -1,6 +1,7 @@
 package dev.daybreak.api.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Api;
 import dev.daybreak.api.Explanation;
@@ -28,8 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A cluster's API, for any number of threads. Each call finds the leader by itself, and throws
@@ -70,8 +73,7 @@ public final class Client {
 
   /** The jobs' statuses, as soon as one of them has ended or {@code wait} is over. */
   public List<JobStatus> watch(List<String> ids, Duration wait) {
-    byte[] reply = leader.send("POST", Api.WATCH, new Watch(ids, wait.toMillis()), wait);
-    return Api.JSON.readValue(reply, JobList.class).jobs();
+    return call("POST", Api.WATCH, new Watch(ids, wait.toMillis()), wait, JobList.class).jobs();
   }
 
   public JobDetail detail(String id) {
@@ -120,7 +122,7 @@ public final class Client {
   }
 
   public Map<String, Grants> grants() {
-    return Api.JSON.readValue(send("GET", Api.GRANTS, null), new TypeReference<>() {});
+    return Api.JSON.treeToValue(map(Api.GRANTS), new TypeReference<>() {});
   }
 
   public Grants grant(String team, Grants more) {
@@ -132,7 +134,7 @@ public final class Client {
   }
 
   public Map<String, JobLimits> limits() {
-    return Api.JSON.readValue(send("GET", Api.LIMITS, null), new TypeReference<>() {});
+    return Api.JSON.treeToValue(map(Api.LIMITS), new TypeReference<>() {});
   }
 
   public void setLimits(String team, JobLimits limits) {
@@ -144,7 +146,7 @@ public final class Client {
   }
 
   public Map<String, TableDefinition> tables(String team) {
-    return Api.JSON.readValue(send("GET", route(Api.TABLES, team), null), new TypeReference<>() {});
+    return Api.JSON.treeToValue(map(route(Api.TABLES, team)), new TypeReference<>() {});
   }
 
   public void declareTable(String team, String name, TableDefinition table) {
@@ -172,11 +174,25 @@ public final class Client {
   }
 
   private <T> T call(String method, String path, @Nullable Object body, Class<T> reply) {
-    return Api.JSON.readValue(send(method, path, body), reply);
+    return call(method, path, body, Duration.ZERO, reply);
   }
 
-  private byte[] send(String method, String path, @Nullable Object body) {
-    return leader.send(method, path, body, Duration.ZERO);
+  private <T> T call(
+      String method, String path, @Nullable Object body, Duration held, Class<T> reply) {
+    // The API writes every field, so a record's first is always there. Each such name is one word.
+    Predicate<JsonNode> isAnswer =
+        reply.isArray()
+            ? JsonNode::isArray
+            : answer -> answer.has(requireNonNull(reply.getRecordComponents())[0].getName());
+    return Api.JSON.treeToValue(leader.send(method, path, body, held, isAnswer), reply);
+  }
+
+  private JsonNode map(String path) {
+    return leader.send("GET", path, null, Duration.ZERO, JsonNode::isObject);
+  }
+
+  private void send(String method, String path, @Nullable Object body) {
+    var _ = leader.send(method, path, body, Duration.ZERO, Api.JSON.createObjectNode()::equals);
   }
 
   private static String route(String template, String... values) {

@@ -2,6 +2,9 @@ package dev.daybreak.api.client;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_MULT_CHOICE;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import dev.daybreak.api.Api;
@@ -11,6 +14,7 @@ import dev.daybreak.plan.JobException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.SocketTimeoutException;
@@ -28,13 +32,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Repeats a request, from coordinator to coordinator, until the leader answers it. */
 final class LeaderConnection {
@@ -43,7 +50,7 @@ final class LeaderConnection {
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
-  private record Reply(int status, byte[] body) {}
+  private record Reply(int status, byte[] body, @Nullable String location) {}
 
   private final List<String> coordinators;
   private final String token;
@@ -61,27 +68,41 @@ final class LeaderConnection {
   }
 
   /**
-   * The body of the leader's successful reply.
+   * The leader's successful reply.
    *
    * @param held how long the request asks the leader to hold its reply
+   * @param isAnswer tells the API's own reply from that of a gateway, which proves nothing
    */
-  byte[] send(String method, String path, @Nullable Object body, Duration held) {
+  JsonNode send(
+      String method,
+      String path,
+      @Nullable Object body,
+      Duration held,
+      Predicate<JsonNode> isAnswer) {
     byte[] request = body == null ? null : encode(body);
+    String name = method.equals("GET") ? null : UUID.randomUUID().toString();
     long giveUpNanos = System.nanoTime() + patience.toNanos();
     Map<String, String> troubles = new LinkedHashMap<>();
     Set<String> silent = new LinkedHashSet<>();
     Duration timeout = FIRST_REPLY_TIMEOUT;
     String target = lastLeader;
+    boolean acts = name != null && held.isZero();
+    boolean mayHaveActed = false;
     int turn = coordinators.indexOf(target);
     for (int attempt = 1; ; attempt++) {
       String hint = null;
       try {
-        Reply reply = exchange(method, target + path, request, timeout.plus(held));
+        Reply reply = exchange(method, target + path, name, request, timeout.plus(held));
         if (reply.status() < HTTP_BAD_REQUEST) {
+          JsonNode answer = answerIn(reply, target, isAnswer);
           lastLeader = target;
-          return reply.body();
+          return answer;
         }
         ApiError error = Api.JSON.readValue(reply.body(), ApiError.class);
+        if (reply.status() == HTTP_UNAUTHORIZED && mayHaveActed) {
+          throw new UnreachableException(
+              error.message() + " An earlier try got no answer, and may have taken effect.");
+        }
         if (reply.status() != HTTP_UNAVAILABLE) {
           throw new RefusedException(reply.status(), error);
         }
@@ -92,6 +113,7 @@ final class LeaderConnection {
         timeout = timeout.plus(timeout.dividedBy(2));
         troubles.put(target, "no reply");
         silent.add(target);
+        mayHaveActed = acts;
       } catch (IOException | JacksonException e) {
         if (e.getCause() instanceof CertificateException untrusted) {
           throw new JobException(
@@ -100,6 +122,7 @@ final class LeaderConnection {
                   .formatted(target, untrusted.getMessage()));
         }
         troubles.put(target, String.valueOf(e.getMessage()));
+        mayHaveActed |= acts && !(e instanceof ConnectException);
       }
       if (attempt >= coordinators.size() && System.nanoTime() - giveUpNanos > 0) {
         // A leader that is at work on the request, as on listing a large table, is not missing.
@@ -123,9 +146,28 @@ final class LeaderConnection {
     }
   }
 
+  private static JsonNode answerIn(Reply reply, String target, Predicate<JsonNode> isAnswer)
+      throws IOException {
+    if (reply.location() != null && reply.status() >= HTTP_MULT_CHOICE) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s redirects to %s, so nothing was done. Put the coordinator's own URL in the cluster.json."
+              .formatted(target, reply.location()));
+    }
+    try {
+      JsonNode answer = Api.JSON.readTree(reply.body());
+      if (reply.status() == HTTP_OK && isAnswer.test(answer)) {
+        return answer;
+      }
+    } catch (JacksonException _) {
+      // It is some page, or was cut short.
+    }
+    throw new IOException("its reply, with status %d, is not the API's".formatted(reply.status()));
+  }
+
   private boolean leads(String coordinator) {
     try {
-      Reply reply = exchange("GET", coordinator + Api.HEALTH, null, FIRST_REPLY_TIMEOUT);
+      Reply reply = exchange("GET", coordinator + Api.HEALTH, null, null, FIRST_REPLY_TIMEOUT);
       return Api.JSON.readTree(reply.body()).path("leading").asBoolean(false);
     } catch (IOException | JacksonException _) {
       return false;
@@ -145,7 +187,8 @@ final class LeaderConnection {
   }
 
   // HttpURLConnection, because java.net.http.HttpClient would double a command's start-up time.
-  private Reply exchange(String method, String url, byte @Nullable [] request, Duration timeout)
+  private Reply exchange(
+      String method, String url, @Nullable String name, byte @Nullable [] request, Duration timeout)
       throws IOException {
     var http = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && http instanceof HttpsURLConnection https) {
@@ -156,6 +199,9 @@ final class LeaderConnection {
     http.setConnectTimeout(CONNECT_TIMEOUT_MS);
     http.setReadTimeout(Math.toIntExact(timeout.toMillis()));
     http.setRequestProperty("Authorization", "Bearer " + token);
+    if (name != null) {
+      http.setRequestProperty(Api.REQUEST_NAME, name);
+    }
     if (request != null) {
       http.setRequestProperty("Content-Type", "application/json");
       http.setDoOutput(true);
@@ -170,7 +216,7 @@ final class LeaderConnection {
       if (body.length < http.getContentLengthLong()) {
         throw new IOException("the reply was cut short");
       }
-      return new Reply(status, body);
+      return new Reply(status, body, http.getHeaderField("Location"));
     }
   }
 

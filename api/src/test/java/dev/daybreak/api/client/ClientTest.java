@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.ApiError;
+import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -115,6 +116,53 @@ class ClientTest {
 
     client(leader).status("a/b c?$1");
     assertThat(path).hasValue("/v1/jobs/a%2Fb%20c%3F%241");
+  }
+
+  @Test
+  void theTriesOfOneChangeShareANameAndNoOtherHasIt() throws IOException {
+    List<String> names = new CopyOnWriteArrayList<>();
+    String leader =
+        serve(
+            exchange -> {
+              names.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+              boolean first = names.size() == 1;
+              reply(exchange, first ? 503 : 200, first ? "{\"message\": \"Later.\"}" : "{}");
+            });
+    Client client = client(leader);
+    client.revokeToken("t");
+    client.revokeToken("t");
+    assertThat(names).hasSize(3).doesNotContainNull();
+    assertThat(names.get(1)).isEqualTo(names.get(0)).isNotEqualTo(names.get(2));
+  }
+
+  @Test
+  void aTokenThatEndsAfterAnUnansweredTryLeavesTheOutcomeOpen() throws IOException {
+    String dying = serve(HttpExchange::close);
+    String next = serve(e -> reply(e, 401, "{\"code\": \"X\", \"message\": \"Expired.\"}"));
+    assertThatThrownBy(() -> client(dying, next).submit(SUBMISSION))
+        .isInstanceOf(UnreachableException.class)
+        .hasMessageContaining("may have taken effect");
+  }
+
+  @Test
+  void aRedirectIsNoSuccess() throws IOException {
+    String gateway =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().set("Location", "/elsewhere");
+              reply(exchange, 308, "{}");
+            });
+    assertThatThrownBy(() -> client(gateway).revokeToken("t")).hasMessageContaining("/elsewhere");
+  }
+
+  @Test
+  void aGatewaysOwnPageIsNoSuccess() throws IOException {
+    for (String page : List.of("", "<html>Log in</html>", "{\"status\": \"ok\"}")) {
+      var client = new Client(List.of(serve(e -> reply(e, 200, page))), "t", null, Duration.ZERO);
+      assertThatThrownBy(() -> client.revokeToken("t")).hasMessageContaining("not the API's");
+      assertThatThrownBy(() -> client.revoke("a", Grants.NONE))
+          .hasMessageContaining("not the API's");
+    }
   }
 
   private static Client client(String... coordinators) {

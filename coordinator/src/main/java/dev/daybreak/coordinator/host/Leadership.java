@@ -7,10 +7,12 @@ import dev.daybreak.coordinator.leader.Effect;
 import dev.daybreak.coordinator.leader.Input;
 import dev.daybreak.coordinator.leader.LeaderCore;
 import dev.daybreak.coordinator.leader.Moment;
+import dev.daybreak.coordinator.leader.Precondition;
 import dev.daybreak.coordinator.leader.Reports;
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.Settings;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.coordinator.witness.Witness;
@@ -67,6 +69,8 @@ public final class Leadership {
   private final WitnessWriter writer;
   private final StrayPlans strayPlans;
   private final Watchdog appending = new Watchdog();
+  private final Watchdog renewing = new Watchdog();
+  private final Lease lease;
 
   /** Holds inputs, and questions to answer after them. */
   private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
@@ -93,6 +97,7 @@ public final class Leadership {
     this.tools = tools;
     this.raft = raft;
     this.epoch = epoch;
+    lease = new Lease(Leadership::now, this::appendNothing);
     strayPlans = new StrayPlans(tools.calls());
     var witnessSession =
         new WitnessSession(
@@ -199,15 +204,31 @@ public final class Leadership {
             better -> stop(new Stop(offer.reason(), WitnessSession.Standing.LEADING, better)));
   }
 
-  private void append(Batch batch) {
+  /** Says whether the batch is committed. If not, this term is over. */
+  private boolean replicate(Batch batch, Watchdog watchdog) {
     try {
-      appending.expectWithin(Watchdog.PATIENCE);
+      watchdog.expectWithin(Watchdog.PATIENCE);
       raft.append(batch);
-      appending.done();
+      watchdog.done();
+      return true;
     } catch (IOException | RuntimeException e) {
       resign("the log refused a batch: " + e.getMessage());
+      return false;
+    }
+  }
+
+  private void appendNothing() {
+    if (!replicate(new Batch(epoch, List.of()), renewing)) {
+      throw new NotLeading();
+    }
+  }
+
+  private void append(Batch batch) {
+    Moment began = now();
+    if (!replicate(batch, appending)) {
       return;
     }
+    lease.committed(began);
     for (Change change : batch.changes()) {
       if (change instanceof Change.UploadOpened opened) {
         unlogged.remove(opened.uploadId());
@@ -266,7 +287,7 @@ public final class Leadership {
   }
 
   boolean isAppendOverdue() {
-    return appending.isOverdue(Duration.ZERO);
+    return appending.isOverdue(Duration.ZERO) || renewing.isOverdue(Duration.ZERO);
   }
 
   boolean isTestimonyOverdue() {
@@ -284,12 +305,42 @@ public final class Leadership {
 
   /** Logs the changes together, and gives the verdict on the first once it is witnessed. */
   public Verdict propose(Change... changes) {
-    return request(id -> new Input.Proposed(id, List.of(changes)));
+    return propose(Precondition.NONE, changes);
+  }
+
+  /** The same, if the precondition holds as they are logged. */
+  public Verdict propose(Precondition precondition, Change... changes) {
+    List<Change> all = List.of(changes);
+    Batch.requireLoggable(all);
+    if (all.stream().anyMatch(Change::changesRights)) {
+      awaitPredecessor();
+    }
+    return request(id -> new Input.Proposed(id, all, precondition));
+  }
+
+  private void awaitPredecessor() {
+    try {
+      Thread.sleep(lease.leftOfPredecessor());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new NotLeading();
+    }
+  }
+
+  /** The settings, with every change of rights that any leader has acknowledged. */
+  public Settings currentSettings() {
+    // Until then the log may be from an old disk, and nothing may be added to it.
+    var _ = await(firstTestimony.copy());
+    Moment asked = now();
+    while (lease.pending(asked) instanceof CompletableFuture<?> renewal) {
+      var _ = await(renewal.thenApply(_ -> true));
+    }
+    return raft.settings();
   }
 
   /** Returns once the job's end, or its decision to commit, is witnessed. */
-  public void cancel(String job, String reason) {
-    var _ = request(id -> new Input.CancelAsked(id, job, reason));
+  public Verdict cancel(String job, String reason, Precondition precondition) {
+    return request(id -> new Input.CancelAsked(id, job, reason, precondition));
   }
 
   private Verdict request(Function<Long, Input> input) {

@@ -1,22 +1,25 @@
 package dev.daybreak.coordinator.host;
 
+import dev.daybreak.api.Identity;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.api.client.UnreachableException;
 import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.wire.TlsFiles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the other coordinators how many workers they reach. */
-final class Peers {
+/** Asks the other coordinators what only they know. */
+public final class Peers {
   private final Member self;
   private final @Nullable TlsFiles tls;
 
-  Peers(Member self, @Nullable TlsFiles tls) {
+  public Peers(Member self, @Nullable TlsFiles tls) {
     this.self = self;
     this.tls = tls;
   }
@@ -33,12 +36,25 @@ final class Peers {
 
   private int workersOf(Member member) {
     try {
-      List<String> urls = List.of(member.url(tls != null));
-      return new Client(urls, "", tls == null ? null : tls.authority(), Duration.ZERO)
-          .health()
-          .workers();
+      return clientOf(member, "").health().workers();
     } catch (UnreachableException | RefusedException _) {
       return 0;
     }
+  }
+
+  /** Whom a token stands for, by the leader's word. */
+  public Identity identify(Member leader, String token) {
+    try {
+      return clientOf(leader, token).identity();
+    } catch (UnreachableException _) {
+      throw new NotLeading();
+    } catch (RefusedException e) {
+      throw new JobException(ErrorCode.UNAUTHENTICATED, String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private Client clientOf(Member member, String token) {
+    List<String> urls = List.of(member.url(tls != null));
+    return new Client(urls, token, tls == null ? null : tls.authority(), Duration.ZERO);
   }
 }

@@ -10,7 +10,6 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.ApiError;
-import dev.daybreak.api.Identity;
 import dev.daybreak.coordinator.host.NotLeading;
 import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.submit.PathGuard;
@@ -54,6 +53,7 @@ public final class ApiServer implements AutoCloseable {
   private final HttpServer server;
   private final Directory directory;
   private final Authentication authentication;
+  private final Bodies bodies = new Bodies(Runtime.getRuntime().maxMemory());
   private final List<Route> routes = new ArrayList<>();
 
   /** Starts listening. */
@@ -69,7 +69,7 @@ public final class ApiServer implements AutoCloseable {
     directory = new Directory(self, tls != null, supervisor);
     routes.addAll(new JobRoutes(supervisor, submitter).routes());
     routes.addAll(new PoolRoutes(supervisor, directory).routes());
-    routes.addAll(new TeamRoutes(supervisor, submitter).routes());
+    routes.addAll(new TeamRoutes(supervisor, submitter, authentication).routes());
     routes.addAll(new GrantRoutes(supervisor, guard).routes());
     routes.add(new Metrics(supervisor, directory).route());
     routes.add(OpenApi.route(List.copyOf(routes)));
@@ -98,6 +98,9 @@ public final class ApiServer implements AutoCloseable {
         reply = answer(exchange);
       } catch (NotLeading e) {
         reply = Route.Raw.json(503, directory.whyNotHere());
+      } catch (Bodies.NoRoom e) {
+        String code = ErrorCode.LIMIT_EXCEEDED.name();
+        reply = Route.Raw.json(503, new ApiError(code, String.valueOf(e.getMessage()), null));
       } catch (JobException e) {
         reply = failure(e);
       } catch (StoreException e) {
@@ -105,6 +108,8 @@ public final class ApiServer implements AutoCloseable {
       } catch (RuntimeException | StackOverflowError e) {
         LOG.error("A request failed", Traces.withoutMessages(e));
         reply = failure(new JobException(ErrorCode.INTERNAL_ERROR, "A fault in Daybreak: " + e));
+      } finally {
+        bodies.release(exchange);
       }
       send(exchange, reply);
     }
@@ -122,9 +127,10 @@ public final class ApiServer implements AutoCloseable {
       Map<String, String> variables = route.match(segments);
       pathExists |= variables != null;
       if (variables != null && route.method().equals(method)) {
-        Identity caller = authentication.authorize(exchange, route.access());
+        Authentication.Pass pass = authentication.authorize(exchange, route);
         variables.putAll(queryOf(exchange, route));
-        Object reply = route.handler().apply(new Request(exchange, caller, variables));
+        Object reply =
+            route.handler().apply(new Request(exchange, authentication, pass, bodies, variables));
         return reply instanceof Route.Raw raw ? raw : Route.Raw.json(200, reply);
       }
     }
@@ -181,7 +187,7 @@ public final class ApiServer implements AutoCloseable {
     // A page follows the leader to another coordinator. No cookie carries a token, so a page from
     // elsewhere gains nothing by this.
     headers.set("Access-Control-Allow-Origin", "*");
-    headers.set("Access-Control-Allow-Headers", "Authorization, Content-Type");
+    headers.set("Access-Control-Allow-Headers", "Authorization, Content-Type, " + Api.REQUEST_NAME);
     headers.set("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE");
     headers.set("Access-Control-Max-Age", "3600");
     String accepted = String.valueOf(exchange.getRequestHeaders().getFirst("Accept-Encoding"));

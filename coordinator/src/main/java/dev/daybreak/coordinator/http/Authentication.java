@@ -1,87 +1,143 @@
 package dev.daybreak.coordinator.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.sun.net.httpserver.HttpExchange;
+import dev.daybreak.api.Api;
 import dev.daybreak.api.Identity;
 import dev.daybreak.api.Token;
 import dev.daybreak.coordinator.host.NotLeading;
+import dev.daybreak.coordinator.host.Peers;
 import dev.daybreak.coordinator.host.Supervisor;
+import dev.daybreak.coordinator.leader.Precondition;
+import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Settings;
 import dev.daybreak.coordinator.log.Stored;
-import dev.daybreak.coordinator.raft.RaftNode;
+import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Tells whom a request's token stands for, and whether they may call a route. */
+/**
+ * Tells whom a request's token stands for, and whether they may call a route.
+ *
+ * <p>Invariant: a token is judged only by settings that are known to be current, and only the
+ * leader has those.
+ */
 public final class Authentication {
   /** What the token that replaces the operator's is derived for, from the pool's secret. */
   public static final String REPLACING_PURPOSE = "replace the operator token";
 
   private static final String BEARER = "Bearer ";
 
-  private final Supervisor supervisor;
-  private final String firstOperatorDigest;
-  private final String replacingDigest;
+  /**
+   * A token that has been accepted.
+   *
+   * @param digest of its secret
+   * @param stillGood that it has not since been revoked, been replaced or expired
+   */
+  record Pass(Identity identity, String digest, Precondition stillGood) {}
 
-  /** The operator's first token works until the log names another. */
-  public Authentication(Supervisor supervisor, String firstOperatorToken, String replacingToken) {
-    this.supervisor = supervisor;
-    firstOperatorDigest = Stored.digest(firstOperatorToken);
-    replacingDigest = Stored.digest(replacingToken);
+  private record Bearer(String digest, String firstOperatorDigest) implements Precondition {
+    @Override
+    public Verdict.@Nullable Refused judge(JobLog log, Instant now) {
+      return judge(log.settings(), now);
+    }
+
+    Verdict.@Nullable Refused judge(Settings settings, Instant now) {
+      Token token = settings.tokens().get(digest);
+      Instant expiry = token == null ? null : token.expiresAt();
+      if (isOperator(settings) || (token != null && (expiry == null || now.isBefore(expiry)))) {
+        return null;
+      }
+      return new Verdict.Refused(
+          ErrorCode.UNAUTHENTICATED,
+          "This token %s. Ask the operator for one."
+              .formatted(
+                  expiry == null ? "is unknown, revoked or replaced" : "expired at " + expiry));
+    }
+
+    boolean isOperator(Settings settings) {
+      return same(requireNonNullElse(settings.operator(), firstOperatorDigest), digest);
+    }
   }
 
-  Identity authorize(HttpExchange exchange, Route.Access access) {
-    if (access == Route.Access.ANYONE) {
-      return new Identity("");
+  private final Supervisor supervisor;
+  private final Peers peers;
+  private final String firstOperatorDigest;
+  private final String replacingDigest;
+  private final UnaryOperator<String> derive;
+
+  /**
+   * The operator's first token works until the log names another.
+   *
+   * @param derive gives what the pool's secret gives for a purpose
+   */
+  public Authentication(
+      Supervisor supervisor, Peers peers, String firstOperatorToken, UnaryOperator<String> derive) {
+    this.supervisor = supervisor;
+    this.peers = peers;
+    this.derive = derive;
+    firstOperatorDigest = Stored.digest(firstOperatorToken);
+    replacingDigest = Stored.digest(derive.apply(REPLACING_PURPOSE));
+  }
+
+  /** The secret of a team's token. The log may keep the seed, which tells nothing by itself. */
+  String secretFrom(String seed) {
+    return derive.apply("team token " + seed);
+  }
+
+  Pass authorize(HttpExchange exchange, Route route) {
+    if (route.access() == Route.Access.ANYONE) {
+      return new Pass(new Identity(""), "", Precondition.NONE);
     }
     String header = exchange.getRequestHeaders().getFirst("Authorization");
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw new JobException(
           ErrorCode.UNAUTHENTICATED, "This needs a token: send 'Authorization: Bearer TOKEN'.");
     }
-    String digest = Stored.digest(header.substring(BEARER.length()).strip());
-    if (access == Route.Access.POOL_SECRET) {
-      if (!same(replacingDigest, digest)) {
+    String secret = header.substring(BEARER.length()).strip();
+    var bearer = new Bearer(Stored.digest(secret), firstOperatorDigest);
+    if (route.access() == Route.Access.POOL_SECRET) {
+      if (!same(replacingDigest, bearer.digest())) {
         throw new JobException(
             ErrorCode.ACCESS_DENIED,
             "No token can do this. Run 'daybreak credentials --replace-operator' with this pool's credentials folder.");
       }
-      return new Identity(null);
+      return new Pass(new Identity(null), bearer.digest(), Precondition.NONE);
     }
-    if (!exchange.getRequestMethod().equals("GET")) {
-      // A follower may not have heard that a token was revoked, and may lead once the body is in.
-      var _ = supervisor.leadership();
-    }
-    Identity caller = identify(digest);
-    if (access == Route.Access.OPERATOR && caller.team() != null) {
+    // Every coordinator has metrics of its own.
+    Identity caller =
+        route.path().equals(Api.METRICS) && !supervisor.isLeading()
+            ? peers.identify(supervisor.leader().orElseThrow(NotLeading::new), secret)
+            : identify(bearer);
+    if (route.access() == Route.Access.OPERATOR && caller.team() != null) {
       throw new JobException(ErrorCode.ACCESS_DENIED, "This needs an operator's token.");
     }
-    return caller;
+    return new Pass(caller, bearer.digest(), bearer);
   }
 
-  private Identity identify(String digest) {
-    Settings settings = supervisor.raft().map(RaftNode::settings).orElse(Settings.EMPTY);
-    if (same(requireNonNullElse(settings.operator(), firstOperatorDigest), digest)) {
-      return new Identity(null);
+  /** Refuses a token that was accepted, if it is no longer good. */
+  void recheck(Pass pass) {
+    if (pass.stillGood() instanceof Bearer bearer) {
+      var _ = identify(bearer);
     }
-    Token token = settings.tokens().get(digest);
-    Instant expiry = token == null ? null : token.expiresAt();
-    if (token != null && (expiry == null || Instant.now().isBefore(expiry))) {
-      return new Identity(token.team());
+  }
+
+  private Identity identify(Bearer bearer) {
+    Settings settings = supervisor.leadership().currentSettings();
+    if (bearer.judge(settings, Instant.now()) instanceof Verdict.Refused refusal) {
+      throw new JobException(refusal.code(), refusal.message());
     }
-    if (!supervisor.isLeading()) {
-      // A follower may not have heard of a new token yet.
-      throw new NotLeading();
-    }
-    throw new JobException(
-        ErrorCode.UNAUTHENTICATED,
-        "This token %s. Ask the operator for one."
-            .formatted(
-                expiry == null ? "is unknown, revoked or replaced" : "expired at " + expiry));
+    return new Identity(
+        bearer.isOperator(settings)
+            ? null
+            : requireNonNull(settings.tokens().get(bearer.digest())).team());
   }
 
   private static boolean same(String digest, String other) {

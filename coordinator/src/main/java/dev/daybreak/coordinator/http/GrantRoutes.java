@@ -34,33 +34,40 @@ final class GrantRoutes {
         Route.of("POST", Api.TEAM_GRANT, OPERATOR, "Lets a team read or write below some folders")
             .takes(Grants.class)
             .gives(Grants.class)
-            .by(this::grant),
+            .by(request -> change(request, this::grant)),
         Route.of("POST", Api.TEAM_REVOKE, OPERATOR, "Takes away a team's grants in some folders")
             .takes(Grants.class)
             .gives(Grants.class)
-            .by(this::revoke));
+            .by(request -> change(request, this::revoke)));
   }
 
-  private Grants grant(Request request) {
+  private interface Decision {
+    Change.OfSettings make(String team, Grants asked, Grants had);
+  }
+
+  private Grants change(Request request, Decision decision) {
     String team = request.team(request.variable("team"));
     Grants asked = request.body(Grants.class);
+    request.change(
+        supervisor.leadership(), settings -> decision.make(team, asked, settings.grantsOf(team)));
+    return settings().grantsOf(team);
+  }
+
+  private Change.OfSettings grant(String team, Grants asked, Grants had) {
     var more =
         new Grants(
             asked.read().stream().map(guard::checkFolder).toList(),
             asked.write().stream().map(guard::checkFolder).toList());
-    Grants all = settings().grantsOf(team).plus(more);
+    Grants all = had.plus(more);
     if (all.read().size() + all.write().size() > MAX_GRANTS_OF_TEAM) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
           "A team can have %d grants. Grant a folder further up.".formatted(MAX_GRANTS_OF_TEAM));
     }
-    return log(team, new Change.Granted(team, more));
+    return new Change.Granted(team, more);
   }
 
-  private Grants revoke(Request request) {
-    String team = request.team(request.variable("team"));
-    Grants asked = request.body(Grants.class);
-    Grants had = log(team, new Change.Barrier());
+  private Change.OfSettings revoke(String team, Grants asked, Grants had) {
     var some =
         new Grants(
             asked.read().stream().map(url -> revocable(url, had.read(), "read")).toList(),
@@ -68,7 +75,7 @@ final class GrantRoutes {
     Grants left = had.minus(some);
     requireClosed(some.read(), left.read());
     requireClosed(some.write(), left.write());
-    return log(team, new Change.GrantsRevoked(team, some));
+    return new Change.GrantsRevoked(team, some);
   }
 
   private String revocable(String url, List<String> granted, String right) {
@@ -93,11 +100,6 @@ final class GrantRoutes {
                 .formatted(grant));
       }
     }
-  }
-
-  private Grants log(String team, Change change) {
-    var _ = supervisor.leadership().propose(change);
-    return settings().grantsOf(team);
   }
 
   private Settings settings() {

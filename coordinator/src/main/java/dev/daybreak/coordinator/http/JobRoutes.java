@@ -16,6 +16,7 @@ import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.leader.Reports;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -77,14 +78,19 @@ final class JobRoutes {
   private JobStatus submit(Request request) {
     Submission submission = request.body(Submission.class);
     Leadership leader = supervisor.leadership();
-    String id = submitter.submit(leader, request.sender(submission.team(), leader), submission);
+    String id =
+        submitter.submit(leader, request.sender(), request.team(submission.team()), submission);
     return leader.ask(reports -> reports.status(reports.log().get(id)));
   }
 
   private Explanation explain(Request request) {
     var body = request.body(Explanation.Request.class);
     Leadership leader = supervisor.leadership();
-    return submitter.explain(leader, request.sender(body.team(), leader), body);
+    try {
+      return submitter.explain(leader, request.sender(), request.team(body.team()), body);
+    } finally {
+      request.recheck();
+    }
   }
 
   private JobStatus status(Request request) {
@@ -100,6 +106,7 @@ final class JobRoutes {
     if (watch.waitMs() > 0) {
       Duration limit = Duration.ofMillis(Math.min(watch.waitMs(), Api.MAX_WAIT_MS));
       supervisor.leadership().awaitEnd(Set.copyOf(watch.ids()), limit);
+      request.recheck();
     }
     return read(
         reports ->
@@ -132,7 +139,10 @@ final class JobRoutes {
     String id = request.variable("id");
     String team = request.team(read(reports -> job(reports, id).team()));
     String by = request.caller().team() == null ? "an operator" : "team " + team;
-    supervisor.leadership().cancel(id, "Cancelled by " + by + ".");
+    if (supervisor.leadership().cancel(id, "Cancelled by " + by + ".", request.sender().token())
+        instanceof Verdict.Refused(ErrorCode code, String message)) {
+      throw new JobException(code, message);
+    }
     return read(reports -> reports.status(job(reports, id)));
   }
 

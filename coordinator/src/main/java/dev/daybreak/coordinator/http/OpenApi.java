@@ -112,6 +112,9 @@ final class OpenApi {
         .results()
         .forEach(name -> add(parameters, requireNonNull(name.group(1)), "path"));
     route.query().forEach(name -> add(parameters, name, "query"));
+    if (!route.method().equals("GET")) {
+      add(parameters, Api.REQUEST_NAME, "header");
+    }
     if (route.request() != Void.class) {
       json(operation.putObject("requestBody").put("required", true), route.request());
     }

@@ -33,9 +33,9 @@ final class PoolRoutes {
             .gives(List.class, NodeStatus.class)
             .by(this::nodes),
         Route.of("PUT", Api.NODE_DRAIN, OPERATOR, "Moves all work and needed runs off a worker")
-            .by(request -> drain(request.variable("name"), true)),
+            .by(request -> drain(request, true)),
         Route.of("DELETE", Api.NODE_DRAIN, OPERATOR, "Gives a drained worker work again")
-            .by(request -> drain(request.variable("name"), false)),
+            .by(request -> drain(request, false)),
         Route.of("GET", Api.POOL, TOKEN, "Gives the pool's use, forecast, shares and losses")
             .gives(PoolStatus.class)
             .by(this::pool),
@@ -59,8 +59,14 @@ final class PoolRoutes {
         .toList();
   }
 
-  private Object drain(String worker, boolean draining) {
+  private Object drain(Request request, boolean draining) {
     Leadership leader = supervisor.leadership();
+    request.change(
+        leader, _ -> new Change.DrainSet(known(leader, request.variable("name")), draining));
+    return Route.DONE;
+  }
+
+  private static String known(Leadership leader, String worker) {
     boolean known =
         leader.ask(
             reports ->
@@ -71,8 +77,7 @@ final class PoolRoutes {
           ErrorCode.UNKNOWN_NAME,
           "There is no worker %s. 'daybreak nodes' lists them.".formatted(worker));
     }
-    var _ = leader.propose(new Change.DrainSet(worker, draining));
-    return Route.DONE;
+    return worker;
   }
 
   private Route.Raw ready() {

@@ -8,8 +8,13 @@ import com.sun.net.httpserver.HttpExchange;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.Identity;
 import dev.daybreak.coordinator.host.Leadership;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Footprint;
+import dev.daybreak.coordinator.log.Settings;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.coordinator.submit.Caller;
 import dev.daybreak.coordinator.submit.Names;
-import dev.daybreak.coordinator.submit.Sender;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.IOException;
@@ -23,12 +28,44 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 
-/**
- * One call of a route.
- *
- * @param values of the path's variables and of the query's parameters
- */
-record Request(HttpExchange exchange, Identity caller, Map<String, String> values) {
+/** One call of a route. */
+final class Request {
+  private static final int DIGEST_LENGTH = 32;
+
+  private final HttpExchange exchange;
+  private final Authentication authentication;
+  private final Authentication.Pass pass;
+  private final Identity caller;
+  private final Bodies bodies;
+
+  /** Of the path's variables and of the query's parameters. */
+  private final Map<String, String> values;
+
+  private String bodyDigest = "";
+
+  Request(
+      HttpExchange exchange,
+      Authentication authentication,
+      Authentication.Pass pass,
+      Bodies bodies,
+      Map<String, String> values) {
+    this.exchange = exchange;
+    this.authentication = authentication;
+    this.pass = pass;
+    this.caller = pass.identity();
+    this.bodies = bodies;
+    this.values = values;
+  }
+
+  Identity caller() {
+    return caller;
+  }
+
+  /** Refuses the request if its token has ended since it began. Call it after any wait. */
+  void recheck() {
+    authentication.recheck(pass);
+  }
+
   String variable(String name) {
     return requireNonNull(values.get(name));
   }
@@ -47,8 +84,10 @@ record Request(HttpExchange exchange, Identity caller, Map<String, String> value
   }
 
   <T> T body(Class<T> type) {
+    String holder = requireNonNullElse(caller.team(), "");
     try {
-      byte[] bytes = exchange.getRequestBody().readNBytes(Api.MAX_REQUEST_BYTES + 1);
+      byte[] bytes = bodies.read(exchange, holder);
+      recheck();
       if (bytes.length > Api.MAX_REQUEST_BYTES) {
         throw new JobException(
             ErrorCode.LIMIT_EXCEEDED,
@@ -68,6 +107,8 @@ record Request(HttpExchange exchange, Identity caller, Map<String, String> value
         throw new JobException(
             ErrorCode.INVALID_ARGUMENT, "The body has text that is not valid Unicode.");
       }
+      bodies.hold(exchange, holder, Footprint.of(body));
+      bodyDigest = Stored.digest(bytes);
       return body;
     } catch (JacksonException e) {
       throw new JobException(
@@ -91,14 +132,42 @@ record Request(HttpExchange exchange, Identity caller, Map<String, String> value
         "team", requireNonNullElse(named, requireNonNullElse(own, Api.DEFAULT_TEAM)));
   }
 
-  /** As {@link #team}, with what the caller may reach now. */
-  Sender sender(@Nullable String named, Leadership leader) {
-    String team = team(named);
-    return new Sender(
-        team,
-        caller.team() == null
+  /** Who has sent which request. Read the body first, if there is one. */
+  Caller sender() {
+    String name = exchange.getRequestHeaders().getFirst(Api.REQUEST_NAME);
+    String route = exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath();
+    return new Caller(
+        caller.team(),
+        pass.stillGood(),
+        name == null || name.isBlank()
             ? null
-            : leader.ask(reports -> reports.log().settings().grantsOf(team)));
+            : Stored.digest(String.join("\n", pass.digest(), route, bodyDigest, name))
+                .substring(0, DIGEST_LENGTH));
+  }
+
+  /**
+   * Makes a change to the settings, or throws the refusal that {@code decide} does. All copies of a
+   * request have one outcome, that of the first to be logged. Read the body first.
+   */
+  void change(Leadership leader, Function<Settings, Change.OfSettings> decide) {
+    change(leader, null, decide);
+  }
+
+  /** The same, for a change whose receipt keeps a token's seed. */
+  void change(
+      Leadership leader, @Nullable String seed, Function<Settings, Change.OfSettings> decide) {
+    Caller sender = sender();
+    Verdict verdict;
+    try {
+      Change.OfSettings change = decide.apply(leader.ask(reports -> reports.log().settings()));
+      verdict = leader.propose(sender.token(), sender.once(change, seed));
+    } catch (JobException e) {
+      verdict = Caller.refusalOf(e);
+    }
+    if (verdict instanceof Verdict.Refused refusal
+        && sender.refuse(leader, sender.token(), refusal) instanceof Verdict.Refused stands) {
+      throw new JobException(stands.code(), stands.message());
+    }
   }
 
   /** The entries of the teams that the caller acts for. */

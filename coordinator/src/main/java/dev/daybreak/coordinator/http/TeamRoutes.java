@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.http;
 
 import static dev.daybreak.coordinator.http.Route.Access.OPERATOR;
 import static dev.daybreak.coordinator.http.Route.Access.TOKEN;
+import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.Api;
 import dev.daybreak.api.Identity;
@@ -10,8 +11,10 @@ import dev.daybreak.api.OperatorToken;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.Token;
+import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Receipt;
 import dev.daybreak.coordinator.log.Settings;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.submit.Names;
@@ -37,8 +40,10 @@ final class TeamRoutes {
 
   private final Supervisor supervisor;
   private final Submitter submitter;
+  private final Authentication authentication;
 
-  TeamRoutes(Supervisor supervisor, Submitter submitter) {
+  TeamRoutes(Supervisor supervisor, Submitter submitter, Authentication authentication) {
+    this.authentication = authentication;
     this.supervisor = supervisor;
     this.submitter = submitter;
   }
@@ -64,7 +69,9 @@ final class TeamRoutes {
             .takes(TableDefinition.class)
             .by(this::setTable),
         Route.of("DELETE", Api.TABLE, TOKEN, "Drops a table's name, and none of its files")
-            .by(request -> log(new Change.TableSet(team(request), tableName(request), null))),
+            .by(
+                request ->
+                    log(request, new Change.TableSet(team(request), tableName(request), null))),
         Route.of("POST", Api.TOKENS, OPERATOR, "Makes a token for a team")
             .takes(Token.Request.class)
             .gives(Token.class)
@@ -85,7 +92,7 @@ final class TeamRoutes {
           ErrorCode.INVALID_ARGUMENT,
           "A weight must be from %s to %s.".formatted(MIN_WEIGHT, MAX_WEIGHT));
     }
-    return log(new Change.WeightSet(team(request), weight));
+    return log(request, new Change.WeightSet(team(request), weight));
   }
 
   private Object setLimits(Request request) {
@@ -98,15 +105,26 @@ final class TeamRoutes {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT, "A limit must be above zero. Leave it out to have none.");
     }
-    return log(new Change.LimitsSet(team(request), limits));
+    return log(request, new Change.LimitsSet(team(request), limits));
   }
 
   private Object setTable(Request request) {
     String team = team(request);
     String name = tableName(request);
     TableDefinition table = request.body(TableDefinition.class);
-    submitter.check(request.sender(team, supervisor.leadership()), table);
-    Map<String, TableDefinition> tables = settings().tablesOf(team);
+    Leadership leader = supervisor.leadership();
+    request.change(
+        leader,
+        settings -> {
+          submitter.check(request.sender().actingFor(team, leader), table);
+          requireRoom(settings.tablesOf(team), name, table);
+          return new Change.TableSet(team, name, table);
+        });
+    return Route.DONE;
+  }
+
+  private static void requireRoom(
+      Map<String, TableDefinition> tables, String name, TableDefinition table) {
     if ((tables.size() >= MAX_TABLES_OF_TEAM && !tables.containsKey(name))
         || Api.JSON.writeValueAsBytes(table).length > MAX_TABLE_BYTES) {
       throw new JobException(
@@ -114,7 +132,6 @@ final class TeamRoutes {
           "A team can name %d tables, each defined in at most %d bytes."
               .formatted(MAX_TABLES_OF_TEAM, MAX_TABLE_BYTES));
     }
-    return log(new Change.TableSet(team, name, table));
   }
 
   private Token issue(Request request) {
@@ -128,11 +145,29 @@ final class TeamRoutes {
     }
     Instant now = Instant.now();
     Instant expiry = lifeS == null ? null : now.plusMillis((long) (lifeS * 1000));
-    String secret = Token.newSecret();
-    String digest = Stored.digest(secret);
+    String seed = Token.newSecret();
+    String digest = Stored.digest(authentication.secretFrom(seed));
     var token = new Token(digest.substring(0, ID_LENGTH), team, now, expiry, null);
-    log(new Change.TokenIssued(digest, token));
-    return new Token(token.id(), team, now, expiry, secret);
+    Leadership leader = supervisor.leadership();
+    request.change(leader, seed, _ -> new Change.TokenIssued(digest, token));
+    String named = request.sender().request();
+    return leader.ask(
+        reports ->
+            issued(
+                reports.log().settings(),
+                named != null && reports.log().receipts().find(named) instanceof Receipt first
+                    ? requireNonNull(first.seed())
+                    : seed));
+  }
+
+  private Token issued(Settings settings, String seed) {
+    String secret = authentication.secretFrom(seed);
+    Token token = settings.tokens().get(Stored.digest(secret));
+    if (token == null) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT, "This request's token was made, and has been revoked since.");
+    }
+    return new Token(token.id(), token.team(), token.createdAt(), token.expiresAt(), secret);
   }
 
   private Object replaceOperator(Request request) {
@@ -143,17 +178,21 @@ final class TeamRoutes {
           "The secret must be %d to 256 ASCII characters, with no spaces."
               .formatted(OperatorToken.MIN_LENGTH));
     }
-    return log(new Change.OperatorSet(Stored.digest(secret)));
+    return log(request, new Change.OperatorSet(Stored.digest(secret)));
   }
 
   private Object revoke(Request request) {
     String id = request.variable("id");
-    log(new Change.Barrier());
-    if (settings().tokens().values().stream().noneMatch(token -> token.id().equals(id))) {
-      throw new JobException(
-          ErrorCode.UNKNOWN_NAME, "No token has that id. Give the id, not the secret.");
-    }
-    return log(new Change.TokenRevoked(id));
+    request.change(
+        supervisor.leadership(),
+        settings -> {
+          if (settings.tokens().values().stream().noneMatch(token -> token.id().equals(id))) {
+            throw new JobException(
+                ErrorCode.UNKNOWN_NAME, "No token has that id. Give the id, not the secret.");
+          }
+          return new Change.TokenRevoked(id);
+        });
+    return Route.DONE;
   }
 
   private static String team(Request request) {
@@ -169,8 +208,8 @@ final class TeamRoutes {
     return supervisor.leadership().ask(reports -> reports.log().settings());
   }
 
-  private Object log(Change change) {
-    var _ = supervisor.leadership().propose(change);
+  private Object log(Request request, Change.OfSettings change) {
+    request.change(supervisor.leadership(), _ -> change);
     return Route.DONE;
   }
 }

@@ -84,7 +84,7 @@ final class Forecasts {
 
   /** A history that has been forgotten must not be kept alive from here. */
   void forget() {
-    lastRuns.values().removeIf(id -> log.find(id) == null);
+    lastRuns.values().removeIf(id -> !(log.find(id) instanceof LoggedJob job) || job.stripped());
   }
 
   End endOf(JobRun run, @Nullable JobView view, Moment now) {

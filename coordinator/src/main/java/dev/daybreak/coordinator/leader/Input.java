@@ -10,9 +10,18 @@ public sealed interface Input {
   record FromPool(Event event) implements Input {}
 
   /** A client wants these logged together. The answer is the verdict on the first. */
-  record Proposed(long request, List<Change> changes) implements Input {}
+  record Proposed(long request, List<Change> changes, Precondition precondition) implements Input {
+    public Proposed(long request, List<Change> changes) {
+      this(request, changes, Precondition.NONE);
+    }
+  }
 
-  record CancelAsked(long request, String job, String reason) implements Input {}
+  record CancelAsked(long request, String job, String reason, Precondition precondition)
+      implements Input {
+    public CancelAsked(long request, String job, String reason) {
+      this(request, job, reason, Precondition.NONE);
+    }
+  }
 
   /** The last {@link Effect.Append} is committed. If it fails, the host drops this leader. */
   record Appended() implements Input {}

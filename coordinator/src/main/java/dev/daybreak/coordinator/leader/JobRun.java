@@ -53,6 +53,8 @@ final class JobRun implements Commit.Context {
 
     void propose(Change change);
 
+    void propose(Change change, Precondition precondition);
+
     void run(BlockingCall call, long pauseMicros);
 
     void schedule(Event event);
@@ -108,6 +110,9 @@ final class JobRun implements Commit.Context {
   private BlockingCall.@Nullable Failed failure;
 
   private boolean endProposed;
+
+  /** Whether its end has been witnessed. The log may change the job after that, by stripping it. */
+  private boolean endStood;
 
   /** The outline of the stage whose failure is the job's, if one's is. */
   private int failedStage = -1;
@@ -227,6 +232,9 @@ final class JobRun implements Commit.Context {
       requireNonNull(staging).add(requireNonNull(proposedStep));
       proposedStep = null;
       stepping = false;
+    } else if (change instanceof Change.Pinned && !accepted && phase == Phase.PINNING) {
+      // A grant was revoked meanwhile, so it pins again under those that are left.
+      phase = Phase.WAITING;
     } else if (change instanceof Change.Ended(_, Ending ending)
         && ending.state() != JobState.CANCELLED) {
       endProposed = accepted;
@@ -247,12 +255,21 @@ final class JobRun implements Commit.Context {
     if (job.ending() != null && !(call instanceof BlockingCall.Clean)) {
       return;
     }
+    Precondition granted =
+        call instanceof BlockingCall.Pin pin
+            ? Precondition.stillGranted(job.team(), pin.grants())
+            : Precondition.NONE;
+    if (granted.judge(leader.log(), leader.now().wall()) != null) {
+      // A failure too may tell of what is no longer granted.
+      phase = Phase.WAITING;
+      return;
+    }
     if (!(result instanceof BlockingCall.Failed || result instanceof BlockingCall.Unsettled)) {
       failures = 0;
       trouble = null;
     }
     switch (result) {
-      case BlockingCall.Pinned(Blob query) -> log(new Change.Pinned(id, query));
+      case BlockingCall.Pinned(Blob query) -> leader.propose(new Change.Pinned(id, query), granted);
       case BlockingCall.Loaded loaded -> start(job, loaded);
       case BlockingCall.Advanced advanced -> {
         proposedStep = advanced.step();
@@ -467,7 +484,8 @@ final class JobRun implements Commit.Context {
     LoggedJob job = logged();
     // Even a success waits: its client may remove the output, and a leader that had forgotten the
     // success would then publish again.
-    return job.ending() != null && job.version() <= leader.witnessed();
+    endStood |= job.ending() != null && job.version() <= leader.witnessed();
+    return endStood;
   }
 
   boolean isLoading() {

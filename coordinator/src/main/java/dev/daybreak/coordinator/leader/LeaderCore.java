@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.PoolEvent;
@@ -31,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedSet;
@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderCore {
   private static final long LIMITS_EVERY_MICROS = 250_000;
-  private static final long FORGET_EVERY_MICROS = 60_000_000;
+  private static final long TRIM_EVERY_MICROS = 250_000;
 
   private record Retry(long atMicros, long order, BlockingCall call) {}
 
@@ -54,6 +54,8 @@ public final class LeaderCore {
   private final long epoch;
   private final JobLog log;
   private final Outbox outbox;
+  private final LogRoom room;
+  private final History history;
   private final Admission admission;
   private final PlanMemory plans;
   private final Pool pool;
@@ -79,7 +81,7 @@ public final class LeaderCore {
   private long witnessed;
   private long witnessWanted;
   private long witnessAsked;
-  private long forgetAtMicros;
+  private long trimAtMicros;
   private long limitsAtMicros;
 
   /**
@@ -88,22 +90,39 @@ public final class LeaderCore {
    * @param log this leader's own copy of all that was committed before it, which the witness holds
    */
   public LeaderCore(String name, long epoch, JobLog log, Tuning tuning, Rates rates, Moment now) {
-    this(name, epoch, log, tuning, rates, PlanMemory.DEFAULT_BYTES, now);
+    this(
+        name,
+        epoch,
+        log,
+        tuning,
+        rates,
+        PlanMemory.DEFAULT_BYTES,
+        Runtime.getRuntime().maxMemory(),
+        now);
   }
 
   LeaderCore(
-      String name, long epoch, JobLog log, Tuning tuning, Rates rates, long planBytes, Moment now) {
+      String name,
+      long epoch,
+      JobLog log,
+      Tuning tuning,
+      Rates rates,
+      long planBytes,
+      long heapBytes,
+      Moment now) {
     this.epoch = epoch;
     this.log = log;
     this.now = now;
     outbox = new Outbox(epoch);
+    room = new LogRoom(log, heapBytes);
+    history = new History(log, Math.min(History.MAX_BYTES, heapBytes / 16), History.MAX_BYTES);
     admission = new Admission(log, toDrive::add);
     plans = new PlanMemory(planBytes, toDrive::add);
     limitsAtMicros = now.micros();
     pool = new Pool(name, epoch, tuning, rates, log, now);
     exchanges = new SharedExchanges(pool);
     witnessed = log.position().version();
-    forgetAtMicros = now.micros() + FORGET_EVERY_MICROS;
+    trimAtMicros = now.micros();
     log.settings().weights().forEach((team, w) -> pool.tell(new Event.TeamWeighted(team, w)));
     log.settings().draining().forEach(worker -> pool.tell(new Event.Drain(worker, true)));
     log.jobs().values().stream().filter(job -> !job.cleaned()).forEach(job -> adopt(job, true));
@@ -131,14 +150,11 @@ public final class LeaderCore {
       effects.add(heldAnswers.removeFirst().answer());
     }
     forecasts.age(now);
-    List<Change> figures = recorder.due(now);
-    if (!figures.isEmpty()) {
-      outbox.add(new Outbox.Proposal(figures, null));
-    }
+    recorder.due(now).forEach(host::propose);
     if (pool.owesTally() && outbox.hasNext()) {
       host.propose(new Change.Tallied(pool.tally()));
     }
-    Batch batch = outbox.next();
+    Batch batch = outbox.next(this::judge);
     if (batch != null) {
       effects.add(new Effect.Append(batch));
     }
@@ -159,7 +175,8 @@ public final class LeaderCore {
   private void take(Input input) {
     switch (input) {
       case Input.FromPool(Event event) -> pool.hear(event);
-      case Input.Proposed(long request, List<Change> changes) -> proposed(request, changes);
+      case Input.Proposed(long request, List<Change> changes, Precondition precondition) ->
+          outbox.add(new Outbox.Proposal(changes, request, precondition));
       case Input.CancelAsked cancel -> cancel(cancel);
       case Input.Appended() -> outbox.committed().forEach(this::apply);
       case Input.Witnessed(long version) -> witnessed(version);
@@ -180,8 +197,10 @@ public final class LeaderCore {
     }
   }
 
-  private void proposed(long request, List<Change> changes) {
-    outbox.add(new Outbox.Proposal(changes, request));
+  private @Nullable Verdict judge(Outbox.Proposal proposal) {
+    return proposal.precondition().judge(log, now.wall()) instanceof Verdict instead
+        ? instead
+        : room.take(proposal.changes());
   }
 
   private void cancel(Input.CancelAsked cancel) {
@@ -192,17 +211,22 @@ public final class LeaderCore {
             : new Change.Ended(
                 run.id(),
                 host.ending(run, JobState.CANCELLED, ErrorCode.CANCELLED, cancel.reason()));
-    outbox.add(new Outbox.Proposal(List.of(change), cancel.request()));
+    outbox.add(new Outbox.Proposal(List.of(change), cancel.request(), cancel.precondition()));
   }
 
-  private void apply(Outbox.Proposal proposal) {
+  private void apply(Outbox.Sent sent) {
     List<Verdict> verdicts = new ArrayList<>();
-    for (Change change : proposal.changes()) {
+    if (sent.instead() != null) {
+      verdicts.add(sent.instead());
+      sent.proposal().changes().forEach(change -> react(change, false));
+    }
+    for (Change change : sent.changes()) {
       Verdict verdict = log.apply(new Batch(epoch, List.of(change))).getFirst();
       verdicts.add(verdict);
+      room.applied(change);
       react(change, verdict instanceof Verdict.Accepted);
     }
-    Long request = proposal.request();
+    Long request = sent.proposal().request();
     if (request != null) {
       // Invariant: a client hears nothing that the witness does not hold.
       witnessWanted = log.position().version();
@@ -221,11 +245,17 @@ public final class LeaderCore {
           jobChanged(run, ofJob, accepted);
         }
       }
-      case Change.WeightSet(String team, double weight) ->
+      case Change.Requested(_, Change inner) when inner != null -> react(inner, accepted);
+      case Change.WeightSet(String team, double weight) when accepted ->
           pool.tell(new Event.TeamWeighted(team, weight));
-      case Change.Forgotten _ -> forecasts.forget();
-      case Change.GrantsRevoked _ -> toDrive.addAll(runs.values());
-      case Change.DrainSet(String worker, boolean draining) ->
+      case Change.Stripped _ -> forecasts.forget();
+      case Change.Removed removed -> {
+        history.applied(removed);
+        forecasts.forget();
+        witnessWanted = log.position().version();
+      }
+      case Change.GrantsRevoked _ when accepted -> toDrive.addAll(runs.values());
+      case Change.DrainSet(String worker, boolean draining) when accepted ->
           pool.tell(new Event.Drain(worker, draining));
       default -> {}
     }
@@ -249,6 +279,7 @@ public final class LeaderCore {
     if (accepted && change instanceof Change.Ended) {
       pool.tell(new Event.JobEnded(run.id()));
       forecasts.ended(run.logged());
+      history.ended(run.logged());
       awaitingPool.remove(run);
       if (run.staging() instanceof Staging plan) {
         exchanges.ended(run.id(), plan);
@@ -322,9 +353,9 @@ public final class LeaderCore {
         }
       }
     }
-    if (now.micros() >= forgetAtMicros) {
-      forgetAtMicros = now.micros() + FORGET_EVERY_MICROS;
-      Optional.ofNullable(History.due(log, now.wall())).ifPresent(host::propose);
+    if (now.micros() >= trimAtMicros) {
+      trimAtMicros = now.micros() + TRIM_EVERY_MICROS;
+      history.due(now.wall(), witnessed).forEach(host::propose);
     }
   }
 
@@ -334,6 +365,11 @@ public final class LeaderCore {
         call instanceof BlockingCall.Clean clean && log.ownerOf(clean.url()) instanceof String later
             ? clean.sparing(log.get(later).upload().id())
             : call;
+    if (call instanceof BlockingCall.Pin pin && pin.grants() != null) {
+      // This may be a later try, and a grant may have been revoked since the first.
+      Grants grants = log.settings().grantsOf(log.get(pin.job()).team());
+      current = new BlockingCall.Pin(pin.job(), pin.submission(), pin.at(), grants);
+    }
     effects.add(new Effect.Run(current));
   }
 
@@ -394,7 +430,12 @@ public final class LeaderCore {
 
     @Override
     public void propose(Change change) {
-      outbox.add(new Outbox.Proposal(List.of(change), null));
+      propose(change, Precondition.NONE);
+    }
+
+    @Override
+    public void propose(Change change, Precondition precondition) {
+      outbox.add(new Outbox.Proposal(List.of(change), null, precondition));
     }
 
     @Override

@@ -2,30 +2,41 @@ package dev.daybreak.coordinator.leader;
 
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Footprint;
+import dev.daybreak.coordinator.log.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Group commit: gathers changes while a batch is being replicated, and sends them as the next. */
 final class Outbox {
-  /**
-   * Ratis refuses an entry over 4 MiB. A batch can overshoot by one proposal, of 2 MiB at most, and
-   * a character that is counted as one byte can take three.
-   */
-  private static final long BATCH_BYTES = 512 << 10;
-
-  private static final int BYTES_OF_ANY_CHANGE = 1024;
-  private static final int BYTES_OF_ETAG = 40;
-  private static final int BYTES_OF_ENTRY = 1024;
+  /** By {@link Footprint}. A larger proposal goes alone. Ratis refuses an entry over 4 MiB. */
+  static final long BATCH_BYTES = 2 << 20;
 
   /** Changes that go in one batch, and the request that awaits the verdict on the first. */
-  record Proposal(List<Change> changes, @Nullable Long request) {}
+  record Proposal(List<Change> changes, @Nullable Long request, Precondition precondition) {
+    Proposal(List<Change> changes, @Nullable Long request) {
+      this(changes, request, Precondition.NONE);
+    }
+  }
+
+  /**
+   * A proposal that has had its turn.
+   *
+   * @param instead the verdict, if a barrier was logged in its place
+   */
+  record Sent(Proposal proposal, @Nullable Verdict instead) {
+    List<Change> changes() {
+      return instead == null ? proposal.changes() : List.of(new Change.Barrier());
+    }
+  }
 
   private final long epoch;
   private final Deque<Proposal> waiting = new ArrayDeque<>();
-  private List<Proposal> underWay = List.of();
+  private List<Sent> underWay = List.of();
 
   Outbox(long epoch) {
     this.epoch = epoch;
@@ -40,40 +51,37 @@ final class Outbox {
     return underWay.isEmpty() && !waiting.isEmpty();
   }
 
-  /** The next batch, if there is one and the last is committed. */
-  @Nullable Batch next() {
+  /**
+   * The next batch, if there is one and the last is committed.
+   *
+   * @param judge gives the verdict on a proposal that must be left out, and null for any other
+   */
+  @Nullable Batch next(Function<Proposal, @Nullable Verdict> judge) {
     if (!hasNext()) {
       return null;
     }
     underWay = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
-    for (long bytes = 0; bytes < BATCH_BYTES && !waiting.isEmpty(); ) {
+    long bytes = 0;
+    // Invariant: a proposal is judged by a log that has every earlier change of rights.
+    for (boolean last = false; !last && !waiting.isEmpty(); ) {
+      bytes += Footprint.of(waiting.getFirst().changes());
+      if (bytes > BATCH_BYTES && !changes.isEmpty()) {
+        break;
+      }
       Proposal proposal = waiting.removeFirst();
-      underWay.add(proposal);
-      changes.addAll(proposal.changes());
-      bytes += proposal.changes().stream().mapToLong(Outbox::bytesOf).sum();
+      var sent = new Sent(proposal, judge.apply(proposal));
+      underWay.add(sent);
+      changes.addAll(sent.changes());
+      last = sent.changes().stream().anyMatch(Change::changesRights);
     }
     return new Batch(epoch, changes);
   }
 
   /** Takes the proposals of the batch that has just been committed. */
-  List<Proposal> committed() {
-    List<Proposal> done = underWay;
+  List<Sent> committed() {
+    List<Sent> done = underWay;
     underWay = List.of();
     return done;
-  }
-
-  private static long bytesOf(Change change) {
-    return BYTES_OF_ANY_CHANGE
-        + switch (change) {
-          case Change.Submitted submitted -> History.bytesOf(submitted.submission());
-          case Change.TableSet set -> String.valueOf(set.table()).length();
-          case Change.Pinned pinned -> pinned.query().size();
-          case Change.Stepped stepped -> stepped.step().size();
-          case Change.Ended ended -> ended.ending().profile().size();
-          case Change.CommitDecided decided -> (long) decided.etags().size() * BYTES_OF_ETAG;
-          case Change.Entered entered -> (long) entered.entries().size() * BYTES_OF_ENTRY;
-          default -> 0;
-        };
   }
 }

@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Entry;
+import dev.daybreak.coordinator.log.Footprint;
 import dev.daybreak.coordinator.log.JobLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ final class Recorder {
     }
   }
 
-  /** The changes to log now, if any, which must go in one batch. */
+  /** The changes to log now, if any, in order. Each fits a batch. */
   List<Change> due(Moment now) {
     if (now.micros() < dueMicros || !pool.isOpen()) {
       return List.of();
@@ -63,8 +64,17 @@ final class Recorder {
     List<Entry> entries = pool.news(now);
     entries.addAll(changedStages(now));
     List<Change> changes = new ArrayList<>();
-    if (!entries.isEmpty()) {
-      changes.add(new Change.Entered(entries));
+    // The loss of a rack makes many events, each of which names many jobs.
+    List<Entry> piece = new ArrayList<>();
+    long bytes = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      piece.add(entries.get(i));
+      bytes += Footprint.of(piece.getLast());
+      if (bytes > Outbox.BATCH_BYTES / 2 || i == entries.size() - 1) {
+        changes.add(new Change.Entered(List.copyOf(piece)));
+        piece.clear();
+        bytes = 0;
+      }
     }
     if (!entries.isEmpty() || busy || log.unfinished() > 0) {
       changes.add(new Change.Tallied(pool.tally()));

@@ -167,9 +167,18 @@ public final class Reports {
     JobProfile profile =
         ending == null
             ? profile(requireNonNull(runs.get(job.id())))
-            : Profiles.ended(ending.profile().decode(JobProfile.class), ending.state(), _ -> false);
+            : Profiles.ended(profileOf(ending), ending.state(), _ -> false);
     List<JobStatus> after = upstreamOf(job).map(this::status).toList();
     return new JobDetail(status(job), job.submission(), profile, after, timeOf(job, profile));
+  }
+
+  private static JobProfile profileOf(Ending ending) {
+    return ending.profile() instanceof Blob kept
+        ? kept.decode(JobProfile.class)
+        : new JobProfile(
+            "The history had no room to keep this job's SQL, tables and plan.",
+            List.of(),
+            List.of());
   }
 
   private Stream<LoggedJob> upstreamOf(LoggedJob job) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.daybreak.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +16,8 @@ import org.jspecify.annotations.Nullable;
 public record Blob(
     String digest, byte @Nullable [] bytes, @JsonSetter(nulls = Nulls.AS_EMPTY) long plainBytes) {
   public static Blob of(Object value) {
-    byte[] plain = Codec.encode(value);
-    byte[] bytes = Stored.pack(plain);
-    return new Blob(Stored.digest(bytes), bytes, plain.length);
+    Stored.Packed packed = Stored.pack(value);
+    return new Blob(Stored.digest(packed.bytes()), packed.bytes(), packed.plainBytes());
   }
 
   /** The same, with its bytes in the state store. */

@@ -15,6 +15,17 @@ import org.jspecify.annotations.Nullable;
 /** One record of the log. Whether it takes effect is decided when it is applied. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Change {
+  /** Whether it gives or takes away a token or a grant. */
+  static boolean changesRights(@Nullable Change change) {
+    return change instanceof Requested requested
+        ? changesRights(requested.change())
+        : change instanceof TokenIssued
+            || change instanceof TokenRevoked
+            || change instanceof Granted
+            || change instanceof GrantsRevoked
+            || change instanceof OperatorSet;
+  }
+
   /** A change to a job that has been submitted. */
   sealed interface OfJob extends Change {
     String job();
@@ -86,8 +97,28 @@ public sealed interface Change {
   /** Nothing of the ended job is left in the store but its output. */
   record Cleaned(String job) implements OfJob {}
 
-  /** Drops the history of the jobs up to this number, each as soon as it is cleaned. */
+  /**
+   * Drops the history of the jobs up to this number, each as soon as it is cleaned. Only versions
+   * up to 0.2.0 wrote it.
+   */
   record Forgotten(long upToNumber) implements Change {}
+
+  /** Drops the bulk of these ended jobs, and keeps their ids, keys and endings. */
+  record Stripped(List<String> jobs) implements Change {}
+
+  /**
+   * Drops these jobs from the history, as far as {@link JobLog#mayRemove} allows. The last one must
+   * have been witnessed, since a {@link Snapshot} tells of one only.
+   */
+  record Removed(List<String> jobs) implements Change {}
+
+  /**
+   * What a request comes to, unless a copy of it has come before. The verdict on a later copy is
+   * the first one's refusal, or else that it is too late.
+   *
+   * @param change null if it is refused
+   */
+  record Requested(Receipt receipt, @Nullable OfSettings change) implements Change {}
 
   record WeightSet(String team, double weight) implements OfSettings {}
 

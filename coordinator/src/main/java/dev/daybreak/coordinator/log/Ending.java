@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a job ended.
  *
- * @param profile a {@link JobProfile}, always in the log itself
+ * @param profile a {@link JobProfile}, always in the log itself; null once the job is stripped
  */
 public record Ending(
     JobState state,
@@ -19,4 +19,8 @@ public record Ending(
     long splits,
     long splitsDone,
     SlotSeconds slotS,
-    Blob profile) {}
+    @Nullable Blob profile) {
+  Ending withoutProfile() {
+    return new Ending(state, code, reason, at, splits, splitsDone, slotS, null);
+  }
+}

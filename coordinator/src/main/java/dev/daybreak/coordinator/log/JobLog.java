@@ -39,6 +39,15 @@ public final class JobLog {
   private final Map<String, Integer> unfinishedByTeam = new TreeMap<>();
   private final Ledger ledger =
       new Ledger(id -> jobs.get(id) instanceof LoggedJob job && job.ending() == null);
+  private final Receipts receipts = new Receipts();
+
+  /** By job, how many unfinished jobs come after it. */
+  private final Map<String, Integer> dependents = new HashMap<>();
+
+  /** By team, a version since which its named tables have not changed. */
+  private final Map<String, Long> tablesVersions = new HashMap<>();
+
+  private Snapshot.@Nullable Removal removal;
   private Position position = new Position(0, 0);
   private long forgottenUpTo;
   private Settings settings = Settings.EMPTY;
@@ -83,7 +92,21 @@ public final class JobLog {
           forget(forgottenUpTo);
         }
       }
-      case Change.OfSettings ofSettings -> settings = settings.after(ofSettings, now);
+      case Change.OfSettings ofSettings -> set(ofSettings, now);
+      case Change.Requested requested -> {
+        return applyOnce(requested, now);
+      }
+      case Change.Stripped(List<String> ids) -> {
+        for (String id : ids) {
+          if (jobs.get(id) instanceof LoggedJob job && job.ending() != null) {
+            put(job.withoutBulk(now));
+          }
+        }
+      }
+      case Change.Removed(List<String> ids) -> {
+        removal = new Snapshot.Removal(now, ids.stream().filter(this::mayRemove).toList());
+        removal.jobs().forEach(this::remove);
+      }
       case Change.Forgotten(long upToNumber) -> forget(upToNumber);
       case Change.Tallied(Tally latest) -> tally = latest;
       case Change.Entered(List<Entry> entries) ->
@@ -91,6 +114,29 @@ public final class JobLog {
       case Change.Barrier() -> {}
     }
     return Verdict.ACCEPTED;
+  }
+
+  private Verdict applyOnce(Change.Requested requested, long now) {
+    if (receipts.find(requested.receipt().request()) instanceof Receipt first) {
+      return requireNonNullElse(first.refusal(), Verdict.TOO_LATE);
+    }
+    receipts.put(new Receipts.Line(now, requested.receipt()));
+    if (requested.change() != null) {
+      set(requested.change(), now);
+    }
+    return Verdict.ACCEPTED;
+  }
+
+  private void set(Change.OfSettings change, long now) {
+    settings = settings.after(change, now);
+    if (change instanceof Change.TableSet set) {
+      tablesVersions.put(set.team(), now);
+    }
+  }
+
+  /** Whether the job is swept, and no unfinished job has yet to learn how it ended. */
+  public boolean mayRemove(String id) {
+    return jobs.get(id) instanceof LoggedJob job && job.cleaned() && !dependents.containsKey(id);
   }
 
   private Verdict judge(Change.Submitted submitted) {
@@ -152,6 +198,7 @@ public final class JobLog {
     if (job.ending() == null) {
       owners.put(claimOf(job), job.id());
       unfinishedByTeam.merge(job.team(), 1, Integer::sum);
+      job.submission().after().forEach(upstream -> dependents.merge(upstream, 1, Integer::sum));
     }
   }
 
@@ -174,8 +221,13 @@ public final class JobLog {
     }
     if (job.ending() == null) {
       owners.remove(claimOf(job), id);
-      unfinishedByTeam.compute(job.team(), (_, n) -> n == null || n == 1 ? null : n - 1);
+      countDown(unfinishedByTeam, job.team());
+      job.submission().after().forEach(upstream -> countDown(dependents, upstream));
     }
+  }
+
+  private static void countDown(Map<String, Integer> counts, String key) {
+    counts.computeIfPresent(key, (_, n) -> n == 1 ? null : n - 1);
   }
 
   private void forget(long upToNumber) {
@@ -192,17 +244,35 @@ public final class JobLog {
         position,
         changed.reversed(),
         forgottenUpTo,
-        settings.version() > version ? settings : null,
+        settings.version() > version ? settingsSince(version) : null,
         tally,
-        ledger.since(version));
+        ledger.since(version),
+        removal != null && removal.version() > version ? removal : null,
+        receipts.since(version));
+  }
+
+  private Settings settingsSince(long version) {
+    var changed = new TreeMap<>(settings.tables());
+    changed.keySet().removeIf(team -> requireNonNull(tablesVersions.get(team)) <= version);
+    return settings.withTables(changed);
   }
 
   /** Catches up with a snapshot taken since this log's version, or an earlier one. */
   public void absorb(Snapshot snapshot) {
+    if (snapshot.removal() != null) {
+      removal = snapshot.removal();
+      removal.jobs().forEach(this::remove);
+    }
     snapshot.jobs().forEach(this::put);
     forget(snapshot.forgottenUpTo());
     position = snapshot.position();
-    settings = requireNonNullElse(snapshot.settings(), settings);
+    if (snapshot.settings() instanceof Settings changed) {
+      var tables = new TreeMap<>(settings.tables());
+      tables.putAll(changed.tables());
+      changed.tables().keySet().forEach(team -> tablesVersions.put(team, changed.version()));
+      settings = changed.withTables(tables);
+    }
+    snapshot.receipts().forEach(receipts::put);
     tally = snapshot.tally();
     snapshot.ledger().forEach(ledger::put);
     ledger.dropEnded();
@@ -241,6 +311,10 @@ public final class JobLog {
 
   public Settings settings() {
     return settings;
+  }
+
+  public Receipts receipts() {
+    return receipts;
   }
 
   public Ledger ledger() {

@@ -8,6 +8,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.plan.ErrorCode;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,38 @@ public record LoggedJob(
       return JobState.COMMITTING;
     }
     return steps.isEmpty() ? JobState.WAITING : JobState.RUNNING;
+  }
+
+  /** Whether its SQL, tables, parameters and profile have been dropped. */
+  public boolean stripped() {
+    return ending != null && ending.profile() == null;
+  }
+
+  /** What is left of an ended job without them: all that its status and its key need. */
+  public LoggedJob withoutBulk(long now) {
+    Submission whole = submission();
+    var bare =
+        new Submission(
+            "",
+            Map.of(),
+            Map.of(),
+            whole.output(),
+            whole.overwrite(),
+            whole.team(),
+            whole.name(),
+            whole.key(),
+            whole.deadline(),
+            List.of());
+    var kept =
+        new Change.Submitted(
+            id(),
+            bare,
+            submitted.fingerprint(),
+            submitted.replaces(),
+            submitted.at(),
+            submitted.confined());
+    Ending end = requireNonNull(ending).withoutProfile();
+    return new LoggedJob(number, now, kept, query, steps, startedAt, upload, end, cleaned);
   }
 
   /** The job after a change, or null if the change has come too late. */

@@ -57,6 +57,11 @@ public record Settings(
     return limits.getOrDefault(team, JobLimits.NONE);
   }
 
+  Settings withTables(Map<String, Map<String, TableDefinition>> byTeam) {
+    return new Settings(
+        version, weights, tokens, byTeam, draining, grants, operator, limits, planning);
+  }
+
   Settings after(Change.OfSettings change, long now) {
     var newWeights = new TreeMap<>(weights);
     var newTokens = new TreeMap<>(tokens);

@@ -8,6 +8,7 @@ import dev.daybreak.wire.Codec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
@@ -30,35 +31,46 @@ public final class Stored {
   private Stored() {}
 
   public static byte[] encode(Object value) {
-    return pack(Codec.encode(value));
+    return pack(value).bytes();
   }
 
-  static byte[] pack(byte[] plain) {
+  /** An encoded value, and its size before compression. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Packed(byte[] bytes, long plainBytes) {}
+
+  // Invariant: the plain bytes are never held whole. A snapshot's are as large as the state itself.
+  static Packed pack(Object value) {
     var bytes = new ByteArrayOutputStream();
     bytes.write(VERSION);
     try (var zipped = new QuickGzip(bytes)) {
-      zipped.write(plain);
+      Codec.encode(value, zipped);
+      zipped.finish();
+      return new Packed(bytes.toByteArray(), zipped.plainBytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
   }
 
   /** Fails if the bytes are damaged, since gzip carries a checksum. */
   public static <T> T decode(byte[] bytes, Class<T> type) {
-    var in = new ByteArrayInputStream(bytes);
-    int version = in.read();
+    int version = bytes.length == 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
     if (version < OLDEST_VERSION || version > VERSION) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "A stored %s has format %d, and this Daybreak reads up to %d. Run the newer version."
               .formatted(type.getSimpleName(), version, VERSION));
     }
-    try (var unzipped = new GZIPInputStream(in, 8192)) {
-      return Codec.decode(unzipped.readAllBytes(), type);
+    try (var checked = unzip(bytes);
+        var parsed = unzip(bytes)) {
+      checked.transferTo(OutputStream.nullOutputStream());
+      return Codec.decode(parsed, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static InputStream unzip(byte[] bytes) throws IOException {
+    return new GZIPInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1), 8192);
   }
 
   /** The SHA-256, in hexadecimal. */
@@ -75,9 +87,17 @@ public final class Stored {
   }
 
   private static final class QuickGzip extends GZIPOutputStream {
+    long plainBytes;
+
     QuickGzip(OutputStream out) throws IOException {
       super(out, 8192);
       def.setLevel(Deflater.BEST_SPEED);
+    }
+
+    @Override
+    public synchronized void write(byte[] bytes, int offset, int length) throws IOException {
+      plainBytes += length;
+      super.write(bytes, offset, length);
     }
   }
 }

@@ -38,6 +38,25 @@ public final class PathGuard {
     return withoutLastSlash(canonical(whole));
   }
 
+  /** Refuses an entry of {@code denied} that no job's path could lie below. */
+  public static void checkDenied(String url) {
+    String place = withoutLastSlash(canonical(url));
+    boolean named =
+        ObjectStores.isLocal(place)
+            ? place.startsWith("/")
+            : IN_BUCKET.matcher(place).matches()
+                && !ODD_SEGMENT.matcher(place.substring("s3://".length())).find();
+    if (!named
+        || place.contains("*")
+        || !place.equals(place.strip())
+        || place.chars().anyMatch(Character::isISOControl)) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The denied folder '%s' would close nothing. Write s3://bucket/folder or an absolute path, with no '*', '//', '.' or '..' as a part. All that is below it is included."
+              .formatted(url));
+    }
+  }
+
   private static String withoutLastSlash(String url) {
     return url.replaceFirst("(?<=.)/+$", "");
   }

@@ -9,6 +9,7 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.Planning;
+import dev.daybreak.coordinator.leader.Precondition;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Stored;
@@ -24,6 +25,7 @@ import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.StoreException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,7 +39,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -62,7 +63,7 @@ public final class Submitter {
   private final SecureRandom random = new SecureRandom();
   private final Map<Try, CompletableFuture<String>> underWay = new ConcurrentHashMap<>();
 
-  private record Try(Leadership leader, Sender sender, Object request) {}
+  private record Try(Leadership leader, Object sender, Object request) {}
 
   public Submitter(ObjectStore store, PathGuard guard, Planning planning, BlockingCalls calls) {
     this.store = store;
@@ -72,16 +73,14 @@ public final class Submitter {
   }
 
   /** Returns the job's id once it is durable, or throws the reason for refusing it. */
-  public String submit(Leadership leader, Sender sender, Submission request) {
+  public String submit(Leadership leader, Caller caller, String team, Submission request) {
     validate(request);
     String fingerprint = fingerprint(request);
     String key = request.key();
-    if (key == null) {
-      return take(leader, sender, request, fingerprint);
-    }
-    return once(
-        new Try(leader, sender, List.of(key, fingerprint)),
-        () -> take(leader, sender, request, fingerprint));
+    Supplier<String> work = () -> take(leader, caller, team, request, fingerprint);
+    return key == null
+        ? work.get()
+        : once(new Try(leader, caller, List.of(team, key, fingerprint)), work);
   }
 
   /** A client that tires of long pinning or planning tries again, and joins the work under way. */
@@ -95,47 +94,64 @@ public final class Submitter {
     return Async.join(requireNonNullElse(earlier, mine));
   }
 
-  private String take(Leadership leader, Sender sender, Submission request, String fingerprint) {
-    BooleanSupplier isRepeat =
-        () ->
-            leader.ask(
-                reports ->
-                    reports.log().repeatOf(sender.team(), request.key(), fingerprint) != null);
-    String job = "j" + HexFormat.of().formatHex(randomBytes());
-    Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
-    // A repeat goes through the log too: the first may not be witnessed yet.
-    Change[] changes = {
-      new Change.Submitted(
-          job,
-          settled(request, sender.team(), Map.of(), ""),
-          fingerprint,
-          null,
-          now,
-          sender.grants() != null)
-    };
-    if (!isRepeat.getAsBoolean()) {
-      try {
-        changes =
-            turnstile.pass(
-                sender.team(), () -> prepare(leader, job, sender, request, fingerprint, now));
-      } catch (JobException e) {
-        // The first try may have got in meanwhile, and even have written its output.
-        if (!isRepeat.getAsBoolean()) {
-          throw e;
+  private String take(
+      Leadership leader, Caller caller, String team, Submission request, String fingerprint) {
+    Precondition isNew = (log, _) -> log.repeatOf(team, request.key(), fingerprint);
+    Precondition isOpen = caller.token().and(isNew).and(caller.notRefused());
+    while (true) {
+      // An earlier verdict goes through the log too: it may not be witnessed yet.
+      Verdict verdict =
+          holds(leader, isOpen)
+              ? attempt(leader, caller, team, request, fingerprint, isOpen)
+              : leader.propose(isOpen.and((_, _) -> Verdict.TOO_LATE), new Change.Barrier());
+      switch (verdict) {
+        case Verdict.Repeated(String job) -> {
+          return job;
         }
+        case Verdict.Refused(ErrorCode code, String message) ->
+            throw new JobException(code, message);
+        // A grant was revoked while it was prepared.
+        case Verdict.TooLate(), Verdict.Accepted() -> {}
       }
     }
-    Verdict verdict = leader.propose(changes);
-    if (!(verdict instanceof Verdict.Accepted)
-        && changes[changes.length - 1] instanceof Change.Pinned(_, Blob query)
-        && query.bytes() == null) {
-      calls.discardPlans(job);
+  }
+
+  private static boolean holds(Leadership leader, Precondition precondition) {
+    return leader.ask(reports -> precondition.judge(reports.log(), Instant.now()) == null);
+  }
+
+  /** Prepares the job and logs it, under the grants of this moment. */
+  private Verdict attempt(
+      Leadership leader,
+      Caller caller,
+      String team,
+      Submission request,
+      String fingerprint,
+      Precondition isOpen) {
+    Sender sender = caller.actingFor(team, leader);
+    Precondition stands = isOpen.and(Precondition.stillGranted(team, sender.grants()));
+    String job = "j" + HexFormat.of().formatHex(randomBytes());
+    Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
+    Verdict verdict;
+    try {
+      Change[] changes =
+          turnstile.pass(team, () -> prepare(leader, job, sender, request, fingerprint, now));
+      verdict = leader.propose(stands, changes);
+      if (!(verdict instanceof Verdict.Accepted)
+          && changes[changes.length - 1] instanceof Change.Pinned(_, Blob query)
+          && query.bytes() == null) {
+        calls.discardPlans(job);
+      }
+    } catch (JobException e) {
+      verdict = Caller.refusalOf(e);
+    } catch (StoreException e) {
+      verdict = Caller.refusalOf(e.asJobException());
     }
     return switch (verdict) {
-      case Verdict.Accepted() -> job;
-      case Verdict.Repeated(String earlier) -> earlier;
-      case Verdict.Refused(ErrorCode code, String message) -> throw new JobException(code, message);
-      case Verdict.TooLate() -> throw new IllegalStateException("A submission is never late");
+      case Verdict.Accepted() -> new Verdict.Repeated(job);
+      // Another try may have got in meanwhile, under any leader, and even have written its output.
+      case Verdict.Refused refusal -> caller.refuse(leader, stands, refusal);
+      default -> verdict;
     };
   }
 
@@ -182,10 +198,22 @@ public final class Submitter {
   }
 
   /** The plan that a submission would get now. */
-  public Explanation explain(Leadership leader, Sender sender, Explanation.Request request) {
+  public Explanation explain(
+      Leadership leader, Caller caller, String team, Explanation.Request request) {
     require(request.sql() != null, "The request needs 'sql'.");
-    return new Explanation(
-        once(new Try(leader, sender, request), () -> plan(leader, sender, request)));
+    while (true) {
+      Sender sender = caller.actingFor(team, leader);
+      var plan = new CompletableFuture<String>();
+      var _ =
+          plan.completeAsync(
+              () -> once(new Try(leader, sender, request), () -> plan(leader, sender, request)),
+              Runnable::run);
+      // A refusal too may tell of what is no longer granted.
+      var _ = leader.currentSettings();
+      if (holds(leader, Precondition.stillGranted(team, sender.grants()))) {
+        return new Explanation(Async.join(plan));
+      }
+    }
   }
 
   private String plan(Leadership leader, Sender sender, Explanation.Request request) {

@@ -2,10 +2,12 @@ package dev.daybreak.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.api.Api;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.table.TextOptions;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,7 +20,7 @@ class OutboxTest {
   private static final int RATIS_ENTRY_LIMIT = 4 << 20;
 
   @ParameterizedTest
-  @ValueSource(strings = {"sql", "column", "parameter", "upstream"})
+  @ValueSource(strings = {"sql", "column", "parameter", "upstream", "option"})
   void aBatchFitsARaftEntryWhereverItsBulkLies(String place) {
     var outbox = new Outbox(1);
     var random = new Random(1);
@@ -26,9 +28,11 @@ class OutboxTest {
       byte[] noise = new byte[400_000];
       random.nextBytes(noise);
       Map<String, String> text = Map.of(place, HexFormat.of().formatHex(noise));
+      String json = "{\"null_text\": [\"%s\"]}".formatted(text.getOrDefault("option", ""));
+      TextOptions options = Api.JSON.readValue(json, TextOptions.class);
       var table =
           new TableDefinition(
-              "/t", null, Map.of(text.getOrDefault("column", "k"), "INT"), Map.of());
+              "/t", null, Map.of(text.getOrDefault("column", "k"), "INT"), Map.of(), options);
       var job =
           new Submission(
               text.getOrDefault("sql", ""),
@@ -44,6 +48,6 @@ class OutboxTest {
       var submitted = Change.Submitted.of("j" + i, job, null, Instant.EPOCH);
       outbox.add(new Outbox.Proposal(List.of(submitted), null));
     }
-    assertThat(Stored.encode(outbox.next()).length).isLessThan(RATIS_ENTRY_LIMIT);
+    assertThat(Stored.encode(outbox.next(_ -> null)).length).isLessThan(RATIS_ENTRY_LIMIT);
   }
 }

@@ -57,6 +57,8 @@ final class World {
   /** For the leaders that are elected from now on. */
   long planBytes = PlanMemory.DEFAULT_BYTES;
 
+  long heapBytes = 4L << 30;
+
   World(ObjectStore leaderStore, ObjectStore workerStore, Path state) {
     calls = new BlockingCalls(leaderStore, state.toString(), new FakePlanning(), _ -> {});
     worker = new FakeWorker(workerStore);
@@ -83,16 +85,36 @@ final class World {
 
   /** Returns once the leader has answered. */
   Verdict submit(String id, Submission submission, String replaces) {
-    long request = ++requests;
-    var submitted = Change.Submitted.of(id, submission, replaces, START);
-    tell(new Input.Proposed(request, List.of(submitted)));
+    return propose(Change.Submitted.of(id, submission, replaces, START));
+  }
+
+  Verdict propose(Change change) {
+    return answerTo(ask(Precondition.NONE, change));
+  }
+
+  long ask(Precondition precondition, Change change) {
+    tell(new Input.Proposed(++requests, List.of(change), precondition));
+    return requests;
+  }
+
+  Verdict answerTo(long request) {
     runUntil(() -> answers.containsKey(request));
     return answers.get(request);
+  }
+
+  /** The effect that the next move carries out, if any. */
+  Effect next() {
+    return pending.peek();
   }
 
   long askToCancel(String id) {
     tell(new Input.CancelAsked(++requests, id, "Cancelled."));
     return requests;
+  }
+
+  /** Has the next effect carried out after all that are now waiting. */
+  void putOff() {
+    pending.add(pending.remove());
   }
 
   void workerIsUp(boolean up) {
@@ -200,6 +222,7 @@ final class World {
             Tuning.DEFAULT,
             Rates.UNKNOWN,
             planBytes,
+            heapBytes,
             now());
     workerIsUp(workerIsUp);
   }

@@ -18,6 +18,7 @@ import dev.daybreak.api.Token;
 import dev.daybreak.coordinator.witness.Mark;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Testimony;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -29,6 +30,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -236,5 +238,46 @@ class StoredTest {
     bytes[bytes.length / 2] ^= 1;
     assertThatThrownBy(() -> Stored.decode(bytes, Batch.class))
         .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void aRecordWithAVeryLongNameIsReadBack() {
+    var table = new TableDefinition("/t", null, Map.of("é".repeat(26_000), "INT"), Map.of());
+    var batch = new Batch(1, List.of(new Change.TableSet("a", "t", table)));
+    assertThat(Stored.decode(Stored.encode(batch), Batch.class)).isEqualTo(batch);
+  }
+
+  @Test
+  void changesThatWouldNotFitOneEntryAreRefused() {
+    var change = new Change.TableSet("a", "t", TableDefinition.of("x".repeat(4 << 20)));
+    assertThatThrownBy(() -> Batch.requireLoggable(List.of(change))).hasMessageContaining("limit");
+  }
+
+  @Test
+  void savedReceiptsAndTrimmingStillMeanTheSame() throws IOException {
+    var blob = new Blob("digest", null, 0);
+    var ending = new Ending(JobState.CANCELLED, null, null, AT, 2, 1, SlotSeconds.NONE, blob);
+    List<Change> changes = new ArrayList<>();
+    for (String id : List.of("j", "k")) {
+      var job = new Submission("s", Map.of(), Map.of(), id, false, "a", "n", id, null, List.of());
+      changes.add(Change.Submitted.of(id, job, null, AT));
+      changes.add(new Change.Ended(id, ending));
+      changes.add(new Change.Cleaned(id));
+    }
+    var refusal = new Verdict.Refused(ErrorCode.UNKNOWN_NAME, "text");
+    changes.add(new Change.Stripped(List.of("j")));
+    changes.add(new Change.Removed(List.of("k")));
+    changes.add(
+        new Change.Requested(new Receipt("r", "", null, "s"), new Change.WeightSet("a", 2)));
+    changes.add(new Change.Requested(new Receipt("q", "a", refusal, null), null));
+    var batch = new Batch(7, changes);
+    var log = new JobLog();
+    log.apply(batch);
+
+    Path samples = SAMPLES.resolveSibling("stored-v2");
+    assertThat(Stored.decode(Files.readAllBytes(samples.resolve("batch-receipts")), Batch.class))
+        .isEqualTo(batch);
+    byte[] saved = Files.readAllBytes(samples.resolve("snapshot-receipts"));
+    assertThat(JobLog.of(Stored.decode(saved, Snapshot.class)).since(0)).isEqualTo(log.since(0));
   }
 }

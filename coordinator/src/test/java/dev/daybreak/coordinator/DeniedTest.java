@@ -1,0 +1,44 @@
+package dev.daybreak.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.api.Rates;
+import dev.daybreak.coordinator.submit.PathGuard;
+import dev.daybreak.coordinator.witness.Member;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeniedTest {
+  private static CoordinatorConfig denying(String entry) {
+    var members = List.of(new Member("c", "127.0.0.1", 1, 2, 3));
+    Path dir = Path.of("/node");
+    return new CoordinatorConfig(
+        "c", dir, members, "/state", dir, "", List.of(), List.of(entry), Rates.UNKNOWN, null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s3://lake/hr/*",
+        "iceberg:s3://lake/hr",
+        "s3://lake//hr",
+        "s3://lake/x/../hr",
+        "S3://lake/hr",
+        "s3://lake/hr ",
+        "file:///hr",
+        "/hr/*"
+      })
+  void anEntryThatWouldCloseNothingIsRefused(String entry) {
+    assertThatThrownBy(() -> denying(entry)).hasMessageContaining("would close nothing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s3://lake/hr", "s3a://lake/hr//", "s3://lake"})
+  void anyOtherCloses(String entry) {
+    PathGuard guard = denying(entry).guard();
+    assertThatThrownBy(() -> guard.checkRead("s3://lake/hr/pay.csv", null))
+        .hasMessageContaining("closed to jobs");
+  }
+}
