@@ -29,6 +29,7 @@ import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.Outputs;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.table.Tables;
 import java.nio.file.Path;
@@ -150,6 +151,9 @@ public final class Reference {
             write == null ? null : Targets.look(store, catalog, outputUrl, write, _ -> {}));
     Query query = plan(sql, tables, target, store, catalog, options.environment());
     try (LocalStages stages = new LocalStages(store, options)) {
+      if (write == null) {
+        Outputs.requireRoomFor(store, outputUrl);
+      }
       if (write == null && store.head(outputUrl).isPresent()) {
         throw new JobException(
             ErrorCode.OUTPUT_EXISTS,
@@ -217,7 +221,7 @@ public final class Reference {
   }
 
   private static void publish(Stage last, LocalStages stages, String url, ObjectStore store) {
-    String uploadId = store.createUpload(ObjectStores.real(url), "reference");
+    String uploadId = Outputs.open(store, ObjectStores.real(url), "reference");
     try {
       StageSummary parts = stages.run(last.forUpload(last.id(), new Sink.Target(url, uploadId)));
       store.completeUpload(

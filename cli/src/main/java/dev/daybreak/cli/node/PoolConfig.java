@@ -141,6 +141,7 @@ public record PoolConfig(
   public static PoolConfig read(Path file) {
     PoolConfig pool = UserFiles.readJson(file, PoolConfig.class);
     Path folder = UserFiles.folderOf(file);
+    ObjectStores.requireNoMistakenUrl(pool.state);
     return new PoolConfig(
         pool.version,
         folder.resolve(pool.credentials).toString(),

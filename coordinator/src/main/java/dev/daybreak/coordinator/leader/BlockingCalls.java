@@ -18,11 +18,13 @@ import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,9 +77,9 @@ public final class BlockingCalls {
         case BlockingCall.Clean clean -> clean(clean);
       };
     } catch (JobException e) {
-      return BlockingCall.Failed.of(e);
+      return failed(e);
     } catch (StoreException e) {
-      return BlockingCall.Failed.of(e.asJobException());
+      return failed(e.asJobException());
     } catch (RuntimeException | Error e) {
       LOG.error(
           "Job {}: {} failed",
@@ -88,6 +90,34 @@ public final class BlockingCalls {
     }
   }
 
+  /** A refusal is the job's only if the store serves this leader, whose keys may be out of date. */
+  private BlockingCall.Failed failed(JobException failure) {
+    if (failure.code() == ErrorCode.ACCESS_DENIED
+        && failure.getCause() instanceof StoreException
+        && !ObjectStores.isLocal(stateUrl)) {
+      try {
+        var _ = onState(() -> store.list(stateUrl + PLANS, 1));
+      } catch (StoreException e) {
+        return BlockingCall.Failed.of(e.asJobException());
+      }
+    }
+    return BlockingCall.Failed.of(failure);
+  }
+
+  /** The state folder is the pool's own, so a refusal there is no job's fault. */
+  private static <T> T onState(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (StoreException e) {
+      throw e.kind() != StoreException.Kind.REFUSED
+          ? e
+          : new StoreException(
+              StoreException.Kind.TRY_AGAIN,
+              "The leader cannot use the state store. " + e.getMessage(),
+              e);
+    }
+  }
+
   /** Encodes a value for the log. If it is large, it is in the state store when this returns. */
   public Blob keep(String job, Object value) {
     Blob blob = planning.aside(() -> Blob.of(value));
@@ -95,7 +125,8 @@ public final class BlockingCalls {
   }
 
   private Blob keepInStore(String job, Blob blob) {
-    store.put(plansOf(job) + blob.digest(), requireNonNull(blob.bytes()), Condition.ALWAYS);
+    byte[] bytes = requireNonNull(blob.bytes());
+    var _ = onState(() -> store.put(plansOf(job) + blob.digest(), bytes, Condition.ALWAYS));
     return blob.elsewhere();
   }
 
@@ -118,8 +149,7 @@ public final class BlockingCalls {
       return planning.aside(() -> blob.decode(type));
     }
     String url = plansOf(job) + blob.digest();
-    return store
-        .get(url)
+    return onState(() -> store.get(url))
         .map(ObjectContent::bytes)
         .filter(bytes -> Stored.digest(bytes).equals(blob.digest()))
         .map(bytes -> planning.aside(() -> Stored.decode(bytes, type)))

@@ -51,6 +51,12 @@ final class Commit {
   /** One refusal can be a passing fault, or a race with a deposed leader's call. */
   private static final int MAX_REFUSALS = 3;
 
+  /** Someone may abort an upload now and then, but not so many. */
+  private static final int MAX_ENDED_UPLOADS = 10;
+
+  /** A full disk, or a store that loses uploads, is waited for at least this long. */
+  private static final long PATIENCE_MICROS = 60_000_000;
+
   /** A store may end an upload a little before it shows the object. These take about 6 s. */
   private static final int LOOKS_FOR_A_VANISHED_UPLOAD = 8;
 
@@ -70,6 +76,17 @@ final class Commit {
   private int refusals;
 
   private int vanishings;
+
+  /** The completions that found no room, and when the first did. */
+  private int fullTries;
+
+  private long fullFromMicros;
+
+  /** The uploads in a row that the store itself has ended, and when the first was dropped. */
+  private int endedUploads;
+
+  private long endedFromMicros;
+  private long droppedMicros;
 
   /** Since when a call to complete the current attempt's upload may have had its effect. */
   private @Nullable Long doubtFromMicros;
@@ -204,6 +221,13 @@ final class Commit {
     String etagAtKey = result.etag();
     doubtFromMicros = null;
     vanishings = 0;
+    ErrorCode code = result.cause().code();
+    boolean table = IcebergUrl.is(url);
+    if (code == ErrorCode.DISK_FULL && !table && result.leftOpen() && waitsForRoom()) {
+      // The same upload is tried again, since a second one would need yet more room.
+      context.runAfterFailures(publish(upload), fullTries);
+      return;
+    }
     context.log(
         new Change.UploadDropped(job, upload.attempt(), etagAtKey == null, result.leftOpen()));
     if (etagAtKey != null && !etagAtKey.equals(upload.replaces())) {
@@ -213,11 +237,43 @@ final class Commit {
           Cannot write %s: another writer put an object there while the job ran. \
           Choose another output, or submit again with --overwrite."""
               .formatted(url));
-    } else if (result.cause().code() == ErrorCode.ACCESS_DENIED
-        ? !outlivesRefusal()
-        : IcebergUrl.is(url) && result.cause().code() != ErrorCode.UPLOAD_GONE) {
-      context.fail(result.cause().code(), result.cause().message());
+    } else if (table
+        ? code != ErrorCode.UPLOAD_GONE && (code != ErrorCode.ACCESS_DENIED || !outlivesRefusal())
+        : isHopeless(upload, code)) {
+      context.fail(code, result.cause().message() + (table ? "" : adviceOn(code)));
     }
+    droppedMicros = context.now().micros();
+  }
+
+  private boolean waitsForRoom() {
+    long now = context.now().micros();
+    fullFromMicros = fullTries++ == 0 ? now : fullFromMicros;
+    return fullTries < MAX_REFUSALS || now - fullFromMicros < PATIENCE_MICROS;
+  }
+
+  /** Counts the cause of a drop. A store that only fails is waited for however long it takes. */
+  private boolean isHopeless(Upload upload, ErrorCode code) {
+    long now = context.now().micros();
+    // An upload is also given up once its parts have met an outage for a minute.
+    if (code == ErrorCode.UPLOAD_GONE
+        && (upload.publishable() || now - droppedMicros < PATIENCE_MICROS)) {
+      endedFromMicros = endedUploads++ == 0 ? now : endedFromMicros;
+      return endedUploads >= MAX_ENDED_UPLOADS && now - endedFromMicros >= PATIENCE_MICROS;
+    }
+    endedUploads = 0;
+    return switch (code) {
+      case DISK_FULL -> !waitsForRoom();
+      case UPLOAD_GONE, STORE_UNAVAILABLE -> false;
+      default -> !outlivesRefusal();
+    };
+  }
+
+  private static String adviceOn(ErrorCode code) {
+    return switch (code) {
+      case DISK_FULL -> " A local output needs twice its size while it is published.";
+      case UPLOAD_GONE -> " So went every new upload. Check what aborts uploads in its bucket.";
+      default -> "";
+    };
   }
 
   /** Counts a refusal at a time when nothing can be published, and says whether to try again. */

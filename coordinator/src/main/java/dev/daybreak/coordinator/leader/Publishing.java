@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.Outputs;
 import dev.daybreak.storage.store.StoreException;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +38,19 @@ final class Publishing {
     String replaces = upload.replaces();
     Condition condition = replaces == null ? Condition.IF_ABSENT : new Condition.IfMatch(replaces);
     try {
+      if (publish.doubt() == Doubt.NONE) {
+        // No condition guards against a folder of the same name, and one may have come meanwhile.
+        Outputs.requireRoomFor(store, publish.url());
+      }
+    } catch (StoreException e) {
+      return new BlockingCall.Unsettled(failed(e), Doubt.NONE, false);
+    } catch (JobException e) {
+      var cause = BlockingCall.Failed.of(e);
+      return inquire(
+          new BlockingCall.Inquire(publish.job(), publish.url(), upload, cause, Doubt.NONE),
+          Doubt.NONE);
+    }
+    try {
       store.completeUpload(publish.url(), requireNonNull(upload.id()), upload.etags(), condition);
       return new BlockingCall.Published();
     } catch (StoreException e) {
@@ -54,7 +70,16 @@ final class Publishing {
   BlockingCall.Result inquire(BlockingCall.Inquire inquiry, Doubt call) {
     boolean storeAnswers = false;
     try {
-      Optional<ObjectInfo> found = store.head(inquiry.url());
+      Optional<ObjectInfo> found;
+      try {
+        found = store.head(inquiry.url());
+      } catch (StoreException e) {
+        if (e.kind() != StoreException.Kind.REFUSED
+            || inquiry.cause().code() != ErrorCode.ACCESS_DENIED) {
+          throw e;
+        }
+        return judgeUnseen(inquiry, call);
+      }
       storeAnswers = true;
       return isOf(inquiry.job(), found)
           ? new BlockingCall.Published()
@@ -62,6 +87,17 @@ final class Publishing {
     } catch (StoreException e) {
       return new BlockingCall.Unsettled(failed(e), call, storeAnswers);
     }
+  }
+
+  /**
+   * For a key that can be neither written nor looked at. If the store answers about the upload, it
+   * refuses the name and not this node.
+   */
+  private BlockingCall.Result judgeUnseen(BlockingCall.Inquire inquiry, Doubt call) {
+    boolean open = isOpen(inquiry.url(), requireNonNull(inquiry.upload().id()));
+    return open || (inquiry.doubt() == Doubt.NONE && call == Doubt.NONE)
+        ? judge(inquiry, call, inquiry.upload().replaces())
+        : new BlockingCall.Vanished();
   }
 
   private BlockingCall.Result judge(

@@ -14,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -24,18 +25,32 @@ import org.jspecify.annotations.Nullable;
 final class Libc {
   private static final int O_PATH = 0x200000;
   private static final int O_CLOEXEC = 0x80000;
+  private static final int AT_FDCWD = -100;
+  private static final int RENAME_NOREPLACE = 1;
+  private static final int LOCK_EX = 2;
+  private static final int LOCK_NB = 4;
   private static final int ENOENT = 2;
+  private static final int EAGAIN = 11;
   private static final int EACCES = 13;
-  private static final int ENOTDIR = 20;
+  private static final int EEXIST = 17;
+  private static final int EINVAL = 22;
+  private static final int ENOSYS = 38;
   private static final int ENODATA = 61;
   private static final int EOPNOTSUPP = 95;
   private static final long MAX_ATTRIBUTE_BYTES = 64 << 10;
+  private static final long MAX_REASON_BYTES = 1024;
   private static final Charset NAMES =
       Charset.forName(System.getProperty("sun.jnu.encoding", "UTF-8"));
 
   private static final MethodHandle OPEN = function("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = function("close", JAVA_INT, JAVA_INT);
   private static final MethodHandle USER = function("geteuid", JAVA_INT);
+  private static final MethodHandle LOCK = function("flock", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle REASON = function("strerror", JAVA_LONG, JAVA_INT);
+  private static final @Nullable MethodHandle RENAME =
+      Linker.nativeLinker().defaultLookup().find("renameat2").isPresent()
+          ? function("renameat2", JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT, ADDRESS, JAVA_INT)
+          : null;
 
   /** Linked apart, because only an overwrite needs them. */
   private static final class Attributes {
@@ -52,6 +67,35 @@ final class Libc {
   static int hold(Path file) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       return (int) checked(file, call(OPEN, nameOf(file, arena), O_PATH | O_CLOEXEC));
+    }
+  }
+
+  /** A descriptor that has the folder's sole lock until it is closed, or -1 if another has it. */
+  static int lock(Path folder) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = (int) checked(folder, call(OPEN, nameOf(folder, arena), O_CLOEXEC));
+      long result = call(LOCK, descriptor, LOCK_EX | LOCK_NB);
+      if (result == 0) {
+        return descriptor;
+      }
+      close(descriptor);
+      return result == -EAGAIN ? -1 : (int) checked(folder, result);
+    }
+  }
+
+  /** Renames a file unless its new name is taken. False if the file system cannot, as NFS. */
+  static boolean renameIfFree(Path from, Path to) throws IOException {
+    if (RENAME == null) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      long result =
+          call(
+              RENAME, AT_FDCWD, nameOf(from, arena), AT_FDCWD, nameOf(to, arena), RENAME_NOREPLACE);
+      return result != -EINVAL
+          && result != -ENOSYS
+          && result != -EOPNOTSUPP
+          && checked(to, result) == 0;
     }
   }
 
@@ -105,9 +149,14 @@ final class Libc {
     throw switch ((int) -result) {
       case ENOENT -> new NoSuchFileException(name);
       case EACCES -> new AccessDeniedException(name);
-      case ENOTDIR -> new FileSystemException(name, null, "Not a directory");
-      default -> new FileSystemException(name, null, "errno " + -result);
+      case EEXIST -> new FileAlreadyExistsException(name);
+      default -> new FileSystemException(name, null, reasonOf((int) -result));
     };
+  }
+
+  /** In the words that the JDK's own failures have. */
+  private static String reasonOf(int errno) {
+    return MemorySegment.ofAddress(call(REASON, errno)).reinterpret(MAX_REASON_BYTES).getString(0);
   }
 
   /** The call's result, or its errno negated. */

@@ -11,10 +11,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -123,7 +126,14 @@ final class LocalFiles {
   /** Gives a finished file its final name, if the condition holds, and returns its ETag. */
   static String publish(Path staged, Path target, Condition condition) throws IOException {
     seal(staged);
-    return name(staged, target, condition);
+    String etag = etagOf(staged);
+    switch (condition) {
+      case Condition.Always _ -> Files.move(staged, target, ATOMIC_MOVE);
+      case Condition.IfAbsent _ -> link(staged, target);
+      case Condition.IfMatch(var expected) -> replaceEvenIfReadOnly(staged, target, expected);
+    }
+    syncName(target);
+    return etag;
   }
 
   /** The last change to a file before it is named. */
@@ -134,39 +144,89 @@ final class LocalFiles {
     sync(staged);
   }
 
-  static String name(Path staged, Path target, Condition condition) throws IOException {
-    String etag = etagOf(staged);
-    switch (condition) {
-      case Condition.Always _ -> Files.move(staged, target, ATOMIC_MOVE);
-      case Condition.IfAbsent _ -> link(staged, target);
-      case Condition.IfMatch(var expected) -> replace(staged, target, expected);
+  /** Makes a new name durable. Readers see it already, so a failure is never a refusal. */
+  static void syncName(Path target) {
+    try {
+      sync(folderOf(target));
+    } catch (IOException e) {
+      throw unfinished(target, e);
     }
-    sync(folderOf(target));
-    return etag;
   }
 
-  private static void link(Path staged, Path target) throws IOException {
+  static StoreException unfinished(Path target, IOException cause) {
+    return new StoreException(
+        Kind.DOUBTFUL, "Cannot finish writing %s: %s".formatted(target, cause), cause);
+  }
+
+  static void link(Path staged, Path target) throws IOException {
     try {
       Files.createLink(target, staged);
     } catch (FileAlreadyExistsException e) {
-      throw StoreException.conditionFailed(target.toString());
+      // A network file system that sends a call again can meet the first one's link.
+      if (!isLinked(staged, target)) {
+        throw StoreException.conditionFailed(target.toString());
+      }
+    }
+  }
+
+  static boolean isLinked(Path staged, Path target) throws IOException {
+    try {
+      return Files.getAttribute(staged, "fileKey")
+          .equals(Files.getAttribute(target, "fileKey", LinkOption.NOFOLLOW_LINKS));
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 
   /** Of the writers that saw one version, the first to lock it replaces it; the rest see that. */
-  private static void replace(Path staged, Path target, String expected) throws IOException {
+  static void replace(Path staged, Path target, String expected) throws IOException {
+    replace(staged, target, expected, WRITE);
+  }
+
+  private static void replace(Path staged, Path target, String expected, StandardOpenOption use)
+      throws IOException {
     synchronized (REPLACING) {
       // Checked before opening too, so that the file locked is the version that is replaced.
       requireVersion(target, expected);
-      try (FileChannel current = FileChannel.open(target, WRITE);
-          FileLock lock = current.tryLock()) {
+      try (FileChannel current = FileChannel.open(target, use);
+          FileLock lock = current.tryLock(0, Long.MAX_VALUE, use == READ)) {
         if (lock == null) {
-          throw new StoreException(Kind.TRY_AGAIN, "Another process is replacing " + target);
+          throw beingReplaced(target);
         }
         requireVersion(target, expected);
         Files.move(staged, target, ATOMIC_MOVE);
       }
     }
+  }
+
+  /**
+   * A rename needs only the folder's rights, but a sole lock needs the file's. A shared lock keeps
+   * out the writers that have those, and a lock on the folder keeps out the others.
+   */
+  private static void replaceEvenIfReadOnly(Path staged, Path target, String expected)
+      throws IOException {
+    try {
+      replace(staged, target, expected);
+    } catch (AccessDeniedException e) {
+      if (!HeldFile.ON_LINUX) {
+        throw e;
+      }
+      synchronized (REPLACING) {
+        int folder = Libc.lock(folderOf(target));
+        if (folder < 0) {
+          throw beingReplaced(target);
+        }
+        try {
+          replace(staged, target, expected, READ);
+        } finally {
+          Libc.close(folder);
+        }
+      }
+    }
+  }
+
+  private static StoreException beingReplaced(Path target) {
+    return new StoreException(Kind.TRY_AGAIN, "Another process is replacing " + target);
   }
 
   private static void requireVersion(Path target, String expected) throws IOException {

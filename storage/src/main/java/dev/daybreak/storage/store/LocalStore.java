@@ -4,10 +4,6 @@ import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileSystemException;
-import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -39,7 +35,7 @@ final class LocalStore implements ObjectStore {
   public List<ObjectInfo> list(String folderUrl, int limit) {
     Path folder = pathOf(folderUrl);
     List<ObjectInfo> found = new ArrayList<>();
-    if (!Files.isDirectory(folder)) {
+    if (!isFolder(folderUrl)) {
       return found;
     }
     var collector =
@@ -68,10 +64,22 @@ final class LocalStore implements ObjectStore {
       Files.walkFileTree(
           folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, collector);
     } catch (IOException e) {
-      throw failure(folderUrl, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(folderUrl, e, Kind.TRY_AGAIN);
     }
     found.sort(Comparator.comparing(ObjectInfo::url));
     return found;
+  }
+
+  /** A folder that cannot be looked at is not an empty one. */
+  private static boolean isFolder(String url) {
+    try {
+      return Files.readAttributes(pathOf(url), BasicFileAttributes.class).isDirectory();
+    } catch (IOException e) {
+      if (e instanceof NoSuchFileException || LocalFailures.isNoPlace(e)) {
+        return false;
+      }
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
+    }
   }
 
   /** One file as {@link #list} would give it. */
@@ -83,7 +91,7 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -94,7 +102,7 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException e) {
       return false;
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -105,7 +113,7 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException e) {
       return false;
     } catch (IOException e) {
-      throw failure(place, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(place, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -137,7 +145,7 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -157,7 +165,7 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -180,7 +188,7 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException e) {
       throw StoreException.changed(url);
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -200,7 +208,7 @@ final class LocalStore implements ObjectStore {
         Files.deleteIfExists(staged);
       }
     } catch (IOException e) {
-      throw failure(url, e, Kind.DOUBTFUL);
+      throw LocalFailures.of(url, e, Kind.DOUBTFUL);
     }
   }
 
@@ -210,21 +218,23 @@ final class LocalStore implements ObjectStore {
         JUDGED.isBound() ? holdWithoutLinks(LocalFiles.folderOf(pathOf(url))) : null) {
       Files.deleteIfExists(within(folder, url));
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
   @Override
   public String createUpload(String url, String owner) {
     Path target = pathOf(url);
-    if (Files.isDirectory(target)) {
+    if (Outputs.isNoFile(target)) {
       throw new StoreException(
-          Kind.REFUSED, "Cannot write %s: it is a folder. Name a file.".formatted(url));
+          Kind.REFUSED,
+          "Cannot write %s: it is a folder, pipe or device. Name a file.".formatted(url));
     }
     try (HeldFile folder = holdWithoutLinks(LocalFiles.folderOf(target).normalize())) {
       return LocalUpload.create(folder, target, owner);
     } catch (IOException e) {
-      throw failure(url, e, Kind.REFUSED);
+      boolean lasting = LocalFailures.says(e, "Read-only file system", "Invalid argument");
+      throw LocalFailures.of(url, e, lasting ? Kind.REFUSED : Kind.TRY_AGAIN);
     }
   }
 
@@ -240,7 +250,7 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException e) {
       throw StoreException.uploadGone(url);
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -252,7 +262,8 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException e) {
       throw StoreException.uploadGone(url);
     } catch (IOException e) {
-      throw failure(url, e, Kind.DOUBTFUL);
+      // A failure that may have come after the file was named is no IOException.
+      throw LocalFailures.of(url, e, LocalFailures.isFull(e) ? Kind.FULL : Kind.DOUBTFUL);
     }
   }
 
@@ -268,7 +279,7 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException _) {
       // The upload has gone with its folder.
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -277,7 +288,7 @@ final class LocalStore implements ObjectStore {
     try {
       return LocalUpload.list(pathOf(url));
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -288,7 +299,7 @@ final class LocalStore implements ObjectStore {
     } catch (NoSuchFileException _) {
       return false;
     } catch (IOException e) {
-      throw failure(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
@@ -337,21 +348,5 @@ final class LocalStore implements ObjectStore {
     } catch (InvalidPathException e) {
       throw new StoreException(Kind.REFUSED, "Not a valid path: " + e.getMessage(), e);
     }
-  }
-
-  private static StoreException failure(String url, IOException cause, Kind otherwise) {
-    String permanent =
-        switch (cause) {
-          case AccessDeniedException _ -> "permission denied";
-          case FileSystemLoopException _ -> "its symbolic links form a loop";
-          case FileAlreadyExistsException _ -> "a file stands where a folder is needed";
-          case FileSystemException e when "Not a directory".equals(e.getReason()) ->
-              "a file stands where a folder is needed";
-          default -> null;
-        };
-    return new StoreException(
-        permanent == null ? otherwise : Kind.REFUSED,
-        "Cannot use %s: %s.".formatted(url, permanent == null ? cause.toString() : permanent),
-        cause);
   }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.ArrayList;
@@ -91,6 +92,12 @@ final class LocalUpload {
   static String create(HeldFile parent, Path target, String owner) throws IOException {
     String id = UUID.randomUUID().toString();
     var upload = new LocalUpload(parent, target, id);
+    try {
+      // A name that the file system cannot hold is refused now, and not after the job's work.
+      var _ = Files.readAttributes(upload.target, BasicFileAttributes.class);
+    } catch (NoSuchFileException _) {
+      // As it usually is.
+    }
     Files.createDirectory(
         upload.folder, PosixFilePermissions.asFileAttribute(PrivateFolders.OWNER_ONLY));
     try (HeldFile held = hold(upload.folder)) {
@@ -104,6 +111,9 @@ final class LocalUpload {
       setOwner(marker, owner);
     } catch (IOException e) {
       abort();
+      if (!LocalFailures.says(e, "not supported")) {
+        throw e;
+      }
       throw new StoreException(
           StoreException.Kind.REFUSED,
           "Cannot write %s: its file system must have extended attributes (%s)."
@@ -134,9 +144,13 @@ final class LocalUpload {
     String etag = Long.toHexString(checksum.getValue());
     try (HeldFile held = hold(folder)) {
       Path staged = held.path().resolve(UUID.randomUUID().toString());
-      LocalFiles.write(creator, staged, content);
-      LocalFiles.sync(staged);
-      Files.move(staged, part(held, number, etag), ATOMIC_MOVE);
+      try {
+        LocalFiles.write(creator, staged, content);
+        LocalFiles.sync(staged);
+        Files.move(staged, part(held, number, etag), ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(staged);
+      }
       requireAt(held, folder);
     }
     return etag;
@@ -155,14 +169,25 @@ final class LocalUpload {
       throws IOException {
     try (HeldFile held = hold(folder)) {
       var completion = new LocalCompletion(held.path(), condition);
-      boolean published = completion.stopOthers();
+      LocalCompletion.Outcome earlier = completion.stopOthers(target);
       // A folder that has been renamed may be half emptied, and then shows nothing for certain.
       requireAt(held, folder);
-      if (published) {
-        LocalFiles.sync(LocalFiles.folderOf(target));
-      } else {
-        join(creator, held, partEtags, completion.file());
-        completion.publish(target);
+      switch (earlier) {
+        case PUBLISHED -> LocalFiles.syncName(target);
+        case UNKNOWN -> {
+          end(ABORTED);
+          throw new StoreException(
+              StoreException.Kind.DOUBTFUL, "Cannot tell whether %s was written.".formatted(named));
+        }
+        case UNPUBLISHED -> {
+          try {
+            join(creator, held, partEtags, completion.file());
+          } catch (IOException e) {
+            completion.withdraw();
+            throw e;
+          }
+          completion.publish(target);
+        }
       }
     } catch (NoSuchFileException e) {
       if (!Files.exists(renamed(PUBLISHED))) {

@@ -1,6 +1,8 @@
 package dev.daybreak.storage.store;
 
 import dev.daybreak.engine.memory.Billing;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Use;
 import java.io.File;
 import java.io.IOException;
@@ -8,10 +10,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The store that a process uses: it sends each URL to S3 or to the local file system. */
 public final class ObjectStores implements ObjectStore, AutoCloseable {
+  private static final Pattern SCHEME = Pattern.compile("(?i)[a-z][a-z0-9+.-]*:/|(s3[an]?|file):");
+
   private final LocalStore local = new LocalStore(LocalFiles.Creator.REAL);
   private final @Nullable S3Settings settings;
   private @Nullable S3Store s3;
@@ -37,7 +42,18 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   /** A URL that means the same in any working folder. */
   public static String absolute(String url) {
+    requireNoMistakenUrl(url);
     return isLocal(url) ? Path.of(url).toAbsolutePath().normalize().toString() : url;
+  }
+
+  /** Refuses a URL that has lost a slash, as tools for paths make it, and would pass for a path. */
+  public static void requireNoMistakenUrl(String url) {
+    if (isLocal(url) && SCHEME.matcher(url).lookingAt()) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot use %s: write s3://bucket/key with two slashes, or a local path with no scheme. For a path that begins so, write ./%s."
+              .formatted(url, url));
+    }
   }
 
   /** The same, with the links to its folder followed. An upload is opened only at such a URL. */

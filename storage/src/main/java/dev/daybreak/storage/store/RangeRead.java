@@ -39,7 +39,7 @@ record RangeRead(String url, String etag, long offset, byte[] into, int at, int 
     try (var body = line.s3().getObject(request)) {
       return receive(body.response().eTag(), body.response().contentRange(), body);
     } catch (S3Exception e) {
-      if (e.statusCode() == 412 || e.statusCode() == 416 || S3Calls.isMissingKey(e)) {
+      if (e.statusCode() == 412 || e.statusCode() == 416 || S3Replies.isMissingKey(e)) {
         throw StoreException.changed(url);
       }
       throw e;
@@ -48,13 +48,15 @@ record RangeRead(String url, String etag, long offset, byte[] into, int at, int 
 
   private <B extends InputStream & Abortable> int receive(
       @Nullable String sentEtag, @Nullable String sentRange, B body) throws IOException {
-    if (sentEtag != null && !Versions.same(sentEtag, etag)) {
-      body.abort();
-      throw StoreException.changed(url);
-    }
-    if (sentRange == null ? offset != 0 : !sentRange.startsWith("bytes " + offset + "-")) {
+    boolean same = sentEtag != null && Versions.same(sentEtag, etag);
+    // With no range it is the whole object, or a gateway's page.
+    if (sentRange == null ? offset != 0 || !same : !sentRange.startsWith("bytes " + offset + "-")) {
       body.abort();
       throw new IOException("the store sent another range than the one asked for");
+    }
+    if (sentEtag != null && !same) {
+      body.abort();
+      throw StoreException.changed(url);
     }
     int received = body.readNBytes(into, at, length);
     if (received < length) {

@@ -30,6 +30,16 @@ final class S3Calls {
   private static final Set<String> IGNORED_FOR_NOW =
       Set.of(WrongClock.CODE, "ExpiredToken", "TokenRefreshRequired");
 
+  /** These judge the request itself, so they last even if a gateway sends them. */
+  private static final Set<Integer> ABOUT_THE_REQUEST = Set.of(400, 411, 413, 414, 431, 501);
+
+  /** When a request is sent again. */
+  private enum Repeat {
+    AFTER_ANY_FAULT,
+    IF_NOT_UNDER_WAY,
+    IF_IGNORED
+  }
+
   /** One attempt at a request. */
   interface Attempt<T extends @Nullable Object> {
     T run() throws IOException;
@@ -39,22 +49,36 @@ final class S3Calls {
 
   /** Runs a request that does no harm if it takes effect twice. */
   static <T extends @Nullable Object> T repeatable(String url, Attempt<T> attempt) {
-    return run(url, attempt, Kind.TRY_AGAIN);
+    return run(url, attempt, Repeat.AFTER_ANY_FAULT);
+  }
+
+  /**
+   * Runs a write that is sent again only if the store has turned it away. A store may say that it
+   * is busy after it has acted, so a later failure may be the write's own effect, and is {@code
+   * GIVEN_UP}, with that failure as its cause.
+   */
+  static <T extends @Nullable Object> T write(String url, Attempt<T> attempt) {
+    return run(url, attempt, Repeat.IF_NOT_UNDER_WAY);
   }
 
   /** Runs a request that is sent again only if the store certainly ignored it. */
   static <T extends @Nullable Object> T atMostOnce(String url, Attempt<T> attempt) {
-    return run(url, attempt, Kind.DOUBTFUL);
+    return run(url, attempt, Repeat.IF_IGNORED);
   }
 
-  private static <T extends @Nullable Object> T run(String url, Attempt<T> attempt, Kind unknown) {
+  private static <T extends @Nullable Object> T run(String url, Attempt<T> attempt, Repeat repeat) {
+    Kind unknown = repeat == Repeat.AFTER_ANY_FAULT ? Kind.TRY_AGAIN : Kind.DOUBTFUL;
     long start = System.nanoTime();
+    boolean mayHaveActed = false;
     for (int failures = 0; ; failures++) {
       StoreException failure;
       try {
         return attempt.run();
+      } catch (StoreException e) {
+        throw mayHaveActed ? inDoubt(e) : e;
       } catch (AwsServiceException e) {
         failure = classify(url, e, unknown, failures);
+        mayHaveActed |= repeat != Repeat.AFTER_ANY_FAULT && isBusy(e);
       } catch (SdkException | IOException | UncheckedIOException e) {
         failure =
             new StoreException(
@@ -63,18 +87,42 @@ final class S3Calls {
                 e);
       }
       if (failure.kind() != Kind.TRY_AGAIN
+          || (mayHaveActed && repeat == Repeat.IF_IGNORED)
           || failures + 1 == ATTEMPTS
           || System.nanoTime() - start > GIVE_UP_AFTER_NANOS) {
-        throw failure;
+        throw mayHaveActed ? inDoubt(failure) : failure;
       }
       long backoff = FIRST_BACKOFF_MILLIS << failures;
       try {
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoff / 2, backoff));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
-        throw failure;
+        throw mayHaveActed ? inDoubt(failure) : failure;
       }
     }
+  }
+
+  private static StoreException inDoubt(StoreException last) {
+    return last.kind() == Kind.DOUBTFUL
+        ? last
+        : new StoreException(
+            Kind.GIVEN_UP, "The store was busy, and may have acted. " + last.getMessage(), last);
+  }
+
+  private static boolean isBusy(AwsServiceException failure) {
+    String code = S3Replies.codeOf(failure);
+    return failure.isThrottlingException()
+        || code.startsWith("SlowDown")
+        || code.equals("KMS.ThrottlingException");
+  }
+
+  /** Whether the reply may be a gateway's, or has lost the code that would say what is missing. */
+  private static boolean isNoAnswer(AwsServiceException failure) {
+    int status = failure.statusCode();
+    String code = S3Replies.codeOf(failure);
+    return status == 404
+        ? !code.startsWith("NoSuch")
+        : code.isEmpty() && !S3Replies.isStoresOwn(failure) && !ABOUT_THE_REQUEST.contains(status);
   }
 
   private static Kind kindOf(Exception failure, Kind unknown) {
@@ -95,7 +143,7 @@ final class S3Calls {
   private static StoreException classify(
       String url, AwsServiceException failure, Kind unknown, int failures) {
     int status = failure.statusCode();
-    String code = codeOf(failure);
+    String code = S3Replies.codeOf(failure);
     if (status == 412) {
       return StoreException.conditionFailed(url);
     }
@@ -104,9 +152,7 @@ final class S3Calls {
     }
     Kind kind;
     if (status == 307
-        || failure.isThrottlingException()
-        || code.startsWith("SlowDown")
-        || code.equals("KMS.ThrottlingException")
+        || isBusy(failure)
         || IGNORED_FOR_NOW.contains(code)
         || (status == 400 && code.isEmpty() && failures + 1 < ATTEMPTS_WITHOUT_CODE)) {
       kind = Kind.TRY_AGAIN;
@@ -114,6 +160,7 @@ final class S3Calls {
       // With no code it may be a gateway's answer, and the store may still be at work.
       kind = Kind.GIVEN_UP;
     } else if ((status >= 500 && status != 501)
+        || isNoAnswer(failure)
         || status < 300
         || status == 408
         || status == 409
@@ -125,8 +172,12 @@ final class S3Calls {
       kind = Kind.REFUSED;
     }
     // The store's own message is left out: some quote the request's credentials.
+    String hint =
+        status < 500 && status >= 300 && status != 429 && isNoAnswer(failure)
+            ? " That is no answer of S3's. Check the endpoint, and any gateway before it."
+            : hint(status);
     return new StoreException(
-        kind, "The store answered %d %s for %s.%s".formatted(status, code, url, hint(status)));
+        kind, "The store answered %d %s for %s.%s".formatted(status, code, url, hint));
   }
 
   private static String hint(int status) {
@@ -137,18 +188,5 @@ final class S3Calls {
       case 501 -> " Use a store that has conditional writes and multipart uploads.";
       default -> "";
     };
-  }
-
-  /** Whether the store says that the bucket is there, or may be, and the key is not. */
-  static boolean isMissingKey(AwsServiceException failure) {
-    String code = codeOf(failure);
-    return failure.statusCode() == 404
-        && !code.equals("NoSuchBucket")
-        && !code.equals("NoSuchUpload");
-  }
-
-  private static String codeOf(AwsServiceException failure) {
-    var details = failure.awsErrorDetails();
-    return details == null || details.errorCode() == null ? "" : details.errorCode();
   }
 }

@@ -1,14 +1,21 @@
 package dev.daybreak.storage.store;
 
+import static dev.daybreak.storage.store.S3Replies.done;
+import static dev.daybreak.storage.store.S3Replies.etag;
+import static dev.daybreak.storage.store.S3Replies.required;
+
+import dev.daybreak.storage.store.S3Clients.Line;
 import dev.daybreak.storage.store.S3Clients.Purpose;
 import dev.daybreak.storage.store.S3Clients.Request;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Enumeration;
 import java.util.Iterator;
@@ -27,10 +34,11 @@ import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListPartsRequest;
-import software.amazon.awssdk.services.s3.model.MultipartUpload;
-import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.Part;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -84,8 +92,16 @@ final class S3Store implements ObjectStore {
             // A key may have characters that XML cannot hold.
             .encodingType(EncodingType.URL)
             .build();
-    var page = repeatable(Purpose.LIST, folderUrl, line -> line.s3().listObjectsV2(request));
-    boolean truncated = Boolean.TRUE.equals(page.isTruncated());
+    var page =
+        repeatable(
+            Purpose.LIST,
+            folderUrl,
+            line -> {
+              var reply = line.s3().listObjectsV2(request);
+              required(reply.isTruncated(), "IsTruncated");
+              return reply;
+            });
+    boolean truncated = page.isTruncated();
     if (truncated && page.nextContinuationToken() == null) {
       throw new StoreException(
           Kind.REFUSED,
@@ -101,13 +117,35 @@ final class S3Store implements ObjectStore {
     if (at.key().isEmpty() || at.key().endsWith("/")) {
       return Optional.empty();
     }
-    return ifPresent(
-        url,
-        line -> {
-          var head = line.s3().headObject(request -> request.bucket(at.bucket()).key(at.key()));
-          return new ObjectInfo(
-              url, head.contentLength(), head.eTag(), head.metadata().get(OWNER_KEY));
-        });
+    return ifPresent(url, line -> head(line, at, null))
+        .map(
+            head ->
+                new ObjectInfo(
+                    url, head.contentLength(), head.eTag(), head.metadata().get(OWNER_KEY)));
+  }
+
+  private static HeadObjectResponse head(Line line, S3Location at, @Nullable String version)
+      throws IOException {
+    try {
+      var head =
+          line.s3().headObject(call -> call.bucket(at.bucket()).key(at.key()).versionId(version));
+      etag(head.eTag(), head);
+      required(head.contentLength(), "length");
+      return head;
+    } catch (S3Exception e) {
+      if (S3Replies.isStoresOwn(e) || (e.statusCode() != 403 && e.statusCode() != 404)) {
+        throw e;
+      }
+      // The reply has no body, and so no code to show who sent it. That to a GET has.
+      try {
+        line.s3()
+            .getObject(call -> call.bucket(at.bucket()).key(at.key()).versionId(version))
+            .abort();
+      } catch (S3Exception explained) {
+        throw e.statusCode() == 404 && S3Replies.isMissingBucket(explained) ? e : explained;
+      }
+      throw new IOException("the store answered " + e.statusCode() + ", but has the object");
+    }
   }
 
   @Override
@@ -122,7 +160,21 @@ final class S3Store implements ObjectStore {
       bucketsSeen.add(bucket);
       return false;
     } catch (SdkException | IOException e) {
-      return e instanceof S3Exception answer && answer.statusCode() == 404;
+      return e instanceof S3Exception answer
+          && answer.statusCode() == 404
+          && (S3Replies.isStoresOwn(answer) || listingLacksBucket(url, bucket));
+    }
+  }
+
+  private boolean listingLacksBucket(String url, String bucket) {
+    try {
+      clients.send(
+          Purpose.LIST,
+          url,
+          line -> line.s3().listObjectsV2(list -> list.bucket(bucket).maxKeys(1)));
+      return false;
+    } catch (SdkException | IOException e) {
+      return e instanceof S3Exception answer && S3Replies.isMissingBucket(answer);
     }
   }
 
@@ -132,11 +184,32 @@ final class S3Store implements ObjectStore {
     return ifPresent(
         url,
         line -> {
+          GetObjectResponse reply;
+          byte[] bytes;
           try (var body =
               line.s3().getObject(request -> request.bucket(at.bucket()).key(at.key()))) {
-            return new ObjectContent(body.readAllBytes(), body.response().eTag());
+            reply = body.response();
+            bytes = body.readAllBytes();
           }
+          String etag = etag(reply.eTag(), reply);
+          if (bytes.length != lengthOf(line, at, reply)) {
+            throw new EOFException("the reply ended after %d bytes".formatted(bytes.length));
+          }
+          return new ObjectContent(bytes, etag);
         });
+  }
+
+  /** A body with no stated length ends alike whether it is whole or cut. */
+  private static long lengthOf(Line line, S3Location at, GetObjectResponse reply)
+      throws IOException {
+    if (reply.contentLength() != null) {
+      return reply.contentLength();
+    }
+    HeadObjectResponse head = head(line, at, null);
+    if (!Versions.same(head.eTag(), reply.eTag())) {
+      throw new IOException("the object was replaced as it was read");
+    }
+    return head.contentLength();
   }
 
   private <T> Optional<T> ifPresent(String url, Request<T> request) {
@@ -146,7 +219,7 @@ final class S3Store implements ObjectStore {
           try {
             return Optional.of(clients.send(Purpose.LOOK, url, request));
           } catch (S3Exception e) {
-            if (S3Calls.isMissingKey(e)) {
+            if (S3Replies.isMissingKey(e)) {
               return Optional.empty();
             }
             throw e;
@@ -192,11 +265,11 @@ final class S3Store implements ObjectStore {
         Purpose.WRITE,
         url,
         condition,
-        line ->
-            line.s3()
-                .putObject(
-                    request.overrideConfiguration(line.timeoutFor(content.length)).build(), body)
-                .eTag());
+        line -> {
+          var timed = request.overrideConfiguration(line.timeoutFor(content.length)).build();
+          var reply = line.s3().putObject(timed, body);
+          return etag(reply.eTag(), reply);
+        });
   }
 
   @Override
@@ -205,7 +278,7 @@ final class S3Store implements ObjectStore {
     repeatable(
         Purpose.WRITE,
         url,
-        line -> line.s3().deleteObject(request -> request.bucket(at.bucket()).key(at.key())));
+        line -> done(line.s3().deleteObject(request -> request.bucket(at.bucket()).key(at.key()))));
   }
 
   @Override
@@ -217,7 +290,7 @@ final class S3Store implements ObjectStore {
   public String createReplacement(String url, String owner) {
     S3Location at = S3Location.parse(url);
     var request = CreateMultipartUploadRequest.builder();
-    ifPresent(url, line -> line.s3().headObject(head -> head.bucket(at.bucket()).key(at.key())))
+    ifPresent(url, line -> head(line, at, null))
         // S3's own keys are the least that a bucket gives, and its default may have become more.
         .filter(old -> String.valueOf(old.serverSideEncryptionAsString()).startsWith("aws:kms"))
         .ifPresent(
@@ -233,12 +306,9 @@ final class S3Store implements ObjectStore {
     S3Location at = S3Location.parse(url);
     request.bucket(at.bucket()).key(at.key()).metadata(Map.of(OWNER_KEY, owner));
     // A silent repeat could leave a second upload that the caller has no cause to look for.
-    return conditionally(
-            Purpose.WRITE,
-            url,
-            Condition.ALWAYS,
-            line -> line.s3().createMultipartUpload(request.build()))
-        .uploadId();
+    Request<String> opening =
+        line -> required(line.s3().createMultipartUpload(request.build()).uploadId(), "UploadId");
+    return S3Calls.atMostOnce(url, writing(Purpose.WRITE, url, Condition.ALWAYS, opening));
   }
 
   @Override
@@ -267,7 +337,8 @@ final class S3Store implements ObjectStore {
           Request<String> sending =
               line -> {
                 var timed = request.overrideConfiguration(line.timeoutFor(bytes)).build();
-                return part.send(() -> line.s3().uploadPart(timed, body).eTag());
+                var reply = part.send(() -> line.s3().uploadPart(timed, body));
+                return etag(reply.eTag(), reply);
               };
           part.awaitPermit();
           return uploads.run(bytes, () -> clients.send(Purpose.PART, url, sending));
@@ -292,7 +363,11 @@ final class S3Store implements ObjectStore {
             .ifMatch(ifMatch(condition))
             .build();
     Purpose purpose = parts.size() <= FEW_PARTS ? Purpose.COMPLETE : Purpose.COMPLETE_MANY;
-    conditionally(purpose, url, condition, line -> line.s3().completeMultipartUpload(request));
+    conditionally(
+        purpose,
+        url,
+        condition,
+        line -> required(line.s3().completeMultipartUpload(request).eTag(), "ETag"));
   }
 
   @Override
@@ -303,13 +378,16 @@ final class S3Store implements ObjectStore {
         url,
         line -> {
           try {
-            line.s3()
-                .abortMultipartUpload(
-                    request -> request.bucket(at.bucket()).key(at.key()).uploadId(uploadId));
+            done(
+                line.s3()
+                    .abortMultipartUpload(
+                        request -> request.bucket(at.bucket()).key(at.key()).uploadId(uploadId)));
             return true;
           } catch (S3Exception e) {
             // The upload has gone, perhaps with its bucket.
-            if (e.statusCode() == 404 || e instanceof NoSuchUploadException) {
+            if (S3Replies.isMissingUpload(e)
+                || S3Replies.isMissingKey(e)
+                || S3Replies.isMissingBucket(e)) {
               return false;
             }
             throw e;
@@ -320,20 +398,42 @@ final class S3Store implements ObjectStore {
   @Override
   public List<String> listUploads(String url) {
     S3Location at = S3Location.parse(url);
-    return repeatable(
+    var request =
+        ListMultipartUploadsRequest.builder()
+            .bucket(at.bucket())
+            .prefix(at.key())
+            .encodingType(EncodingType.URL)
+            .build();
+    return unlessBucketIsGone(
         Purpose.LIST,
         url,
-        line ->
-            line
-                .s3()
-                .listMultipartUploadsPaginator(
-                    request ->
-                        request.bucket(at.bucket()).prefix(at.key()).encodingType(EncodingType.URL))
-                .uploads()
-                .stream()
+        line -> {
+          List<String> ids = new ArrayList<>();
+          for (var page : line.s3().listMultipartUploadsPaginator(request)) {
+            required(page.isTruncated(), "IsTruncated");
+            page.uploads().stream()
                 .filter(upload -> upload.key().equals(at.key()))
-                .map(MultipartUpload::uploadId)
-                .toList());
+                .forEach(upload -> ids.add(upload.uploadId()));
+          }
+          return ids;
+        });
+  }
+
+  /** A bucket takes its uploads with it. */
+  private <T> List<T> unlessBucketIsGone(Purpose purpose, String url, Request<List<T>> listing) {
+    return repeatable(
+        purpose,
+        url,
+        line -> {
+          try {
+            return listing.send(line);
+          } catch (S3Exception e) {
+            if (S3Replies.isMissingBucket(e)) {
+              return List.of();
+            }
+            throw e;
+          }
+        });
   }
 
   @Override
@@ -348,12 +448,21 @@ final class S3Store implements ObjectStore {
     }
   }
 
-  /** Fails with {@code UPLOAD_GONE} unless the upload is open. */
+  /** Fails with {@code UPLOAD_GONE} if the bucket has no such upload. */
   private List<Part> firstParts(String url, String uploadId) {
     S3Location at = S3Location.parse(url);
     var request =
         ListPartsRequest.builder().bucket(at.bucket()).key(at.key()).uploadId(uploadId).build();
-    return repeatable(Purpose.LOOK, url, line -> line.s3().listParts(request).parts());
+    return unlessBucketIsGone(
+        Purpose.LOOK,
+        url,
+        line -> {
+          var page = line.s3().listParts(request);
+          if (page.parts().isEmpty()) {
+            required(page.isTruncated(), "IsTruncated");
+          }
+          return page.parts();
+        });
   }
 
   @Override
@@ -364,27 +473,26 @@ final class S3Store implements ObjectStore {
       return repeatable(
           Purpose.LIST,
           url,
-          line ->
-              line
-                  .s3()
-                  .listObjectVersions(
-                      list ->
-                          list.bucket(at.bucket())
-                              .prefix(at.key())
-                              .maxKeys(VERSIONS_SEARCHED)
-                              .encodingType(EncodingType.URL))
-                  .versions()
-                  .stream()
-                  .filter(version -> version.key().equals(at.key()))
-                  .map(
-                      version ->
-                          line.s3()
-                              .headObject(
-                                  head ->
-                                      head.bucket(at.bucket())
-                                          .key(at.key())
-                                          .versionId(version.versionId())))
-                  .anyMatch(version -> owner.equals(version.metadata().get(OWNER_KEY))));
+          line -> {
+            var page =
+                line.s3()
+                    .listObjectVersions(
+                        list ->
+                            list.bucket(at.bucket())
+                                .prefix(at.key())
+                                .maxKeys(VERSIONS_SEARCHED)
+                                .encodingType(EncodingType.URL));
+            if (page.versions().isEmpty()) {
+              required(page.isTruncated(), "IsTruncated");
+            }
+            for (var version : page.versions()) {
+              if (version.key().equals(at.key())
+                  && owner.equals(head(line, at, version.versionId()).metadata().get(OWNER_KEY))) {
+                return true;
+              }
+            }
+            return false;
+          });
     } catch (StoreException e) {
       if (e.kind() != Kind.REFUSED) {
         throw e;
@@ -398,22 +506,25 @@ final class S3Store implements ObjectStore {
   }
 
   private <T> T conditionally(Purpose purpose, String url, Condition condition, Request<T> write) {
-    return S3Calls.atMostOnce(
-        url,
-        () -> {
-          try {
-            return clients.send(purpose, url, write);
-          } catch (S3Exception e) {
-            if (condition instanceof Condition.IfMatch && S3Calls.isMissingKey(e)) {
-              throw StoreException.conditionFailed(url);
-            }
-            if (e.statusCode() == 409) {
-              throw new StoreException(
-                  Kind.TRY_AGAIN, "Another write to %s is under way.".formatted(url));
-            }
-            throw e;
-          }
-        });
+    return S3Calls.write(url, writing(purpose, url, condition, write));
+  }
+
+  private <T> S3Calls.Attempt<T> writing(
+      Purpose purpose, String url, Condition condition, Request<T> write) {
+    return () -> {
+      try {
+        return clients.send(purpose, url, write);
+      } catch (S3Exception e) {
+        if (condition instanceof Condition.IfMatch && S3Replies.isMissingKey(e)) {
+          throw StoreException.conditionFailed(url);
+        }
+        if (e.statusCode() == 409 && !S3Replies.codeOf(e).isEmpty()) {
+          throw new StoreException(
+              Kind.TRY_AGAIN, "Another write to %s is under way.".formatted(url));
+        }
+        throw e;
+      }
+    };
   }
 
   private static @Nullable String ifNoneMatch(Condition condition) {

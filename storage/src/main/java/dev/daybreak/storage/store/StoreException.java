@@ -22,6 +22,8 @@ public final class StoreException extends RuntimeException {
     GIVEN_UP,
     /** The store is busy or out of reach. The same call can safely be made again. */
     TRY_AGAIN,
+    /** A local folder has no room to publish an upload, and this call changed nothing. */
+    FULL,
     /** Trying again will not help: no permission, no such bucket, a malformed URL. */
     REFUSED
   }
@@ -49,6 +51,7 @@ public final class StoreException extends RuntimeException {
           case CHANGED -> ErrorCode.INPUT_CHANGED;
           case UPLOAD_GONE -> ErrorCode.UPLOAD_GONE;
           case DOUBTFUL, GIVEN_UP, TRY_AGAIN -> ErrorCode.STORE_UNAVAILABLE;
+          case FULL -> ErrorCode.DISK_FULL;
           case REFUSED -> ErrorCode.ACCESS_DENIED;
         };
     return new JobException(code, String.valueOf(getMessage()), this);

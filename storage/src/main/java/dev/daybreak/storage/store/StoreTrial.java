@@ -9,8 +9,10 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 
 /**
@@ -26,6 +28,7 @@ public final class StoreTrial {
 
   private final ObjectStore store;
   private final String name;
+  private final Map<String, Object> turns = new ConcurrentHashMap<>();
 
   /** A process has one endpoint, so one trial speaks for all its buckets. */
   private volatile boolean passed;
@@ -63,11 +66,19 @@ public final class StoreTrial {
     }
   }
 
-  private synchronized void run(String url) {
+  /** Trials in one bucket take turns, since they use one key. A silent bucket holds up no other. */
+  private void run(String url) {
+    synchronized (turns.computeIfAbsent(S3Location.parse(url).bucket(), _ -> new Object())) {
+      runRounds(url);
+    }
+  }
+
+  private void runRounds(String url) {
     for (int round = 1; !passed; round++) {
       List<String> faults = faultsAt(url);
-      passed = faults.isEmpty();
-      if (!passed && round == ROUNDS) {
+      if (faults.isEmpty()) {
+        passed = true;
+      } else if (round == ROUNDS) {
         throw new JobException(
             ErrorCode.NOT_SUPPORTED,
             """
@@ -115,7 +126,7 @@ public final class StoreTrial {
 
   private String tryUpload(
       String header, String url, CompletableFuture<?> taken, Condition condition) {
-    String id = store.createUpload(url, name);
+    String id = Outputs.open(store, url, name);
     List<String> parts = List.of(store.uploadPart(url, id, 1, List.of(ByteBuffer.allocate(2))));
     return ifIgnored(
         header + " on multipart uploads",
@@ -133,7 +144,9 @@ public final class StoreTrial {
       write.run();
       return true;
     } catch (StoreException e) {
-      if (e.kind() != Kind.CONDITION_FAILED) {
+      // A write that was throttled and then refused shows as well that the condition is honoured.
+      StoreException last = e.getCause() instanceof StoreException cause ? cause : e;
+      if (last.kind() != Kind.CONDITION_FAILED) {
         throw e;
       }
       return false;

@@ -8,19 +8,22 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
-import java.nio.file.FileSystems;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.nio.file.PathMatcher;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +38,7 @@ record Listing(String root, List<PinnedFile> files) {
 
   /** Parts in formats that always have some bytes. Hive and Trino give theirs no extension. */
   private static final Pattern NEVER_EMPTY =
-      Pattern.compile("(?i).*\\.(parquet|parq|gz|zst|zstd|bz2)");
+      Pattern.compile("(?is).*\\.(parquet|parq|gz|gzip|zst|zstd|bz2)");
 
   private static final Pattern BARE_PART = Pattern.compile("(part|\\d)[^.=$]*");
 
@@ -47,9 +50,7 @@ record Listing(String root, List<PinnedFile> files) {
       Runnable beforeLongListing) {
     String given = spec.url();
     String url = ObjectStores.isLocal(given) ? absolute(given) : given;
-    Matcher wildcard = WILDCARD.matcher(url);
-    String glob =
-        wildcard.find() ? url.substring(0, url.lastIndexOf('/', wildcard.start()) + 1) : null;
+    String glob = folderOfWildcard(url, 0);
     check(allowed, glob == null ? url : glob);
 
     if (ObjectStores.isLocal(url)) {
@@ -58,25 +59,31 @@ record Listing(String root, List<PinnedFile> files) {
 
     // A table is usually a folder, and asking that first saves a round trip.
     String root = url.endsWith("/") ? url : url + "/";
+    String folder = root;
     List<ObjectInfo> all =
-        glob == null || ObjectStores.isLocal(url)
-            ? list(store, root, beforeLongListing)
-            : List.of();
+        glob == null
+            ? list(store, folder, beforeLongListing)
+            : unlessRefused(url, () -> list(store, folder, beforeLongListing), List.of());
     List<ObjectInfo> named = all;
+    Set<String> searched = new LinkedHashSet<>();
     Optional<ObjectInfo> single = all.isEmpty() ? Versions.pin(store, url) : Optional.empty();
     if (single.isPresent()) {
       root = single.get().url();
       named = List.of(single.get());
-    } else if (all.isEmpty() && glob != null) {
-      root = glob;
-      Predicate<String> matches = matcher(url.substring(root.length()));
-      int skipped = root.length();
+    } else if (!all.isEmpty()) {
+      refuseIfAlsoAFile(store, url);
+    } else if (glob != null) {
+      root = pastLiteralFolders(store, url, glob);
+      var matcher = new Glob(url.substring(root.length()), Glob.MAX_STEPS);
       all = list(store, root, beforeLongListing);
-      named = all.stream().filter(file -> matches.test(file.url().substring(skipped))).toList();
+      named = matching(matcher, root, all, searched);
     }
     int from = root.length();
     named = named.stream().filter(file -> !isHidden(file.url(), from)).toList();
-    named.forEach(file -> check(allowed, file.url()));
+    int granted = glob == null ? from : glob.length();
+    named.forEach(file -> checkFound(allowed, file.url(), granted));
+    // Whether a glob is refused must not tell what a closed folder holds.
+    searched.forEach(place -> checkFound(allowed, place, granted));
     logs.refuseFilesOfTables(named.stream().map(ObjectInfo::url).toList(), all);
     refuseEmptyParts(named, all, spec.format());
     return new Listing(
@@ -85,6 +92,76 @@ record Listing(String root, List<PinnedFile> files) {
             .filter(file -> file.size() > 0)
             .map(file -> new PinnedFile(file.url(), file.size(), file.etag()))
             .toList());
+  }
+
+  /** The folder above the first name from here on that has a wildcard, if one has. */
+  private static @Nullable String folderOfWildcard(String url, int from) {
+    Matcher wildcard = WILDCARD.matcher(url);
+    return wildcard.find(from)
+        ? url.substring(0, url.lastIndexOf('/', wildcard.start()) + 1)
+        : null;
+  }
+
+  /** A name such as {@code scans [2026]} stands for itself if there is such a folder. */
+  private static String pastLiteralFolders(ObjectStore store, String url, String root) {
+    String folder = url.substring(0, url.indexOf('/', root.length()) + 1);
+    if (folder.isEmpty()
+        || folder.length() == url.length()
+        || folder.indexOf('*', root.length()) >= 0
+        || unlessRefused(url, () -> store.list(folder, 1), List.<ObjectInfo>of()).isEmpty()) {
+      return root;
+    }
+    String next = folderOfWildcard(url, folder.length());
+    return next == null ? folder : pastLiteralFolders(store, url, next);
+  }
+
+  /** Also gathers the folders that the glob reaches and in which it names nothing. */
+  private static List<ObjectInfo> matching(
+      Glob glob, String root, List<ObjectInfo> all, Set<String> searched) {
+    List<ObjectInfo> named = new ArrayList<>();
+    Set<String> fruitful = new HashSet<>();
+    for (ObjectInfo file : all) {
+      Glob.Match match = glob.match(file.url().substring(root.length()));
+      String reached = file.url().substring(0, root.length() + match.reached());
+      if (match.named() && !isHidden(file.url(), root.length())) {
+        named.add(file);
+        fruitful.add(reached);
+      } else if (match.reached() > 0) {
+        searched.add(visiblePartOf(reached, root.length()));
+      }
+    }
+    searched.removeAll(fruitful);
+    return named;
+  }
+
+  private static String visiblePartOf(String folder, int from) {
+    int hidden = startOfHidden(folder, from);
+    return hidden < 0 ? folder : folder.substring(0, hidden);
+  }
+
+  private static void refuseIfAlsoAFile(ObjectStore store, String url) {
+    // Some stores mark a folder with an empty object of its name.
+    if (!ObjectStores.isLocal(url)
+        && !url.endsWith("/")
+        && unlessRefused(
+            url, () -> store.head(url).filter(file -> file.size() > 0).isPresent(), false)) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s is both a file and a folder. Write %s/ for the folder, or rename one of them."
+              .formatted(url, url));
+    }
+  }
+
+  /** For a look at a bucket that only guards against a rare name, and that a policy may deny. */
+  private static <T> T unlessRefused(String url, Supplier<T> look, T otherwise) {
+    try {
+      return look.get();
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.REFUSED || ObjectStores.isLocal(url)) {
+        throw e;
+      }
+      return otherwise;
+    }
   }
 
   /**
@@ -145,6 +222,7 @@ record Listing(String root, List<PinnedFile> files) {
   }
 
   private static String absolute(String path) {
+    ObjectStores.requireNoMistakenUrl(path);
     try {
       return Path.of(path).toAbsolutePath().toString();
     } catch (InvalidPathException e) {
@@ -161,29 +239,30 @@ record Listing(String root, List<PinnedFile> files) {
     }
   }
 
-  /** A glob names a file if it matches the file or a folder above it. */
-  private static Predicate<String> matcher(String glob) {
-    // As in a shell, **/ may stand for no folder at all.
-    String pattern = glob.replaceFirst("/+$", "").replace("**/", "{**/,}");
+  /** A refusal names the first closed folder on the way, and nothing in it. */
+  private static void checkFound(Predicate<String> allowed, String url, int from) {
     try {
-      PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + pattern + "{,/**}");
-      return relative -> matcher.matches(Path.of(relative));
-    } catch (PatternSyntaxException e) {
-      throw new JobException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Not a valid glob: %s (%s).".formatted(glob, e.getDescription()),
-          e);
+      check(allowed, url);
+    } catch (JobException e) {
+      for (int end = url.indexOf('/', from); end >= 0; end = url.indexOf('/', end + 1)) {
+        check(allowed, url.substring(0, end + 1));
+      }
+      throw e;
     }
   }
 
-  /** A folder such as {@code _day=1} holds a partition, and is not hidden. */
   private static boolean isHidden(String url, int from) {
+    return startOfHidden(url, from) >= 0;
+  }
+
+  /** A folder such as {@code _day=1} holds a partition, and is not hidden. */
+  private static int startOfHidden(String url, int from) {
     for (int at = from; at > 0 && at < url.length(); at = url.indexOf('/', at) + 1) {
       if (url.charAt(at) == '.' || (url.charAt(at) == '_' && !isPartition(url, at))) {
-        return true;
+        return at;
       }
     }
-    return false;
+    return -1;
   }
 
   private static boolean isPartition(String url, int name) {

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.store;
 
+import static dev.daybreak.storage.store.LocalCompletion.Outcome.PUBLISHED;
+import static dev.daybreak.storage.store.LocalCompletion.Outcome.UNPUBLISHED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,16 +38,54 @@ class LocalCompletionTest {
         first.publish(target);
       }
       Files.delete(target);
-      assertThat(new LocalCompletion(upload, condition).stopOthers()).isEqualTo(!blocked);
-      assertThat(new LocalCompletion(upload, condition).stopOthers()).isEqualTo(!blocked);
+      assertThat(new LocalCompletion(upload, condition).stopOthers(target))
+          .isEqualTo(blocked ? UNPUBLISHED : PUBLISHED);
+      assertThat(new LocalCompletion(upload, condition).stopOthers(target))
+          .isEqualTo(blocked ? UNPUBLISHED : PUBLISHED);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void theSameHoldsWhereOnlyALinkCanRefuseATakenName(boolean blocked) throws IOException {
+    Path target = folder.resolve("out");
+    var first = new LocalCompletion(folder, Condition.IF_ABSENT);
+    Files.writeString(first.file(), "new");
+    if (blocked) {
+      Files.writeString(target, "another writer's");
+      assertThatThrownBy(() -> first.publish(target, (_, _) -> false))
+          .isInstanceOf(StoreException.class);
+    } else {
+      first.publish(target, (_, _) -> false);
+    }
+    assertThat(target).hasContent(blocked ? "another writer's" : "new");
+    Files.delete(target);
+    assertThat(new LocalCompletion(folder, Condition.IF_ABSENT).stopOthers(target))
+        .isEqualTo(blocked ? UNPUBLISHED : PUBLISHED);
+  }
+
+  @Test
+  void aFileThatSomeoneDeletesJustBeforeItsRenameIsNotTakenForPublished() throws IOException {
+    Path target = folder.resolve("out");
+    var first = new LocalCompletion(folder, Condition.IF_ABSENT);
+    Files.writeString(first.file(), "new");
+    LocalCompletion.Renamer afterACleaner =
+        (from, to) -> {
+          Files.delete(from);
+          return LocalCompletion.Renamer.REAL.renameIfFree(from, to);
+        };
+    assertThatThrownBy(() -> first.publish(target, afterACleaner))
+        .isInstanceOf(StoreException.class);
+    assertThat(new LocalCompletion(folder, Condition.IF_ABSENT).stopOthers(target))
+        .isEqualTo(LocalCompletion.Outcome.UNKNOWN);
   }
 
   @Test
   void aTryThatWasStoppedPublishesNothing() throws IOException {
     var paused = new LocalCompletion(folder, Condition.IF_ABSENT);
     Files.writeString(paused.file(), "new");
-    assertThat(new LocalCompletion(folder, Condition.IF_ABSENT).stopOthers()).isFalse();
+    assertThat(new LocalCompletion(folder, Condition.IF_ABSENT).stopOthers(folder.resolve("out")))
+        .isEqualTo(UNPUBLISHED);
     assertThatThrownBy(() -> paused.publish(folder.resolve("out"))).isInstanceOf(IOException.class);
     assertThat(folder.resolve("out")).doesNotExist();
   }

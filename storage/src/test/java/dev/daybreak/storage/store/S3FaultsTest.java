@@ -81,6 +81,7 @@ class S3FaultsTest {
 
   private static HttpHandler reply(int status, String range, int statedLength, String body) {
     return exchange -> {
+      exchange.getResponseHeaders().set("x-amz-request-id", "1");
       exchange.getResponseHeaders().set("ETag", "\"1\"");
       exchange.getResponseHeaders().set("Content-Range", range);
       exchange.sendResponseHeaders(status, statedLength);
@@ -247,6 +248,7 @@ class S3FaultsTest {
         exchange -> {
           assertThat(exchange.getRequestURI().getQuery()).isEqualTo("versionId=7");
           exchange.getResponseHeaders().set("x-amz-meta-daybreak-owner", "job");
+          exchange.getResponseHeaders().set("Content-Length", "1");
           reply(200, "", -1, "").handle(exchange);
         };
     for (String job : List.of("job", "another")) {
@@ -305,7 +307,7 @@ class S3FaultsTest {
                 .map(line -> OffsetDateTime.parse(line, signedAt))
                 .anyMatch(signed -> Duration.between(signed, now).abs().toMinutes() < 15);
         String reply =
-            "HTTP/1.1 %d X\r\nDate: %s\r\nConnection: close\r\n\r\n"
+            "HTTP/1.1 %d X\r\nDate: %s\r\nx-amz-request-id: 1\r\nConnection: close\r\n\r\n"
                 .formatted(timely ? 404 : 403, DateUtils.formatRfc1123Date(now.toInstant()));
         call.getOutputStream().write(reply.getBytes(UTF_8));
       } catch (IOException closed) {

@@ -1,0 +1,123 @@
+package dev.daybreak.storage.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.MemoryStore;
+import dev.daybreak.storage.store.Condition;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Which files a URL in a bucket names. */
+class ListingTest {
+  private static final String LAKE = "s3://lake/";
+
+  private final MemoryStore store = new MemoryStore();
+  private Predicate<String> allowed = _ -> true;
+
+  private void put(String... keys) {
+    for (String key : keys) {
+      store.put(LAKE + key, "n\n1\n".getBytes(UTF_8), Condition.ALWAYS);
+    }
+  }
+
+  private List<String> files(String url) {
+    return new Tables(store)
+        .pin(TableSpec.of(LAKE + url), allowed).files().stream()
+            .map(PinnedFile::url)
+            .map(file -> file.substring(LAKE.length()))
+            .toList();
+  }
+
+  @Test
+  void aFolderWhoseNameLooksLikeAGlobIsReadAsItself() {
+    put("scans [2026]/a.csv", "scans 2/b.csv");
+    assertThat(files("scans [2026]")).containsExactly("scans [2026]/a.csv");
+    assertThat(files("scans [2026]/")).containsExactly("scans [2026]/a.csv");
+    assertThat(files("scans [2027]")).containsExactly("scans 2/b.csv");
+  }
+
+  @Test
+  void aGlobMayBeginInSuchAFolder() {
+    put("scans [2026]/a.csv", "scans [2026]/b.txt", "scans 2/b.csv");
+    assertThat(files("scans [2026]/*.csv")).containsExactly("scans [2026]/a.csv");
+    assertThat(files("scans [2027]/*.csv")).containsExactly("scans 2/b.csv");
+  }
+
+  @Test
+  void aUrlThatIsBothAFileAndAFolderIsRefused() {
+    put("totals.csv", "totals.csv/part-0.csv");
+    assertThatThrownBy(() -> files("totals.csv")).hasMessageContaining("both");
+    assertThat(files("totals.csv/")).containsExactly("totals.csv/part-0.csv");
+    store.put(LAKE + "totals.csv", new byte[0], Condition.ALWAYS);
+    assertThat(files("totals.csv")).as("a marker").containsExactly("totals.csv/part-0.csv");
+  }
+
+  @Test
+  void aCaretExcludesAndALineEndIsACharacterLikeAnyOther() {
+    put("p/0.csv", "p/1.csv", "k=1/s=a\u0085/1.csv", "k=1/s=a\u2028b/1.csv");
+    assertThat(files("p/[^0].csv")).containsExactly("p/1.csv");
+    assertThat(files("k=*")).hasSize(2);
+  }
+
+  @Test
+  void anEmptyPartOfCompressedParquetIsAnError() {
+    store.put(LAKE + "t/b.parquet.gzip", new byte[0], Condition.ALWAYS);
+    assertThatThrownBy(() -> files("t")).hasMessageContaining("no bytes");
+  }
+
+  /** A matcher that goes back would take centuries. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void starsDoNotMultiplyTheWork() {
+    put("in/" + "0".repeat(200) + ".csv");
+    assertThatThrownBy(() -> files("in/" + "*0".repeat(30) + "*.json"))
+        .hasMessageContaining("no file with data");
+  }
+
+  @Test
+  void aGlobsWorkIsBounded() {
+    var glob = new Glob("*0".repeat(30), 1000);
+    assertThatThrownBy(() -> glob.match("0".repeat(200))).hasMessageContaining("too long");
+  }
+
+  @Test
+  void aGlobMatchesAsThoseOfJavaDo() {
+    List<String> pieces =
+        List.of("a", "b", "/", "*", "**", "?", "[a-b]", "[!a]", "[*-]", "{a,b/}", "{,*b}", "\\*");
+    var random = new Random(1);
+    for (int round = 0; round < 20_000; round++) {
+      var glob = new StringBuilder("a");
+      var path = new StringBuilder("a");
+      random.ints(random.nextInt(5), 0, pieces.size()).forEach(i -> glob.append(pieces.get(i)));
+      random.ints(random.nextInt(6), 0, 5).forEach(i -> path.append("ab/*-".charAt(i)));
+      Path file = Path.of(path.toString());
+      String java = glob.toString().replaceFirst("/+$", "").replace("**/", "{**/,}") + "{,/**}";
+      if (glob.indexOf("***") < 0) {
+        assertThat(new Glob(glob.toString(), Glob.MAX_STEPS).match(file.toString()).named())
+            .as("%s on %s", glob, file)
+            .isEqualTo(file.getFileSystem().getPathMatcher("glob:" + java).matches(file));
+      }
+    }
+  }
+
+  @Test
+  void aRefusalTellsNothingOfWhatAClosedFolderHolds() {
+    put("hr/merger/acme.csv", "ha/1.csv");
+    allowed = url -> !url.startsWith(LAKE + "hr/");
+    assertThat(
+            Stream.of("", "h?/*", "h?/m*/*", "h?/x*/*", "h?/1.csv", "**/1.csv")
+                .map(url -> catchThrowable(() -> files(url))))
+        .allSatisfy(refusal -> assertThat(refusal).hasMessageContaining("read s3://lake/hr/. "));
+    assertThat(files("?a/*")).containsExactly("ha/1.csv");
+  }
+}
