@@ -35,8 +35,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running coordinator node. */
@@ -57,30 +59,41 @@ public final class Coordinator implements AutoCloseable {
 
   /** Returns once the coordinator listens. It may have no leader yet. */
   public static Coordinator start(CoordinatorConfig config, ObjectStore store) {
-    WarmUp.inBackground(config.dir().resolve("warm-up"));
     var coordinator = new Coordinator();
     var budget = new PlanningBudget(new LoggedAttempts(coordinator::leadership));
     var planning = new SqlPlanning(store, new Catalog(config.catalog()), config.guard(), budget);
-    return coordinator.launch(config, store, planning);
+    return coordinator.launch(
+        config, store, planning, () -> WarmUp.inBackground(config.dir().resolve("warm-up")));
   }
 
   /** Starts a coordinator that plans its jobs in some other way, as a benchmark may. */
   public static Coordinator start(CoordinatorConfig config, ObjectStore store, Planning planning) {
-    return new Coordinator().launch(config, store, planning);
+    return new Coordinator().launch(config, store, planning, () -> {});
+  }
+
+  /**
+   * Returns once this is closed. It fails if the coordinator is stuck, and its process should end.
+   *
+   * @param inFile the list of coordinators, as the node's file has it at that moment
+   */
+  public void attend(Supplier<List<Member>> inFile) throws InterruptedException {
+    requireNonNull(started).attend(inFile);
   }
 
   private Leadership leadership() {
     return requireNonNull(started).leadership();
   }
 
-  private Coordinator launch(CoordinatorConfig config, ObjectStore store, Planning planning) {
+  private Coordinator launch(
+      CoordinatorConfig config, ObjectStore store, Planning planning, Runnable warmUp) {
     try {
-      assemble(config, store, planning);
+      assemble(config, store, planning, warmUp);
       return this;
     } catch (IOException e) {
       close();
+      // A port or a disk may be free at the next try.
       throw new JobException(
-          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.NODE_FAILED,
           "Cannot start %s: %s. Check its ports and its folder.".formatted(config, e.getMessage()),
           e);
     } catch (RuntimeException e) {
@@ -89,7 +102,8 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  private void assemble(CoordinatorConfig config, ObjectStore store, Planning planning)
+  private void assemble(
+      CoordinatorConfig config, ObjectStore store, Planning planning, Runnable warmUp)
       throws IOException {
     if (config.operatorToken().length() < OperatorToken.MIN_LENGTH) {
       throw new JobException(
@@ -103,7 +117,9 @@ public final class Coordinator implements AutoCloseable {
     }
 
     // The log holds the teams' SQL, and values from their data in reasons and hot keys.
-    PrivateFolders.make(config.dir());
+    var disk = new RaftDisk(PrivateFolders.make(config.dir()), credentials);
+    closers.push(disk::close);
+    warmUp.run();
     if (ObjectStores.isLocal(config.state())) {
       PrivateFolders.make(Path.of(config.state()));
     }
@@ -132,7 +148,7 @@ public final class Coordinator implements AutoCloseable {
         new Supervisor(
             self,
             config.members(),
-            new RaftDisk(config.dir()),
+            disk,
             credentials,
             new Witness(store, config.state()),
             calls,

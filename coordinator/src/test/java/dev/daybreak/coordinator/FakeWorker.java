@@ -89,6 +89,7 @@ public final class FakeWorker {
         term = lead.term();
         yield List.of(register());
       }
+      case ToWorker.Lead _ -> List.of(new ToLeader.Outranked(term));
       case ToWorker.Ping ping -> List.of(new ToLeader.Heartbeat(ping.number(), DISK));
       case ToWorker.DefineStage define -> {
         programs.put(define.stage(), define.program());

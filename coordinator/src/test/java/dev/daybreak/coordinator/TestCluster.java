@@ -7,6 +7,8 @@ import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Rates;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.raft.DiskNote;
 import dev.daybreak.coordinator.witness.Generation;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
@@ -20,9 +22,11 @@ import dev.daybreak.wire.NodeCredentials;
 import dev.daybreak.wire.TlsFiles;
 import dev.daybreak.wire.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -31,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -91,6 +96,30 @@ final class TestCluster implements AutoCloseable {
 
   Generation generation() {
     return new Witness(store, state().toString()).latest().orElseThrow().generation();
+  }
+
+  long witnessed() {
+    return new Witness(store, state().toString()).latest().orElseThrow().position().version();
+  }
+
+  static DiskNote noteIn(Path dir) {
+    try {
+      return Stored.decode(
+          Files.readAllBytes(dir.resolve("raft/daybreak-note/note")), DiskNote.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Does what a node's main thread does, where its file has this list. */
+  void attend(int node, List<Member> inFile) {
+    Coordinator coordinator = running.get(node);
+    Thread.startVirtualThread(
+        new FutureTask<>(
+            () -> {
+              coordinator.attend(() -> inFile);
+              return null;
+            }));
   }
 
   void start(int node) {

@@ -71,6 +71,9 @@ public sealed interface ToLeader {
    */
   record Crashed(String cause) implements ToLeader {}
 
+  /** The answer to a {@link ToWorker.Lead} of a lower term than this, which it has obeyed. */
+  record Outranked(long term) implements ToLeader {}
+
   /** The task has its inputs and has taken a slot. */
   record TaskStarted(long task) implements ToLeader {}
 

@@ -104,8 +104,9 @@ public final class Transport implements AutoCloseable {
             .bind(bind)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
+      // The port may be free, or the address up, at the next try.
       throw new JobException(
-          ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.NODE_FAILED,
           "Cannot listen on %s:%d (%s). Choose another address or port."
               .formatted(bind.getHostString(), bind.getPort(), bound.cause()),
           bound.cause());

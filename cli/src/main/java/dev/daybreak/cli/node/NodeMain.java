@@ -28,10 +28,23 @@ public final class NodeMain {
   public static void main(String[] args) {
     // Ratis's gRPC logs here, and not through SLF4J. Libraries speak only when something is wrong.
     Logger.getLogger("").setLevel(Level.WARNING);
+    Thread.setDefaultUncaughtExceptionHandler(NodeMain::uncaught);
     try {
       run(args);
     } catch (Exception e) {
       System.exit(Exit.report(e));
+    }
+  }
+
+  /** A thread that could not start another, or load a class, leaves the node half alive. */
+  private static void uncaught(Thread thread, Throwable error) {
+    try {
+      System.err.printf("Exception in thread \"%s\" ", thread.getName());
+      error.printStackTrace();
+    } finally {
+      if (error instanceof OutOfMemoryError || error instanceof LinkageError) {
+        Runtime.getRuntime().halt(Exit.FAILED);
+      }
     }
   }
 
@@ -43,9 +56,9 @@ public final class NodeMain {
     String started = startedLine(ProcessHandle.current().pid());
     switch (Role.valueOf(args[0])) {
       case COORDINATOR -> {
-        Coordinator.start(pool.coordinator(name, dir));
+        Coordinator coordinator = Coordinator.start(pool.coordinator(name, dir));
         Terminal.note(started);
-        Thread.currentThread().join();
+        coordinator.attend(() -> PoolConfig.read(Path.of(args[1])).coordinators());
       }
       case WORKER -> {
         var settings =

@@ -2,14 +2,14 @@ package dev.daybreak.coordinator.host;
 
 import dev.daybreak.api.Rates;
 import dev.daybreak.coordinator.leader.BlockingCalls;
-import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.raft.RaftDisk;
 import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.coordinator.witness.Generation;
 import dev.daybreak.coordinator.witness.Member;
-import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.coordinator.witness.WitnessSession;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.wire.NodeCredentials;
@@ -20,8 +20,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +33,12 @@ public final class Supervisor implements AutoCloseable {
   private static final long RETRY_MILLIS = 1000;
   private static final int CHECKS_BETWEEN_LOOKS = 10;
 
+  /** An election takes a second at most. Ratis gives up on one whose term it cannot write. */
+  private static final int MOST_CHECKS_AS_CANDIDATE = 50;
+
+  /** Counted and not timed, so that a process which was paused is not taken for wedged. */
+  private static final int MOST_SECONDS_CLOSING = 20;
+
   private final Member self;
   private final RaftDisk disk;
   private final NodeCredentials credentials;
@@ -42,15 +48,16 @@ public final class Supervisor implements AutoCloseable {
   private final Semaphore changed = new Semaphore(0);
   private final Thread thread = Thread.ofPlatform().name("supervisor").unstarted(this::supervise);
 
-  /** The members in the configuration, until they have been put to the witness. */
-  private @Nullable List<Member> configured;
-
+  private final Joining joining;
   private long lastEpochLed;
+  private int checksAsCandidate;
+
+  /** The last of the workers' epochs that has been looked up in the witness. */
+  private long lastOutranking;
+
+  private volatile @Nullable RaftNode closing;
   private volatile @Nullable RaftNode raft;
   private volatile @Nullable Leadership leadership;
-
-  /** The last generation that is known to be over, or in which Raft has gone wrong. */
-  private final AtomicInteger over = new AtomicInteger();
 
   private volatile long storeSeenNanos = System.nanoTime();
   private volatile @Nullable String trouble;
@@ -66,7 +73,7 @@ public final class Supervisor implements AutoCloseable {
       WorkerLinks links,
       Rates rates) {
     this.self = self;
-    this.configured = members;
+    this.joining = new Joining(self, members, credentials.clusterId(), disk, witness);
     this.disk = disk;
     this.credentials = credentials;
     this.witness = witness;
@@ -96,42 +103,53 @@ public final class Supervisor implements AutoCloseable {
     }
     thread.start();
     Thread.ofPlatform().name("lookout").daemon().start(this::lookOut);
+    Thread.ofPlatform().name("notes").daemon().start(this::followWitness);
+  }
+
+  /**
+   * Returns once this is closed, and fails if only a new process can help. It needs no new thread.
+   *
+   * @param inFile the list of coordinators, as the node's file has it at that moment
+   */
+  public void attend(Supplier<List<Member>> inFile) throws InterruptedException {
+    RaftNode stuck = null;
+    for (int seconds = 0; !closed; Thread.sleep(Duration.ofSeconds(1))) {
+      RaftNode node = closing;
+      seconds = node != null && node.equals(stuck) ? seconds + 1 : 0;
+      stuck = node;
+      if ((seconds > MOST_SECONDS_CLOSING || !thread.isAlive()) && !closed) {
+        throw new JobException(
+            ErrorCode.NODE_FAILED,
+            "This coordinator is stuck, as it can be after running out of threads. Start it again.");
+      }
+      try {
+        raft().ifPresent(current -> joining.noteFile(current.generation(), inFile));
+      } catch (JobException _) {
+        // The file is being edited.
+      }
+    }
   }
 
   private void join() throws IOException {
-    if (!disk.isEmpty() && witness.latest().isEmpty()) {
-      throw witness.erased();
+    Joining.Joined joined = joining.join();
+    Generation generation = joined.generation();
+    boolean hadEntries = disk.hasEntriesOf(generation);
+    try {
+      raft = new RaftNode(self, generation, joined.base(), disk, credentials, changed::release);
+    } catch (RaftNode.Unloadable e) {
+      // A fault that a new log has too would end one generation after another.
+      if (!hadEntries) {
+        throw e;
+      }
+      LOG.warn("This disk's Raft files are damaged: {}", e.getMessage());
+      joining.end(generation.number());
+      join();
+      return;
     }
-    Generation generation = witness.join(configured, this::canStayIn);
-    configured = null;
-    Snapshot base = witness.base(generation);
-    if (!generation.members().contains(self)) {
-      throw new IOException("The cluster's coordinators are now " + generation.members());
-    }
-    raft = new RaftNode(self, generation, base, disk, credentials, changed::release);
+    checksAsCandidate = 0;
     storeSeenNanos = System.nanoTime();
     trouble = null;
     LOG.info("Joined generation {}.", generation.number());
-  }
-
-  private boolean canStayIn(Testimony last) {
-    // A coordinator that has been replaced must not disturb those that go on without it.
-    if (!last.generation().members().contains(self)) {
-      return true;
-    }
-    if (last.generation().number() <= over.get()) {
-      return false;
-    }
-    if (disk.bearsOut(last, self.name())) {
-      return true;
-    }
-    // Nor may one whose disk is full or broken: it would end one generation after another.
-    try {
-      disk.requireWritable();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return false;
   }
 
   private void supervise() {
@@ -163,9 +181,9 @@ public final class Supervisor implements AutoCloseable {
     Leadership current = leadership;
     Leadership.Stop stop = current == null ? null : current.stopped();
     if (stop != null && stop.standing() == WitnessSession.Standing.UNSOUND) {
-      over.accumulateAndGet(generation, Math::max);
+      joining.end(generation);
     }
-    if (over.get() >= generation) {
+    if (joining.isOver(node.generation())) {
       leave("generation " + generation + " is over");
       changed.release();
       return;
@@ -174,6 +192,13 @@ public final class Supervisor implements AutoCloseable {
       leave("its log has failed");
       changed.drainPermits();
       throw new IOException("its Raft log has failed, and is started again. Check its disk.");
+    }
+    checksAsCandidate = node.isCandidate() ? checksAsCandidate + 1 : 0;
+    if (checksAsCandidate > MOST_CHECKS_AS_CANDIDATE) {
+      LOG.warn("An election has not ended, so Raft is started again.");
+      leave("its election has not ended");
+      changed.release();
+      return;
     }
     long epoch = node.leadingEpoch();
     if (current != null && (stop != null || current.epoch() != epoch)) {
@@ -218,7 +243,9 @@ public final class Supervisor implements AutoCloseable {
     RaftNode node = raft;
     raft = null;
     if (node != null) {
+      closing = node;
       node.close();
+      closing = null;
     }
   }
 
@@ -230,7 +257,7 @@ public final class Supervisor implements AutoCloseable {
         try {
           long began = System.nanoTime();
           if (witness.isOver(node.generation())) {
-            over.accumulateAndGet(node.generation().number(), Math::max);
+            joining.end(node.generation().number());
             changed.release();
           }
           storeSeenNanos = System.nanoTime();
@@ -241,6 +268,36 @@ public final class Supervisor implements AutoCloseable {
         }
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS));
+    }
+  }
+
+  /** Has a thread of its own, since neither a slow disk nor these calls may delay a look. */
+  private void followWitness() {
+    while (!closed) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS * CHECKS_BETWEEN_LOOKS));
+      try {
+        raft().ifPresent(node -> joining.noteWitness(node.version()));
+        passWorkersEpoch();
+      } catch (RuntimeException _) {
+        // The lookout reports a store that cannot be read.
+      }
+    }
+  }
+
+  /**
+   * A leader testifies before it greets a worker. So if a worker has obeyed an epoch that the
+   * witness lacks, the pool has been restored, and only a later generation will be obeyed.
+   */
+  private void passWorkersEpoch() {
+    long obeyed = tools.links().outrankedBy();
+    if (obeyed > lastOutranking) {
+      if (witness.latest().filter(last -> last.epoch() < obeyed).isPresent()) {
+        LOG.warn(
+            "Workers have had a later leader than the state knows, so a new generation begins.");
+        joining.end(Generation.numberOf(obeyed));
+        changed.release();
+      }
+      lastOutranking = obeyed;
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +21,7 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
 
   private final Set<String> warned = new HashSet<>();
   private final Map<String, Link<ToWorker>> links = new ConcurrentHashMap<>();
+  private final AtomicLong outrankedBy = new AtomicLong();
   private @Nullable Consumer<Event> listener;
 
   /** Reports every open link, and from then on all that happens, to this listener alone. */
@@ -30,6 +32,11 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
 
   synchronized void stopListening() {
     listener = null;
+  }
+
+  /** The highest epoch for which a worker has ignored this coordinator. */
+  long outrankedBy() {
+    return outrankedBy.get();
   }
 
   int count() {
@@ -60,7 +67,9 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
 
   @Override
   public synchronized void received(Link<ToWorker> link, ToLeader message) {
-    if (link.equals(links.get(link.peer()))) {
+    if (message instanceof ToLeader.Outranked(long term)) {
+      outrankedBy.accumulateAndGet(term, Math::max);
+    } else if (link.equals(links.get(link.peer()))) {
       report(new Event.Received(link.peer(), message));
     }
   }

@@ -186,6 +186,10 @@ final class LogMachine extends BaseStateMachine {
     return new Applied(log.since(version), getLastAppliedTermIndex());
   }
 
+  synchronized long version() {
+    return log.position().version();
+  }
+
   Settings settings() {
     return settings;
   }

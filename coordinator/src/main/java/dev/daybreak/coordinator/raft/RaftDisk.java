@@ -1,59 +1,113 @@
 package dev.daybreak.coordinator.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.witness.Generation;
 import dev.daybreak.coordinator.witness.Mark;
 import dev.daybreak.coordinator.witness.Testimony;
-import java.io.File;
+import dev.daybreak.storage.store.FolderLock;
+import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.StorageImplUtils;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.FileUtils;
-import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A coordinator's Raft files, as they can be judged before Ratis starts and lets them vote. */
-public final class RaftDisk {
+public final class RaftDisk implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDisk.class);
-  private static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("32MB");
+  private static final String UUID_NAME = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+
+  /** The folder of one generation. */
+  private record Log(int number, UUID group, Path folder) {
+    static Log in(Path folder) {
+      String[] parts = nameOf(folder).split("-", 2);
+      return new Log(Integer.parseInt(parts[0]), UUID.fromString(parts[1]), folder);
+    }
+  }
 
   private final Path root;
+  private final Path noteFolder;
+  private final Path noteFile;
+  private final NodeCredentials credentials;
+  private final FolderLock lock;
 
-  public RaftDisk(Path dir) {
+  /** Takes the folder for this coordinator alone. */
+  public RaftDisk(Path dir, NodeCredentials credentials) throws IOException {
     this.root = dir.resolve("raft");
+    this.noteFolder = root.resolve("daybreak-note");
+    this.noteFile = noteFolder.resolve("note");
+    this.credentials = credentials;
+    this.lock = FolderLock.take(dir, "coordinator");
   }
 
   Path folderOf(Generation generation) {
     return root.resolve(generation.number() + "-" + generation.group());
   }
 
-  public boolean isEmpty() {
-    return children(root).stream().noneMatch(Files::isDirectory);
+  /** Every message must name the group, so only nodes with the credentials can send one. */
+  UUID raftGroup(UUID group) {
+    return UUID.nameUUIDFromBytes(credentials.derive("raft group " + group).getBytes(UTF_8));
+  }
+
+  private Path filesOf(Generation generation) {
+    return folderOf(generation).resolve(raftGroup(generation.group()).toString());
+  }
+
+  private List<Log> logs() throws IOException {
+    return children(root).stream()
+        .filter(path -> nameOf(path).matches("\\d{1,9}-" + UUID_NAME) && Files.isDirectory(path))
+        .map(Log::in)
+        .toList();
+  }
+
+  public boolean isEmpty() throws IOException {
+    return logs().isEmpty();
+  }
+
+  /** Whether it has a log that was written under other credentials. */
+  public boolean isAnotherPools() throws IOException {
+    for (Log log : logs()) {
+      String own = raftGroup(log.group()).toString();
+      if (children(log.folder()).stream()
+          .map(RaftDisk::nameOf)
+          .anyMatch(name -> name.matches(UUID_NAME) && !name.equals(own))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it has the log of a generation that is neither this one nor an earlier one. */
+  public boolean isAheadOf(Generation generation) throws IOException {
+    return logs().stream()
+        .anyMatch(
+            log -> log.number() >= generation.number() && !log.group().equals(generation.group()));
+  }
+
+  /** Whether this member has ever taken an entry in the generation. */
+  public boolean hasEntriesOf(Generation generation) throws IOException {
+    return !LogFiles.segments(filesOf(generation)).isEmpty();
   }
 
   /** Whether the files can be read, and hold all that the witness knows this member had. */
   public boolean bearsOut(Testimony testimony, String member) {
     Mark mark = testimony.marks().get(member);
+    Path files = filesOf(testimony.generation());
     try {
-      Optional<Mark> last = lastEntry(folderOf(testimony.generation()));
+      Optional<Mark> last = Files.notExists(files) ? Optional.empty() : LogFiles.lastEntry(files);
       if (mark == null || last.filter(entry -> entry.compareTo(mark) >= 0).isPresent()) {
         return true;
       }
@@ -65,55 +119,28 @@ public final class RaftDisk {
     return false;
   }
 
-  private static Optional<Mark> lastEntry(Path folder) throws IOException {
-    List<Mark> ends = new ArrayList<>();
-    for (Path group : children(folder)) {
-      loadSnapshot(group).ifPresent(ends::add);
-      long snapshotIndex = ends.stream().mapToLong(Mark::index).max().orElse(-1);
-      for (Path file : children(group.resolve("current"))) {
-        LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
-        if (segment != null) {
-          LogSegment.readSegmentFile(
-              file.toFile(),
-              segment.getStartEnd(),
-              MAX_ENTRY,
-              RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
-              null,
-              entry -> ends.add(new Mark(entry.getTerm(), entry.getIndex())));
-        }
-      }
-      long after = ends.stream().filter(end -> end.index() > snapshotIndex).count();
-      if (ends.stream().anyMatch(end -> end.index() > snapshotIndex + after)) {
-        throw new IOException("a snapshot or a segment of the log is missing");
-      }
+  /** Empty if there is none, or it is damaged. */
+  public Optional<DiskNote> note() throws IOException {
+    try {
+      return Optional.of(Stored.decode(Files.readAllBytes(noteFile), DiskNote.class));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (RuntimeException e) {
+      LOG.warn("{} is damaged: {}", noteFile, e.toString());
+      return Optional.empty();
     }
-    return ends.stream().max(Comparator.naturalOrder());
   }
 
-  /** Reads the term, the vote and the snapshot that Ratis would start from. */
-  private static Optional<Mark> loadSnapshot(Path group) throws IOException {
-    try (RaftStorage storage =
-        StorageImplUtils.newRaftStorage(
-            group.toFile(),
-            SizeInBytes.ZERO,
-            RaftStorage.StartupOption.RECOVER,
-            RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION)) {
-      storage.initialize();
-      var _ = storage.getMetadataFile().getMetadata();
-      var snapshots = new SimpleStateMachineStorage();
-      snapshots.init(storage);
-      SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
-      if (latest == null) {
-        return Optional.empty();
-      }
-      var _ = Stored.decode(Files.readAllBytes(latest.getFile().getPath()), Snapshot.class);
-      return Optional.of(new Mark(latest.getTerm(), latest.getIndex()));
+  public void write(DiskNote note) throws IOException {
+    Files.createDirectories(noteFolder);
+    try (var out = new AtomicFileOutputStream(noteFile.toFile())) {
+      out.write(Stored.encode(note));
     }
   }
 
   /** Fails unless there is room for a segment of the log, and the disk takes it. */
   public void requireWritable() throws IOException {
-    Path probe = Files.createDirectories(root).resolve("probe");
+    Path probe = Files.createDirectories(noteFolder).resolve("probe");
     try {
       Files.write(probe, new byte[RatisSettings.SEGMENT_SIZE.getSizeInt()], CREATE, WRITE, SYNC);
     } finally {
@@ -121,21 +148,36 @@ public final class RaftDisk {
     }
   }
 
-  /** Deletes the files of all other generations, and Ratis's own list of this one's members. */
-  void keepOnly(Generation generation) throws IOException {
-    for (Path group : children(folderOf(generation))) {
-      // It has no checksum, and would override the witness's list, which never changes.
-      Files.deleteIfExists(group.resolve("current/raft-meta.conf"));
-    }
-    for (Path folder : children(root)) {
-      if (!folder.equals(folderOf(generation))) {
-        FileUtils.deleteFully(folder);
+  /** Deletes the logs of earlier generations, and Ratis's own list of this one's members. */
+  void prepareFor(Generation generation) throws IOException {
+    // It has no checksum, and would override the witness's list, which never changes.
+    Files.deleteIfExists(filesOf(generation).resolve("current/raft-meta.conf"));
+    for (Log log : logs()) {
+      if (log.number() < generation.number()) {
+        FileUtils.deleteFully(log.folder());
       }
     }
   }
 
-  private static List<Path> children(Path folder) {
-    File[] files = folder.toFile().listFiles();
-    return files == null ? List.of() : Arrays.stream(files).map(File::toPath).toList();
+  static List<Path> children(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.toList();
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      return List.of();
+    }
+  }
+
+  private static String nameOf(Path path) {
+    return String.valueOf(path.getFileName());
+  }
+
+  @Override
+  public void close() {
+    lock.close();
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
   }
 }

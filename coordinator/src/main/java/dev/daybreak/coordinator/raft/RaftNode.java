@@ -1,7 +1,5 @@
 package dev.daybreak.coordinator.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Settings;
 import dev.daybreak.coordinator.log.Snapshot;
@@ -22,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -47,6 +45,15 @@ public final class RaftNode implements AutoCloseable {
   private static final long HAND_OVER_MILLIS = 2000;
   private static final long SILENT_MILLIS = 2000;
 
+  /** Ratis could not load the member's files. */
+  public static final class Unloadable extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private Unloadable(CompletionException e) {
+      super("Raft did not load its files: " + e.getMessage(), e);
+    }
+  }
+
   private final Generation generation;
   private final LogMachine machine;
   private final RaftServer server;
@@ -66,10 +73,8 @@ public final class RaftNode implements AutoCloseable {
       throws IOException {
     this.generation = generation;
     machine = new LogMachine(generation, base, onRoleChange);
-    // Every message must name the group, so only nodes with the credentials can send one.
-    String secret = credentials.derive("raft group " + generation.group());
-    group = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(secret.getBytes(UTF_8)));
-    disk.keepOnly(generation);
+    group = RaftGroupId.valueOf(disk.raftGroup(generation.group()));
+    disk.prepareFor(generation);
     Path folder = Files.createDirectories(disk.folderOf(generation));
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     server =
@@ -86,6 +91,10 @@ public final class RaftNode implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(group);
+    } catch (CompletionException e) {
+      // Ratis loads the files on other threads, and only then opens its port.
+      server.close();
+      throw new Unloadable(e);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw new IOException("Raft did not start on port %d: %s".formatted(self.raftPort(), e), e);
@@ -106,6 +115,16 @@ public final class RaftNode implements AutoCloseable {
   /** False once Ratis has shut itself down, or has failed to write its log. */
   public boolean isAlive() {
     return division.getInfo().isAlive() && !machine.hasLogFailed();
+  }
+
+  /** Whether this member stands for election. */
+  public boolean isCandidate() {
+    return division.getInfo().isCandidate();
+  }
+
+  /** The version of the job log that this member has applied. */
+  public long version() {
+    return machine.version();
   }
 
   /** The epoch in which this member leads, with all earlier entries applied; 0 if it does not. */

@@ -48,6 +48,9 @@ final class RatisSettings {
     p.set(RaftServerConfigKeys.Log.Appender.RETRY_POLICY_KEY, "1ms,10, 200ms,2000000000");
     RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(3650, TimeUnit.DAYS));
 
+    // Otherwise a follower chains its appends, and after one has failed it refuses all later ones.
+    RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(p, false);
+
     // Logging the commit index would cost a second sync for each batch.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(p, false);
 

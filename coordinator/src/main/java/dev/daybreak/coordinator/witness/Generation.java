@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.witness;
 
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -14,5 +15,15 @@ public record Generation(int number, UUID group, long foundedAt, List<Member> me
   /** Orders all leaders of all generations. Workers obey the highest that they have heard of. */
   public long epoch(long term) {
     return ((long) number << Integer.SIZE) + term;
+  }
+
+  /** The number of the generation that an epoch is in. */
+  public static int numberOf(long epoch) {
+    return (int) (epoch >> Integer.SIZE);
+  }
+
+  /** Whether these are its members, in any order. */
+  public boolean has(List<Member> all) {
+    return Set.copyOf(all).equals(Set.copyOf(members));
   }
 }

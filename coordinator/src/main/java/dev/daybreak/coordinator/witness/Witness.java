@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.witness;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -7,12 +8,15 @@ import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Position;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -54,7 +58,15 @@ public final class Witness {
   /** An empty object for each number at which the writer changed, or another tried to. */
   private final String takeovers;
 
+  /** Holds the id of the pool whose state this is. */
+  private final String owner;
+
+  /** An empty object for each list of members that another has replaced. */
+  private final String formerMembers;
+
   public Witness(ObjectStore store, String stateUrl) {
+    this.owner = stateUrl + "/owner";
+    this.formerMembers = stateUrl + "/members/";
     this.store = store;
     this.testimonies = stateUrl + "/witness/";
     this.contents = stateUrl + "/testimonies/";
@@ -68,12 +80,59 @@ public final class Witness {
   }
 
   /**
+   * Fails unless the state is this pool's.
+   *
+   * @param mayClaim whether it becomes so if it is nobody's yet
+   */
+  public void requireOwner(String pool, boolean mayClaim) {
+    Optional<ObjectContent> found = store.get(owner);
+    if (found.isEmpty() && mayClaim) {
+      try {
+        store.put(owner, pool.getBytes(UTF_8), Condition.IF_ABSENT);
+        return;
+      } catch (StoreException e) {
+        if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
+          throw e;
+        }
+        found = store.get(owner);
+      }
+    }
+    if (found.isEmpty()) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          """
+          The records under %s are of a pool that does not list this coordinator. Give each pool \
+          its own state. If it is this pool, first start one of the coordinators that it has."""
+              .formatted(testimonies));
+    }
+    if (!Arrays.equals(found.get().bytes(), pool.getBytes(UTF_8))) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          """
+          The state belongs to a pool with other credentials, as %s says. Give each pool its own \
+          state, or give this node that pool's credentials."""
+              .formatted(owner));
+    }
+  }
+
+  /** Whether this list of members was in force, and has been replaced. */
+  public boolean wereMembers(List<Member> members) {
+    return store.head(urlOf(members)).isPresent();
+  }
+
+  /**
    * The generation that a member should run in, which this begins if need be.
    *
    * @param members as the member's own configuration has them; null to accept any
    * @param trusted whether the member's disk is good for the generation of a testimony
    */
   public Generation join(@Nullable List<Member> members, Predicate<Testimony> trusted) {
+    return join(members, trusted, 1);
+  }
+
+  /** The same, where a generation that this begins has at least that number. */
+  public Generation join(
+      @Nullable List<Member> members, Predicate<Testimony> trusted, int leastNumber) {
     Testimony last = latest().orElse(null);
     UUID writer = UUID.randomUUID();
     int condemned = 0;
@@ -84,17 +143,20 @@ public final class Witness {
         condemned = last.generation().number();
         store.put(bases + nameOf(condemned) + OVER, new byte[0], Condition.ALWAYS);
       }
-      last = takeOver(founding(last, writer, members));
+      if (last != null && !sameMembers(last, members)) {
+        store.put(urlOf(last.generation().members()), new byte[0], Condition.ALWAYS);
+      }
+      last = takeOver(founding(last, writer, members, leastNumber));
     }
     return last.generation();
   }
 
   private static boolean sameMembers(Testimony last, @Nullable List<Member> members) {
-    return members == null || Set.copyOf(members).equals(Set.copyOf(last.generation().members()));
+    return members == null || last.generation().has(members);
   }
 
   private static Testimony founding(
-      @Nullable Testimony last, UUID writer, @Nullable List<Member> members) {
+      @Nullable Testimony last, UUID writer, @Nullable List<Member> members, int leastNumber) {
     if (last == null) {
       var first = new Generation(1, writer, 1, requireNonNull(members));
       return new Testimony(1, first, writer, first.epoch(0), Map.of(), new Position(0, 0), 1, null);
@@ -103,7 +165,10 @@ public final class Witness {
     Generation old = last.generation();
     var next =
         new Generation(
-            old.number() + 1, writer, number, requireNonNullElse(members, old.members()));
+            Math.max(old.number() + 1, leastNumber),
+            writer,
+            number,
+            requireNonNullElse(members, old.members()));
     return new Testimony(
         number, next, writer, next.epoch(0), Map.of(), last.position(), last.checkpoint(), null);
   }
@@ -245,7 +310,29 @@ public final class Witness {
             .head(url)
             .flatMap(found -> store.get(found.owner() == null ? url : contents + found.owner()))
             .orElseThrow(() -> new StoreException(StoreException.Kind.CHANGED, url + " is gone."));
-    return Stored.decode(content.bytes(), Testimony.class);
+    return content.bytes().length == 0
+        ? readUnnamed(number)
+        : Stored.decode(content.bytes(), Testimony.class);
+  }
+
+  /** A claim that has been copied to a file and back has lost the name of its content. */
+  private Testimony readUnnamed(long number) {
+    List<Testimony> offered =
+        namesIn(contents)
+            .filter(name -> name.startsWith(nameOf(number) + "."))
+            .flatMap(name -> store.get(contents + name).stream())
+            .map(content -> Stored.decode(content.bytes(), Testimony.class))
+            .toList();
+    boolean asksNext = offered.size() > 1 && store.head(urlOf(number + 1)).isPresent();
+    return Contenders.choose(offered, asksNext ? read(number + 1) : null)
+        .orElseThrow(
+            () ->
+                new StoreException(
+                    StoreException.Kind.REFUSED,
+                    """
+                    %s is empty, and no metadata says which object under %s it stands for. \
+                    Restore the state with all its objects, and their metadata."""
+                        .formatted(urlOf(number), contents)));
   }
 
   private List<Long> numbersIn(String folder) {
@@ -261,6 +348,16 @@ public final class Witness {
 
   private String urlOf(long number) {
     return testimonies + nameOf(number);
+  }
+
+  private String urlOf(List<Member> members) {
+    Stream<String> each =
+        members.stream()
+            .map(
+                m ->
+                    List.of(m.name(), m.host(), m.raftPort(), m.workerPort(), m.httpPort())
+                        .toString());
+    return formerMembers + Stored.digest(each.sorted().toList().toString());
   }
 
   private static String nameOf(long number) {

@@ -268,6 +268,34 @@ class WitnessTest {
     }
   }
 
+  @Test
+  void aBucketsWitnessThatWasCopiedToFilesIsReadWithoutWhatLosersOffered(@TempDir Path folder) {
+    try (var s3 = EmbeddedS3.start(folder.resolve("s3"));
+        var bucket =
+            ObjectStores.of(new S3Settings(s3.endpoint(), s3.accessKey(), s3.secretKey()))) {
+      String url = s3.createBucket("state");
+      witness = new Witness(bucket, url);
+      generation = witness.join(MEMBERS, _ -> true);
+      Leader first = elect(1, new JobLog());
+      first.weigh("first");
+      generation = witness.join(MEMBERS, _ -> false);
+      assertThat(first.weigh("deposed")).isEqualTo(WitnessSession.Standing.DEPOSED);
+      Leader second = elect(1, JobLog.of(witness.base(generation)));
+      elect(2, second.log).weigh("third");
+      assertThat(second.witnessSession.testify()).isEqualTo(WitnessSession.Standing.DEPOSED);
+
+      for (ObjectInfo object : bucket.list(url, 100)) {
+        String key = object.url().substring(url.length());
+        store.put(
+            folder + "/copy" + key,
+            bucket.get(object.url()).orElseThrow().bytes(),
+            Condition.ALWAYS);
+      }
+      witness = new Witness(store, folder + "/copy");
+      assertThat(teamsInANewGeneration()).containsExactly("first", "third");
+    }
+  }
+
   private Witness losingAReplyWhen(AtomicBoolean loseReply) {
     ObjectStore faulty =
         FaultyStore.of(

@@ -17,6 +17,7 @@ final class Outbox {
   /** Starts a session, unless the term is older than one seen before. */
   boolean follow(long newLink, long newTerm) {
     if (newTerm < term) {
+      commands.add(new Command.Send(newLink, new ToLeader.Outranked(term)));
       return false;
     }
     term = newTerm;

@@ -1,7 +1,5 @@
 package dev.daybreak.worker.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.engine.memory.Billing;
@@ -11,14 +9,13 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
+import dev.daybreak.storage.store.FolderLock;
 import dev.daybreak.task.run.Caching;
 import dev.daybreak.task.run.CorruptRunException;
 import dev.daybreak.task.run.ReadWindows;
 import dev.daybreak.task.run.RunWriter;
 import dev.daybreak.worker.control.Event;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -52,7 +49,7 @@ public final class FileStore implements AutoCloseable {
   private final Path runs;
   private final Path spills;
   private final String cluster;
-  private final FileChannel lock;
+  private final FolderLock lock;
   private final BlockMemory memory;
   private final PageCache pageCache;
   private final Compaction compaction;
@@ -86,13 +83,7 @@ public final class FileStore implements AutoCloseable {
     this.memoryBytes = memoryBytes;
     try {
       makeFolders();
-      lock = FileChannel.open(dir.resolve("worker.lock"), CREATE, WRITE);
-      if (!tryLock()) {
-        lock.close();
-        throw new JobException(
-            ErrorCode.INVALID_ARGUMENT,
-            "Another worker is using %s. Give each worker its own folder.".formatted(dir));
-      }
+      lock = FolderLock.take(dir, "worker");
       pageCache = PageCache.of(cacheBytes, spills.resolve("spill-trial"));
     } catch (IOException e) {
       throw unusable(dir, e);
@@ -238,11 +229,7 @@ public final class FileStore implements AutoCloseable {
     writing.close();
     writeOutAll();
     deleting.close();
-    try {
-      lock.close();
-    } catch (IOException e) {
-      LOG.warn("Cannot unlock {}", runs.getParent(), e);
-    }
+    lock.close();
   }
 
   synchronized void add(long file, StoredFile stored) {
@@ -388,14 +375,6 @@ public final class FileStore implements AutoCloseable {
         Files.createDirectories(folder);
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
       }
-    }
-  }
-
-  private boolean tryLock() throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException heldByThisProcess) {
-      return false;
     }
   }
 

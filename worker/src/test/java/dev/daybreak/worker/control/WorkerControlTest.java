@@ -61,7 +61,7 @@ class WorkerControlTest {
     output.clear();
     link = 1;
     order(new ToWorker.DropJob("job"), new ToWorker.Lead(5), new ToWorker.Ping(1, 1));
-    assertThat(output).isEmpty();
+    assertThat(output).containsExactly(new ToLeader.Outranked(6));
   }
 
   @Test

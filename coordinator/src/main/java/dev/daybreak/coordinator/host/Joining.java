@@ -1,0 +1,221 @@
+package dev.daybreak.coordinator.host;
+
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.raft.DiskNote;
+import dev.daybreak.coordinator.raft.RaftDisk;
+import dev.daybreak.coordinator.witness.Generation;
+import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Testimony;
+import dev.daybreak.coordinator.witness.Witness;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which generation a coordinator runs in, from its list of coordinators, its disk and the
+ * witness.
+ *
+ * <p>Invariant: one that is refused has changed neither the witness nor its disk.
+ */
+final class Joining {
+  private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
+
+  /** A generation, and the job log that it starts from. */
+  record Joined(Generation generation, Snapshot base) {}
+
+  private final Member self;
+  private final List<Member> configured;
+  private final String pool;
+  private final RaftDisk disk;
+  private final Witness witness;
+
+  /** The last generation that is known to be over, or in which Raft has gone wrong. */
+  private final AtomicInteger over = new AtomicInteger();
+
+  /** Whether the configured list has been acted on. */
+  private boolean joinedOnce;
+
+  private volatile @Nullable DiskNote note;
+
+  Joining(Member self, List<Member> configured, String pool, RaftDisk disk, Witness witness) {
+    this.self = self;
+    this.configured = configured;
+    this.pool = pool;
+    this.disk = disk;
+    this.witness = witness;
+  }
+
+  /** This generation, and any before it, must not be joined again. */
+  void end(int generation) {
+    over.accumulateAndGet(generation, Math::max);
+  }
+
+  boolean isOver(Generation generation) {
+    return generation.number() <= over.get();
+  }
+
+  /** Begins a new generation if need be. Throws {@link JobException} if the operator must act. */
+  Joined join() throws IOException {
+    if (note == null) {
+      note = disk.note().orElse(null);
+    }
+    Testimony last = witness.latest().orElse(null);
+    requireOwnDisk();
+    requireOwnState(last);
+    List<Member> members = last == null || changesMembers(last.generation()) ? configured : null;
+    if (last != null && members != null) {
+      prepareToFound(last);
+    }
+    Generation generation = witness.join(members, this::canStayIn, over.get() + 1);
+    if (!generation.members().contains(self)) {
+      throw refusal(
+          "The cluster's coordinators are now %s. To put this node's list in force instead, empty %s."
+              .formatted(generation.members(), disk));
+    }
+    Snapshot base = witness.base(generation);
+    DiskNote before = note;
+    if (before == null || !before.group().equals(generation.group())) {
+      requireNoLoss(generation, base.position().version());
+    }
+    if (!joinedOnce && !generation.has(configured)) {
+      LOG.warn(
+          "This node's list of coordinators is out of date: they are {}.", generation.members());
+    }
+    noteJoined(generation.group(), base.position().version());
+    return new Joined(generation, base);
+  }
+
+  private void requireOwnDisk() throws IOException {
+    if (disk.isAnotherPools()) {
+      throw refusal(
+          "%s has the log of a pool with other credentials. Use another folder, or empty that one."
+              .formatted(disk));
+    }
+    if (note instanceof DiskNote found
+        && !found.name().equals(self.name())
+        && configured.stream().anyMatch(member -> member.name().equals(found.name()))) {
+      throw refusal(
+          "%s has the log of %s. Give %s its own folder, or empty that one."
+              .formatted(disk, found.name(), self.name()));
+    }
+  }
+
+  private void requireOwnState(@Nullable Testimony last) throws IOException {
+    if (last == null && !disk.isEmpty()) {
+      throw witness.erased();
+    }
+    // A state of 0.1.0 or 0.2.0 names no owner.
+    witness.requireOwner(pool, last == null || last.generation().members().contains(self));
+    if (last != null && disk.isAheadOf(last.generation())) {
+      throw olderState();
+    }
+  }
+
+  /** A list takes effect only where it is news, so that no stale file brings an old one back. */
+  private boolean changesMembers(Generation current) throws IOException {
+    if (joinedOnce || current.has(configured)) {
+      return false;
+    }
+    if (note instanceof DiskNote found) {
+      return !found.lists(configured);
+    }
+    return disk.isEmpty() && !(current.members().contains(self) && witness.wereMembers(configured));
+  }
+
+  private boolean canStayIn(Testimony last) {
+    // A coordinator that has been replaced must not disturb those that go on without it.
+    if (!last.generation().members().contains(self)
+        || (!isOver(last.generation()) && disk.bearsOut(last, self.name()))) {
+      return true;
+    }
+    try {
+      prepareToFound(last);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return false;
+  }
+
+  private void prepareToFound(Testimony last) throws IOException {
+    requireNoLoss(last.generation(), last.position().version());
+    // One whose disk is full or broken would end one generation after another.
+    disk.requireWritable();
+  }
+
+  /** A later generation starts from the witness, and this disk's log is then deleted. */
+  private void requireNoLoss(Generation generation, long version) throws IOException {
+    if (disk.isAheadOf(generation)
+        || (note instanceof DiskNote found && version < found.witnessed() && !disk.isEmpty())) {
+      throw olderState();
+    }
+  }
+
+  private JobException olderState() {
+    return refusal(
+        """
+        The pool's state is older than the log in %s, as if it had been restored from an earlier \
+        backup. Restore a later one. To go on from this one, and lose all that has happened since, \
+        stop every coordinator and empty their folders."""
+            .formatted(disk));
+  }
+
+  private synchronized void noteJoined(UUID group, long baseVersion) {
+    DiskNote before = note;
+    boolean same = before != null && before.group().equals(group);
+    keep(
+        new DiskNote(
+            self.name(),
+            joinedOnce && before != null ? before.configured() : configured,
+            group,
+            before != null && same ? before.witnessed() : baseVersion));
+    joinedOnce = true;
+  }
+
+  /** Notes how far the witness has got, if it may have moved. It waits for the store. */
+  void noteWitness(long appliedVersion) {
+    if (note instanceof DiskNote found && found.witnessed() < appliedVersion) {
+      witness.latest().ifPresent(this::noteWitness);
+    }
+  }
+
+  private synchronized void noteWitness(Testimony last) {
+    if (note instanceof DiskNote found
+        && found.group().equals(last.generation().group())
+        && found.witnessed() < last.position().version()) {
+      keep(
+          new DiskNote(found.name(), found.configured(), found.group(), last.position().version()));
+    }
+  }
+
+  /** Once the node's file has the list that it has followed, any other list there is news. */
+  synchronized void noteFile(Generation current, Supplier<List<Member>> inFile) {
+    if (note instanceof DiskNote found
+        && !found.lists(current.members())
+        && current.has(inFile.get())) {
+      keep(new DiskNote(found.name(), current.members(), found.group(), found.witnessed()));
+    }
+  }
+
+  private void keep(DiskNote next) {
+    if (!next.equals(note)) {
+      note = next;
+      try {
+        disk.write(next);
+      } catch (IOException e) {
+        LOG.warn("Cannot write to {}: {}", disk, e.toString());
+      }
+    }
+  }
+
+  private static JobException refusal(String message) {
+    return new JobException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+}

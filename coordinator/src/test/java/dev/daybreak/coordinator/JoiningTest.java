@@ -1,0 +1,299 @@
+package dev.daybreak.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Witness;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.wire.NodeCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real coordinators that start with another time's, or another pool's, folder, file or state. */
+@Timeout(180)
+class JoiningTest {
+  @TempDir private Path root;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start() {
+    cluster = new TestCluster(root, false);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  /** Over whatever is there, as tar unpacks. */
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path target = to.resolve(from.relativize(file));
+        Files.createDirectories(target.getParent());
+        Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+
+  private void backUpState() throws IOException {
+    cluster.stopAll();
+    copy(cluster.state(), root.resolve("backup"));
+    cluster.startAll();
+  }
+
+  private void restoreState() throws IOException {
+    cluster.stopAll();
+    FileUtils.deleteFully(cluster.state());
+    copy(root.resolve("backup"), cluster.state());
+  }
+
+  private void wipe(int node) throws IOException {
+    FileUtils.deleteFully(cluster.dir(node));
+  }
+
+  private List<Path> filesOf(int node, String prefix) throws IOException {
+    try (Stream<Path> files = Files.walk(cluster.dir(node))) {
+      return files.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
+    }
+  }
+
+  private void assertRefused(int node, String why) {
+    assertThatThrownBy(() -> cluster.start(node))
+        .isInstanceOfSatisfying(
+            JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID_ARGUMENT))
+        .hasMessageContaining(why);
+  }
+
+  /** Gives the nodes that start from now on this list. */
+  private void list(List<Member> members) {
+    cluster.members.clear();
+    cluster.members.addAll(members);
+  }
+
+  @Test
+  void aStateOfAnEarlierGenerationErasesNoDisk() throws IOException {
+    cluster.submit("early");
+    backUpState();
+    cluster.stopAll();
+    wipe(0);
+    cluster.startAll();
+    cluster.submit("late");
+    restoreState();
+
+    assertRefused(1, "older than the log");
+    assertThat(filesOf(1, "2-")).hasSize(1);
+    // An empty one cannot know, and begins another generation of the same number.
+    wipe(0);
+    cluster.start(0);
+    assertRefused(1, "older than the log");
+    assertThat(filesOf(1, "2-")).hasSize(1);
+  }
+
+  @Test
+  void aGenerationThatBeginsFromAnOlderStateErasesNoDisk() throws IOException {
+    cluster.submit("early");
+    backUpState();
+    cluster.submit("late");
+    long version = cluster.witnessed();
+    for (int node = 0; node < 3; node++) {
+      Path dir = cluster.dir(node);
+      TestCluster.await(() -> TestCluster.noteIn(dir).witnessed() >= version);
+    }
+    restoreState();
+    wipe(0);
+    cluster.start(0);
+
+    for (int node : List.of(1, 2)) {
+      assertRefused(node, "older than the log");
+      assertThat(filesOf(node, "log_")).isNotEmpty();
+    }
+  }
+
+  @Test
+  void intactDisksBringAnOlderStateOfTheirGenerationUpToDate() throws IOException {
+    cluster.submit("early");
+    backUpState();
+    String late = cluster.submit("late");
+    restoreState();
+    cluster.startAll();
+    cluster.submit("later");
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+    }
+    cluster.startAll();
+    assertThat(cluster.submit("late")).isEqualTo(late);
+  }
+
+  @Test
+  void runningWorkersFollowARestoredPool() throws IOException {
+    cluster.startWorker();
+    backUpState();
+    cluster.stopAll();
+    new Witness(cluster.store, cluster.state().toString()).join(null, _ -> false, 9);
+    cluster.startAll();
+    cluster.assertSucceeds(cluster.submit("lost"));
+    restoreState();
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+    }
+    cluster.startAll();
+
+    cluster.assertSucceeds(cluster.submit("restored"));
+    assertThat(cluster.generation().number()).isGreaterThan(9);
+  }
+
+  @Test
+  void aBackupThatIsUnpackedOverTheFoldersIsADamagedDisk() throws IOException {
+    cluster.submit("early");
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      copy(cluster.dir(node), root.resolve("backup" + node));
+    }
+    cluster.startAll();
+    String late = cluster.submit("late");
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      copy(root.resolve("backup" + node), cluster.dir(node));
+    }
+    cluster.startAll();
+    assertThat(cluster.submit("late")).isEqualTo(late);
+  }
+
+  @Test
+  void aFolderIsOneCoordinatorsAndKeepsOthersFiles() throws IOException {
+    cluster.submit("job");
+    cluster.stop(2);
+    wipe(2);
+    Files.createSymbolicLink(cluster.dir(2), cluster.dir(0));
+    assertRefused(2, "Another coordinator is using");
+    cluster.stop(0);
+    assertRefused(2, "has the log of c0");
+
+    Files.delete(cluster.dir(2));
+    Path strangers = Files.createDirectories(cluster.dir(2).resolve("raft/snapshots"));
+    Files.writeString(strangers.resolve("1"), "kept");
+    cluster.start(2);
+    assertThat(strangers.resolve("1")).hasContent("kept");
+  }
+
+  @Test
+  void aPoolWithOtherCredentialsTakesNeitherTheStateNorADisk() throws IOException {
+    cluster.submit("job");
+    cluster.stopAll();
+    FileUtils.deleteFully(root.resolve("credentials"));
+    NodeCredentials.create(root.resolve("credentials"), List.of());
+    assertRefused(0, "the log of a pool with other credentials");
+    wipe(0);
+    assertRefused(0, "belongs to a pool with other credentials");
+
+    // As 0.2.0 left it.
+    Files.delete(cluster.state().resolve("owner"));
+    list(List.of(TestCluster.newMember("other")));
+    assertRefused(0, "does not list this coordinator");
+    assertThat(cluster.generation().number()).isOne();
+    assertThat(cluster.state().resolve("owner")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noStaleFileBringsAnOldListBack(boolean disksHaveNotes) throws IOException {
+    String job = cluster.submit("job");
+    List<Member> old = List.copyOf(cluster.members);
+    List<Member> current = List.of(old.get(0), old.get(1), TestCluster.newMember("new"));
+    cluster.stopAll();
+    list(current);
+    cluster.start(2);
+    cluster.start(1);
+    assertThat(cluster.submit("job")).isEqualTo(job);
+    cluster.stop(2);
+
+    list(old);
+    for (int node : disksHaveNotes ? List.<Integer>of() : List.of(0, 2)) {
+      Files.delete(filesOf(node, "note").getFirst());
+    }
+    assertRefused(2, "coordinators are now");
+    cluster.start(0);
+    assertThat(cluster.submit("job")).isEqualTo(job);
+    cluster.stop(0);
+    wipe(0);
+    cluster.start(0);
+    assertThat(cluster.generation().members()).isEqualTo(current);
+
+    wipe(2);
+    cluster.start(2);
+    assertThat(cluster.generation().members()).as("taken back on purpose").isEqualTo(old);
+  }
+
+  @Test
+  void aPoolGrowsAndShrinksBackThoughItsFirstMembersRanAllAlong() {
+    cluster.submit("job");
+    List<Member> three = List.copyOf(cluster.members);
+    cluster.members.addAll(List.of(TestCluster.newMember("c3"), TestCluster.newMember("c4")));
+    List<Member> five = List.copyOf(cluster.members);
+    cluster.attend(0, five);
+    cluster.start(3);
+    TestCluster.await(() -> TestCluster.noteIn(cluster.dir(0)).lists(five));
+
+    cluster.stop(3);
+    cluster.stop(0);
+    list(three);
+    cluster.start(0);
+    assertThat(cluster.generation().members()).isEqualTo(three);
+  }
+
+  @Test
+  void survivorsWhoCouldNotWriteTheirTermsElectALeaderOnceTheyCan() throws IOException {
+    String job = cluster.submit("job");
+    int leader = cluster.leader();
+    List<Path> blocks =
+        IntStream.of((leader + 1) % 3, (leader + 2) % 3)
+            .mapToObj(node -> cluster.store.list(cluster.dir(node).toString(), 100))
+            .flatMap(List::stream)
+            .filter(file -> file.url().endsWith("/raft-meta"))
+            .map(file -> Path.of(file.url() + ".tmp"))
+            .toList();
+    assertThat(blocks).hasSize(2);
+    for (Path block : blocks) {
+      Files.createDirectory(block);
+    }
+    cluster.stop(leader);
+    // Ratis takes the empty folder away as it starts again, and only then.
+    assertThat(cluster.submit("job")).isEqualTo(job);
+    assertThat(cluster.generation().number()).isOne();
+  }
+
+  @Test
+  void aPortThatIsTakenIsWorthAnotherTryAndBeginsNoGeneration() throws IOException {
+    cluster.submit("job");
+    cluster.stop(0);
+    Member member = cluster.members.getFirst();
+    for (int port : List.of(member.raftPort(), member.workerPort(), member.httpPort())) {
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        assertThatThrownBy(() -> cluster.start(0))
+            .isInstanceOfSatisfying(
+                JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NODE_FAILED));
+      }
+    }
+    cluster.start(0);
+    assertThat(cluster.generation().number()).isOne();
+  }
+}

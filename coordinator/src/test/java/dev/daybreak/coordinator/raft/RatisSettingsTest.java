@@ -1,0 +1,85 @@
+package dev.daybreak.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.coordinator.witness.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class RatisSettingsTest {
+  private static final RaftGroupId GROUP = RaftGroupId.randomId();
+  private static final RaftPeer FOLLOWER = RaftPeer.newBuilder().setId("follower").build();
+
+  /** It has no address: the test speaks for it. */
+  private static final RaftPeer LEADER = RaftPeer.newBuilder().setId("leader").build();
+
+  @Test
+  void aFollowerTakesEntriesAfterAnAppendHasFailed(@TempDir Path folder) throws IOException {
+    var fails = new AtomicBoolean(true);
+    var machine =
+        new BaseStateMachine() {
+          @Override
+          public TransactionContext startTransaction(LogEntryProto entry, RaftPeerRole role) {
+            if (fails.getAndSet(false)) {
+              throw new IllegalStateException("a passing fault");
+            }
+            return super.startTransaction(entry, role);
+          }
+        };
+    try (RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(FOLLOWER.getId())
+            .setGroup(RaftGroup.valueOf(GROUP, FOLLOWER, LEADER))
+            .setStateMachine(machine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(
+                RatisSettings.properties(new Member("follower", "127.0.0.1", 0, 0, 0), folder))
+            .build()) {
+      server.start();
+      assertThatThrownBy(() -> server.appendEntries(firstEntry()))
+          .hasStackTraceContaining("a passing fault");
+      assertThat(server.appendEntries(firstEntry()).getResult())
+          .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+      assertThat(server.getDivision(GROUP).getRaftLog().getNextIndex()).isOne();
+    }
+  }
+
+  private static AppendEntriesRequestProto firstEntry() {
+    return AppendEntriesRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(LEADER.getId().toByteString())
+                .setReplyId(FOLLOWER.getId().toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP.toByteString())))
+        .setLeaderTerm(1)
+        .setLeaderCommit(-1)
+        .addEntries(
+            LogEntryProto.newBuilder()
+                .setTerm(1)
+                .setStateMachineLogEntry(
+                    StateMachineLogEntryProto.newBuilder()
+                        .setClientId(ClientId.randomId().toByteString())))
+        .build();
+  }
+}
