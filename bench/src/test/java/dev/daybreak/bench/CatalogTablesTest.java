@@ -42,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CatalogTablesTest {
   private static final byte[] NO_REPLY = {};
   private static final String SECRET = "s3cret-of-the-pool";
+  private static final String MALFORMED = "write catalog:NAMESPACE.TABLE";
   private static final String TOKEN_PREFIX = "t0ken-";
 
   /** What becomes of the next request that commits. */
@@ -293,7 +294,7 @@ class CatalogTablesTest {
               () ->
                   team.submit(
                       Submission.of("FROM t", Map.of("t", TableDefinition.of(path)), "ours.u")))
-          .hasMessageContaining("may not read lake.")
+          .hasMessageContaining(path.contains("@") ? MALFORMED : "may not read lake.")
           .hasMessageNotContaining(warehouse.toString());
     }
     assertThatThrownBy(() -> team.submit(writing("FROM lake.theirs", "ours.u", Mode.CREATE)))
@@ -301,7 +302,7 @@ class CatalogTablesTest {
         .hasMessageNotContaining(warehouse.toString());
     for (String output : List.of("lake.theirs", "lake.new", "catalog:lake.new@" + own + "/new")) {
       assertThatThrownBy(() -> team.submit(writing("SELECT 1 AS n", output, Mode.APPEND)))
-          .hasMessageContaining("may not write lake.")
+          .hasMessageContaining(output.contains("@") ? MALFORMED : "may not write lake.")
           .hasMessageNotContaining(warehouse.toString());
     }
   }

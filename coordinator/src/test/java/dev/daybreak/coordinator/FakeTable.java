@@ -78,7 +78,8 @@ public final class FakeTable {
             output(TableWrite.Mode.APPEND, null),
             List.of(write(store, new Sink.Target(url, writer))));
     assertThat(
-            new TableCommit(store, Catalog.NONE, url, writer, _ -> {}).publish(() -> files, false))
+            new TableCommit(store, Catalog.NONE, url, writer, _ -> {})
+                .publish(() -> files, TableCommit.Doubt.NONE))
         .isInstanceOf(TableCommit.Committed.class);
   }
 

@@ -18,11 +18,12 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.source.Widening;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ record TableFit(Select select, TableOutput output) {
               ? new TableOutput.Column(columns.size() + 1, field.name(), storedType(field), false)
               : columnFor(field, onlyNull, table));
     }
+    if (columns.stream().map(TableOutput.Column::id).distinct().count() < columns.size()) {
+      throw invalid("Two of the query's columns %s name the same one.".formatted(select.names()));
+    }
     List<Integer> partition =
         write.partitionBy().stream().map(name -> positionOf(name, select, NOT_A_COLUMN)).toList();
     if (table != null) {
@@ -69,10 +73,15 @@ record TableFit(Select select, TableOutput output) {
             TableKeys.of(select, partition)));
   }
 
+  /** As SQL and scans match names. {@code equalsIgnoreCase} takes a dotless i for an i. */
+  private static boolean isSame(String name, String other) {
+    return ScanRequest.keyOf(name).equals(ScanRequest.keyOf(other));
+  }
+
   private static void requireDistinct(List<String> names) {
-    Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    Set<String> seen = new HashSet<>();
     for (String name : names) {
-      if (!seen.add(name)) {
+      if (!seen.add(ScanRequest.keyOf(name))) {
         throw invalid("\"%s\" is named twice as a partition column.".formatted(name));
       }
     }
@@ -84,7 +93,8 @@ record TableFit(Select select, TableOutput output) {
         table.columns().stream()
             // No query can give a column of a type that cannot be written.
             .filter(column -> column.type() != null || !column.omissible())
-            .filter(column -> select.names().stream().noneMatch(column.name()::equalsIgnoreCase))
+            .filter(
+                column -> select.names().stream().noneMatch(name -> isSame(name, column.name())))
             .map(
                 column ->
                     column.type() == null ? column.name() : column.name() + " " + column.type())
@@ -117,7 +127,7 @@ record TableFit(Select select, TableOutput output) {
   private static TableOutput.Column columnFor(Field field, boolean onlyNull, TargetTable table) {
     TargetTable.Column column =
         table.columns().stream()
-            .filter(each -> each.name().equalsIgnoreCase(field.name()))
+            .filter(each -> isSame(each.name(), field.name()))
             .findFirst()
             .orElseThrow(
                 () ->
@@ -147,7 +157,7 @@ record TableFit(Select select, TableOutput output) {
 
   private static int positionOf(String column, Select select, String ifMissing) {
     return IntStream.range(0, select.names().size())
-        .filter(i -> select.names().get(i).equalsIgnoreCase(column))
+        .filter(i -> isSame(select.names().get(i), column))
         .findFirst()
         .orElseThrow(
             () ->

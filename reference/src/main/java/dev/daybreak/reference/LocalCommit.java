@@ -8,9 +8,11 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableCommit;
+import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 
@@ -28,32 +30,37 @@ final class LocalCommit {
       ObjectStore store,
       Catalog catalog) {
     String job = "reference-" + UUID.randomUUID();
-    var commit = new TableCommit(store, catalog, url, job, _ -> {});
+    var sweep = new TableSweep(store, catalog, url, job, _ -> {});
     List<StageSummary.Result> results;
     try {
       results = stages.run(last.forUpload(last.id(), new Sink.Target(url, job))).results();
     } catch (RuntimeException e) {
       stages.stop();
-      commit.discard();
+      sweep.discard();
       throw e;
     }
     var files = new WrittenFiles(table, results.stream().map(StageSummary.Result::etag).toList());
     String trouble = "it was deleted or expired meanwhile";
-    for (int tries = 0; tries < TRIES; tries++) {
-      TableCommit.Outcome outcome;
-      try {
-        outcome = commit.publish(() -> files, tries > 0);
-      } catch (StoreException e) {
-        trouble = e.getMessage();
-        continue;
-      }
-      if (outcome instanceof TableCommit.Rejected(JobException cause)) {
-        commit.discard();
-        throw cause;
-      }
-      if (outcome instanceof TableCommit.Committed) {
-        commit.tidy();
-        return;
+    TableCommit.Doubt doubt = TableCommit.Doubt.NONE;
+    for (int tries = 1; tries <= TRIES; tries++) {
+      switch (new TableCommit(store, catalog, url, job, _ -> {}).publish(() -> files, doubt)) {
+        case TableCommit.Committed() -> {
+          try {
+            sweep.tidy();
+          } catch (JobException | StoreException _) {
+            // The rows are in the table, and a failure would have them written again.
+          }
+          return;
+        }
+        case TableCommit.Rejected(JobException cause) -> {
+          sweep.discard();
+          throw cause;
+        }
+        case TableCommit.Untraceable() -> doubt = TableCommit.Doubt.LIVE;
+        case TableCommit.Unsettled(JobException cause, TableCommit.Doubt own) -> {
+          trouble = cause.getMessage();
+          doubt = Collections.max(List.of(doubt, own));
+        }
       }
     }
     throw new JobException(

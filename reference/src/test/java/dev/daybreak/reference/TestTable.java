@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -73,6 +79,45 @@ final class TestTable implements AutoCloseable {
 
   void write(String sql, TableWrite how, Reference.Options options) {
     Reference.run(sql, Map.of("t", TableSpec.of(url())), url(), how, store, options);
+  }
+
+  /** Writes, and does something else just before the first file whose name ends so is put. */
+  void writeInterrupted(String sql, TableWrite.Mode mode, String ending, Runnable meanwhile) {
+    writeInterrupted(sql, mode, ending, _ -> meanwhile.run());
+  }
+
+  /** The same, with that file's URL. */
+  void writeInterrupted(
+      String sql, TableWrite.Mode mode, String ending, Consumer<String> meanwhile) {
+    var due = new AtomicBoolean(true);
+    var interrupted =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("put")
+                      && arguments[0].toString().endsWith(ending)
+                      && due.getAndSet(false)) {
+                    // On another thread, as the put's own is bound to the folder that it judged.
+                    CompletableFuture.runAsync(
+                            () -> meanwhile.accept(arguments[0].toString()),
+                            Thread::startVirtualThread)
+                        .join();
+                  }
+                  try {
+                    return method.invoke(store, arguments);
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                });
+    var how = new TableWrite(mode, List.of());
+    Reference.run(sql, Map.of("t", TableSpec.of(url())), url(), how, interrupted, options());
+    assertThat(due).isFalse();
+  }
+
+  Path metadata(String name) {
+    return root.resolve("metadata").resolve(name);
   }
 
   static Reference.Options options() {

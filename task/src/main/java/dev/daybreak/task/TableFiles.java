@@ -8,13 +8,11 @@ import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.expr.Constants;
-import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.Use;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.table.KeyBucket;
@@ -23,20 +21,20 @@ import dev.daybreak.storage.output.Chunk;
 import dev.daybreak.storage.output.ChunkWriter;
 import dev.daybreak.storage.output.OutputEncoder;
 import dev.daybreak.storage.parquet.FileReport;
-import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.storage.store.StoreException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.zip.CRC32C;
 
 /**
  * Writes one split's sorted rows as data files of a table: one for each partition, or several if it
  * is large. No reader sees them until the leader commits them.
  *
- * <p>Invariant: every attempt at a split writes the same bytes under the same names.
+ * <p>Invariant: every attempt at a split writes the same bytes under the same names. Only a job
+ * that a restored pool runs again can find other bytes there, and then names its file by its
+ * content.
  */
 final class TableFiles {
   /** A file ends with the row group that takes it to this size. */
@@ -47,12 +45,11 @@ final class TableFiles {
 
   private final Task task;
   private final TaskContext context;
-  private final ObjectStore store;
   private final Sink.Layout layout;
   private final TableOutput table;
   private final int mostFiles;
   private final KeyBucket bucket;
-  private final String folder;
+  private final DataFolder folder;
   private final int firstFile;
   private final OutputEncoder encoder;
   private final Reservation held;
@@ -64,13 +61,12 @@ final class TableFiles {
   TableFiles(Task task, Sink.Upload sink, TaskContext context, ObjectStore store) {
     this.task = task;
     this.context = context;
-    this.store = store;
     layout = sink.layout();
     table = requireNonNull(layout.files()).table();
     mostFiles = layout.files().mostPerSplit();
     bucket = layout.files().bucketOf(task.firstSplit());
     Sink.Target target = requireNonNull(sink.target(), "The upload is not open");
-    folder = TableOutput.dataFolder(target.url(), target.uploadId());
+    folder = new DataFolder(store, TableOutput.dataFolder(target.url(), target.uploadId()));
     firstFile = target.firstFile();
     encoder = OutputEncoder.of(table, requireNonNull(layout.version()));
     held = context.newReservation();
@@ -149,8 +145,18 @@ final class TableFiles {
     chunks.clear();
     chunkBytes = 0;
     String name = bucket.fileName(task.firstSplit(), firstFile + written.size());
-    written.add(checked(FileReport.of(name, content, partition)));
-    var _ = context.slot().lendDuring(() -> put(folder + "/" + name, content));
+    FileReport report = checked(FileReport.of(name, content, partition));
+    if (!put(name, content)) {
+      String spare = bucket.fileName(task.firstSplit(), numberOf(content));
+      if (!put(spare, content)) {
+        throw new JobException(
+            ErrorCode.OUTPUT_EXISTS,
+            "Another writer has put %s in %s. Submit the job again."
+                .formatted(spare, folder.url()));
+      }
+      report = FileReport.of(spare, content, partition);
+    }
+    written.add(report);
     held.resize(0);
   }
 
@@ -181,26 +187,26 @@ final class TableFiles {
     return file;
   }
 
-  private boolean put(String url, byte[] content) {
-    // A worker that has lost its leader may not have heard that the job has ended, and was swept.
-    while (!context.slot().isCountedOn()) {
-      context.checkCancelled();
-      LockSupport.parkNanos(LEASE_CHECK_NANOS);
-    }
-    context.checkCancelled();
-    long startNanos = System.nanoTime();
-    try {
-      // A local file that is written again is another version, which would fail those that read it.
-      // In a bucket it keeps its ETag, and a condition may lock the key while a sender is frozen.
-      store.put(url, content, ObjectStores.isLocal(url) ? Condition.IF_ABSENT : Condition.ALWAYS);
-      Billing.charge(
-          Use.storeWrite(content.length).plus(Use.storeWait(Billing.microsSince(startNanos))));
-      return true;
-    } catch (StoreException e) {
-      if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
-        throw e.asJobException();
-      }
-      return false;
-    }
+  /** Far above any file's place among its split's. */
+  private static long numberOf(byte[] content) {
+    var checksum = new CRC32C();
+    checksum.update(content);
+    return (long) content.length << Integer.SIZE | checksum.getValue();
+  }
+
+  private boolean put(String name, byte[] content) {
+    return context
+        .slot()
+        .lendDuring(
+            () -> {
+              // A worker that has lost its leader may not have heard that the job has ended, and
+              // was swept.
+              while (!context.slot().isCountedOn()) {
+                context.checkCancelled();
+                LockSupport.parkNanos(LEASE_CHECK_NANOS);
+              }
+              context.checkCancelled();
+              return folder.keep(name, content);
+            });
   }
 }

@@ -72,7 +72,9 @@ public final class NightCommand implements Callable<Integer> {
         new NightRun.Places(
             nightFile,
             data,
-            IcebergUrl.isInCatalog(output) ? output : UserFiles.absolute(IcebergUrl.place(output)),
+            IcebergUrl.isInCatalog(output)
+                ? output
+                : UserFiles.absolute(IcebergUrl.location(output)),
             Words.lowerCase(tables ? Format.ICEBERG : requireNonNullElse(format, Format.PARQUET)),
             overwrite);
     NightRun night = new NightRun(cluster.connect(), places);

@@ -143,6 +143,11 @@ public final class NightRun {
 
   private String outputOf(NightFile.Job job) {
     if (IcebergUrl.isInCatalog(places.outputUrl())) {
+      if (job.name().contains(".")) {
+        throw UserFiles.invalid(
+            "The job's name %s has a dot, so it would name a table of another namespace."
+                .formatted(job.name()));
+      }
       return places.outputUrl() + "." + job.name();
     }
     String url = NightFile.below(places.outputUrl(), job.name());

@@ -5,6 +5,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableCommit;
+import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
@@ -33,26 +34,20 @@ final class TablePublishing {
   }
 
   BlockingCall.Result publish(BlockingCall.Publish publish, Supplier<WrittenFiles> files) {
-    TableCommit commit = commitOf(publish.job(), publish.url());
     try {
-      return switch (commit.publish(files, publish.doubt() != Doubt.NONE)) {
-        case TableCommit.Committed() -> new BlockingCall.Published();
-        case TableCommit.Rejected(JobException cause) -> unpublished(BlockingCall.Failed.of(cause));
-        case TableCommit.Untraceable() -> new BlockingCall.Vanished();
-      };
-    } catch (StoreException e) {
-      BlockingCall.Failed cause = BlockingCall.Failed.of(e.asJobException());
-      if (e.kind() != StoreException.Kind.REFUSED) {
-        return new BlockingCall.Unsettled(cause, Doubt.LIVE, false);
-      }
-      // A refusal may pass, so it rules out no try that is still under way.
-      if (publish.doubt() == Doubt.LIVE) {
-        return new BlockingCall.Unsettled(cause, Doubt.NONE, false);
-      }
-      return commit.isInDoubt() && commit.isPublished()
-          ? new BlockingCall.Published()
-          : unpublished(cause);
+      sweepOf(publish.job(), publish.url()).dropTemporaryNames();
+    } catch (StoreException | JobException _) {
+      // The commit meets the same trouble, and knows what it means.
     }
+    var commit = new TableCommit(store, catalog, publish.url(), publish.job(), outputCheck);
+    return switch (commit.publish(files, TableCommit.Doubt.valueOf(publish.doubt().name()))) {
+      case TableCommit.Committed() -> new BlockingCall.Published();
+      case TableCommit.Rejected(JobException cause) -> unpublished(BlockingCall.Failed.of(cause));
+      case TableCommit.Untraceable() -> new BlockingCall.Vanished();
+      case TableCommit.Unsettled(JobException cause, TableCommit.Doubt own) ->
+          new BlockingCall.Unsettled(
+              BlockingCall.Failed.of(cause), Doubt.valueOf(own.name()), false);
+    };
   }
 
   /** Only an upload that has not been decided is asked about: its workers could write no file. */
@@ -62,9 +57,9 @@ final class TablePublishing {
 
   void clean(BlockingCall.Clean clean) {
     if (clean.published() != null) {
-      commitOf(clean.job(), clean.url()).tidy();
+      sweepOf(clean.job(), clean.url()).tidy();
     } else if (!clean.uploadIds().isEmpty()) {
-      commitOf(clean.job(), clean.url()).discard();
+      sweepOf(clean.job(), clean.url()).discard();
     }
   }
 
@@ -72,7 +67,7 @@ final class TablePublishing {
     return new BlockingCall.Unpublished(null, cause, true);
   }
 
-  private TableCommit commitOf(String job, String url) {
-    return new TableCommit(store, catalog, url, job, outputCheck);
+  private TableSweep sweepOf(String job, String url) {
+    return new TableSweep(store, catalog, url, job, outputCheck);
   }
 }

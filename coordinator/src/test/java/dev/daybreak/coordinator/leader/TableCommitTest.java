@@ -15,6 +15,8 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -257,6 +259,33 @@ class TableCommitTest {
     world.settle();
     assertOutcome(world, JobState.FAILED);
     assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void aKilledWorkersSecondNameForAFileChangesNothingAfterTheCommit() throws IOException {
+    List<String> versions = new ArrayList<>();
+    World world =
+        start(
+            FaultyStore.of(
+                store,
+                (method, url, real) -> {
+                  if (method.equals("put") && url.endsWith(".json")) {
+                    versions.add(store.head(dataFile().toString()).orElseThrow().etag());
+                  }
+                  return real.get();
+                }),
+            Mode.APPEND);
+    world.runUntil(() -> world.worker.partsSent() > 0);
+    Files.createLink(dataFile().resolveSibling(".put-left"), dataFile());
+    world.runUntil(() -> !versions.isEmpty());
+    assertThat(dataFile().resolveSibling(".put-left")).doesNotExist();
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB, "old");
+    assertThat(versions).containsExactly(store.head(dataFile().toString()).orElseThrow().etag());
+  }
+
+  private Path dataFile() {
+    return Path.of(IcebergUrl.place(table), "data", JOB, "0.parquet");
   }
 
   @Test

@@ -20,6 +20,7 @@ public final class IcebergUrl {
   private static final int MAX_NAME_LENGTH = 512;
   private static final Pattern NAME = Pattern.compile("[-\\p{L}\\p{N}_]+(\\.[-\\p{L}\\p{N}_]+)+");
   private static final Pattern OF_FILE = Pattern.compile("(?i).*\\.(parquet|csv|jsonl?|gz)");
+  private static final Pattern HADOOP_SCHEME = Pattern.compile("^s3[an]://");
 
   private IcebergUrl() {}
 
@@ -54,27 +55,46 @@ public final class IcebergUrl {
     if (!isInCatalog(url)) {
       return null;
     }
-    int end = url.indexOf(BEFORE_FOLDER);
-    String name = url.substring(IN_CATALOG.length(), end < 0 ? url.length() : end);
+    String name = url.substring(IN_CATALOG.length());
     if (!isName(name)) {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT,
           "Cannot use %s: write catalog:NAMESPACE.TABLE, in at most %d letters, digits, '_' and '-'."
-              .formatted(url, MAX_NAME_LENGTH));
+              .formatted(url.replaceFirst("(?s)@.+", "@..."), MAX_NAME_LENGTH));
     }
     return name;
   }
 
+  /** The same for an output as it is logged, with its folder. No user's text may have one. */
+  public static @Nullable String loggedName(String url) {
+    int start = isInCatalog(url) ? startOfFolder(url) : 0;
+    return catalogName(start == 0 ? url : url.substring(0, start - 1));
+  }
+
   /** Where a table or any other URL lies in the store. A bare name in the catalog is left as is. */
   public static String place(String url) {
+    return startOfFolder(url) == 0 ? url : withoutHadoopScheme(location(url));
+  }
+
+  /** The same as it was written, which is how a new table's metadata names its files. */
+  public static String location(String url) {
     int start = startOfFolder(url);
     return start == 0 ? url : url.substring(start).replaceFirst("(?<=[^/:])/+$", "");
+  }
+
+  /** Hadoop's schemes name the same objects, but it reads a table only by the one that it has. */
+  public static String withoutHadoopScheme(String location) {
+    return HADOOP_SCHEME.matcher(location).replaceFirst("s3://");
   }
 
   /** The same kind of URL, for another place. A bare name in the catalog has none. */
   public static String moved(String url, UnaryOperator<String> move) {
     int start = startOfFolder(url);
-    return start == 0 && isInCatalog(url) ? url : url.substring(0, start) + move.apply(place(url));
+    if (start == 0) {
+      return isInCatalog(url) ? url : move.apply(url);
+    }
+    String place = move.apply(place(url));
+    return url.substring(0, start) + (place.equals(place(url)) ? location(url) : place);
   }
 
   private static boolean isName(String text) {

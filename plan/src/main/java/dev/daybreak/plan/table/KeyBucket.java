@@ -58,7 +58,7 @@ public record KeyBucket(List<String> keys, int index, int count) {
   }
 
   /** The name of a split's nth file. */
-  public String fileName(int split, int nth) {
+  public String fileName(int split, long nth) {
     String bucket = ".%s-%s.%sof%s".formatted(HASH, String.join("-", keys), index, count);
     return String.format(
         Locale.ROOT, "%05d-%05d%s.parquet", split, nth, keys.isEmpty() ? "" : bucket);

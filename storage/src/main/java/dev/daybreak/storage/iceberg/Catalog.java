@@ -4,12 +4,20 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.StoreException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** A pool's Iceberg REST catalog, if it has one. It connects when first used. Thread-safe. */
 public final class Catalog {
   public static final Catalog NONE = new Catalog(null);
+
+  /** A table, and its name as the catalog spells it. */
+  record Found(String name, TableMetadata table) {}
 
   private final @Nullable CatalogSettings settings;
   private @Nullable CatalogClient client;
@@ -22,10 +30,7 @@ public final class Catalog {
     return settings != null;
   }
 
-  /**
-   * Adds to an output in the catalog the folder where the table lies, or would be created. Whatever
-   * folder the output named is ignored: a team could otherwise claim any name for its own folder.
-   */
+  /** Adds to an output in the catalog the folder where the table lies, or would be created. */
   public String locate(String output) {
     String url = IcebergUrl.ofOutput(output);
     if (!(IcebergUrl.catalogName(url) instanceof String name)) {
@@ -38,10 +43,23 @@ public final class Catalog {
               + " Or write an object whose name ends with .parquet or .csv, or iceberg:FOLDER.");
     }
     try {
-      return IcebergUrl.inCatalog(name, StoreIo.plain(entry(name).location()));
+      Found found = find(name).orElse(null);
+      return found == null
+          ? IcebergUrl.inCatalog(name, StoreIo.withoutFileScheme(entry(name).newLocation()))
+          : IcebergUrl.inCatalog(found.name, StoreIo.withoutFileScheme(found.table.location()));
     } catch (StoreException e) {
       throw e.asJobException();
     }
+  }
+
+  /** SQL ignores case and a catalog may not, but most have names in lower case only. */
+  Optional<Found> find(String name) {
+    for (String spelling : new LinkedHashSet<>(List.of(name, name.toLowerCase(Locale.ROOT)))) {
+      if (entry(spelling).current().orElse(null) instanceof TableHome.Version version) {
+        return Optional.of(new Found(spelling, version.metadata()));
+      }
+    }
+    return Optional.empty();
   }
 
   /**
@@ -53,7 +71,7 @@ public final class Catalog {
       return check.get();
     } catch (JobException e) {
       if (e.code() != ErrorCode.ACCESS_DENIED
-          || !(IcebergUrl.catalogName(url) instanceof String name)) {
+          || !(IcebergUrl.loggedName(url) instanceof String name)) {
         throw e;
       }
       throw new JobException(
@@ -66,12 +84,12 @@ public final class Catalog {
   }
 
   TableHome homeOf(String url, StoreIo io) {
-    return IcebergUrl.catalogName(url) instanceof String name
+    return IcebergUrl.loggedName(url) instanceof String name
         ? entry(name)
         : new TableFolder(io, IcebergUrl.place(url));
   }
 
-  CatalogEntry entry(String name) {
+  private CatalogEntry entry(String name) {
     return new CatalogEntry(() -> clientFor(name), name);
   }
 

@@ -2,27 +2,28 @@ package dev.daybreak.storage.iceberg;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
-import org.apache.iceberg.exceptions.BadRequestException;
-import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.rest.ErrorHandler;
-import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTClient;
 import org.apache.iceberg.rest.RESTRequest;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.ResourcePaths;
-import org.apache.iceberg.rest.auth.AuthSession;
 import org.apache.iceberg.rest.auth.OAuth2Properties;
 import org.apache.iceberg.rest.auth.OAuth2Util;
 import org.apache.iceberg.rest.responses.ConfigResponse;
@@ -38,16 +39,16 @@ import org.jspecify.annotations.Nullable;
  * cleaned and causes dropped.
  */
 final class CatalogClient {
-  private static final Map<String, String> LIMITS =
-      Map.of(
-          "rest.client.connection-timeout-ms", "5000",
-          "rest.client.socket-timeout-ms", "30000",
-          "rest.client.max-retries", "1");
   private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
   private static final Set<Integer> TOKEN_REFUSED = Set.of(401, 419);
-  private static final Set<Integer> REFUSED = Set.of(400, 401, 403, 404, 405, 406, 419, 422, 501);
+  private static final Set<Integer> REFUSED = Set.of(400, 403, 405, 406, 413, 422, 501);
+
+  /** The types of error, such as NoSuchTableException, by which catalogs say what they lack. */
+  private static final Pattern LACKS = Pattern.compile("(?i).*(table|view|namespace|entity).*");
+
   private static final int MAX_MESSAGE_LENGTH = 500;
+  private static final Duration PAUSE = Duration.ofMillis(250);
 
   private record Session(Map<String, String> headers, ResourcePaths paths) {}
 
@@ -56,9 +57,28 @@ final class CatalogClient {
   private static final class Failure extends RuntimeException {
     final int status;
 
+    /** Null unless the catalog itself has answered. A gateway's status says nothing of a table. */
+    final @Nullable String type;
+
     Failure(ErrorResponse reply) {
       super("status " + reply.code() + ": " + reply.message());
       status = reply.code();
+      type = reply.type();
+    }
+
+    boolean saysAbsent() {
+      return status == NOT_FOUND && type != null && LACKS.matcher(type).matches();
+    }
+
+    Kind kind(Kind unanswered) {
+      if (status == CONFLICT && type != null) {
+        return Kind.CONDITION_FAILED;
+      }
+      // The pool's own secret is no job's fault, and may be about to be replaced.
+      if (TOKEN_REFUSED.contains(status)) {
+        return Kind.TRY_AGAIN;
+      }
+      return saysAbsent() || REFUSED.contains(status) ? Kind.REFUSED : unanswered;
     }
   }
 
@@ -68,7 +88,8 @@ final class CatalogClient {
         public ErrorResponse parseResponse(int status, String body) {
           ErrorResponse.Builder reply = ErrorResponse.builder().responseCode(status);
           try {
-            return reply.withMessage(ErrorResponseParser.fromJson(body).message()).build();
+            ErrorResponse own = ErrorResponseParser.fromJson(body);
+            return reply.withMessage(own.message()).withType(own.type()).build();
           } catch (RuntimeException notTheCatalogs) {
             return reply.withMessage(body).build();
           }
@@ -87,21 +108,19 @@ final class CatalogClient {
 
   CatalogClient(CatalogSettings settings) {
     this.settings = settings;
-    http =
-        HTTPClient.builder(LIMITS).uri(settings.uri()).withAuthSession(AuthSession.EMPTY).build();
+    http = new CatalogHttp(settings.uri());
   }
 
   /** Empty if the catalog has no such thing. */
   <T extends RESTResponse> Optional<T> get(
       Function<ResourcePaths, String> path, Map<String, String> query, Class<T> type) {
-    return call(
-        Kind.TRY_AGAIN,
+    return repeatable(
         own -> {
           try {
             return Optional.of(
                 http.get(path.apply(own.paths), query, type, own.headers, BY_STATUS));
           } catch (Failure e) {
-            if (e.status != NOT_FOUND) {
+            if (!e.saysAbsent()) {
               throw e;
             }
             return Optional.empty();
@@ -109,15 +128,36 @@ final class CatalogClient {
         });
   }
 
-  LoadTableResponse post(Function<ResourcePaths, String> path, RESTRequest request) {
-    return call(
-        Kind.DOUBTFUL,
-        own ->
-            http.post(
-                path.apply(own.paths), request, LoadTableResponse.class, own.headers, BY_STATUS));
+  /** Makes a request that changes nothing. */
+  LoadTableResponse stage(Function<ResourcePaths, String> path, RESTRequest request) {
+    return repeatable(posting(path, request));
+  }
+
+  /** Makes a request that may be sent again only if the catalog surely ignored it. */
+  LoadTableResponse commit(Function<ResourcePaths, String> path, RESTRequest request) {
+    return call(Kind.DOUBTFUL, posting(path, request));
+  }
+
+  private Function<Session, LoadTableResponse> posting(
+      Function<ResourcePaths, String> path, RESTRequest request) {
+    return own ->
+        http.post(path.apply(own.paths), request, LoadTableResponse.class, own.headers, BY_STATUS);
+  }
+
+  private <T> T repeatable(Function<Session, T> request) {
+    try {
+      return call(Kind.TRY_AGAIN, request);
+    } catch (StoreException e) {
+      if (e.kind() != Kind.TRY_AGAIN) {
+        throw e;
+      }
+      LockSupport.parkNanos(PAUSE.toNanos());
+      return call(Kind.TRY_AGAIN, request);
+    }
   }
 
   private <T> T call(Kind unanswered, Function<Session, T> request) {
+    Kind unknown = unanswered;
     try {
       if (session instanceof Session earlier) {
         try {
@@ -128,18 +168,17 @@ final class CatalogClient {
           }
         }
       }
+      unknown = Kind.TRY_AGAIN;
       Session fresh = signIn();
       session = fresh;
+      unknown = unanswered;
       return request.apply(fresh);
-    } catch (StoreException e) {
+    } catch (StoreException | JobException e) {
       throw e;
     } catch (Failure e) {
-      Kind kind = REFUSED.contains(e.status) ? Kind.REFUSED : unanswered;
-      throw failed(e.status == CONFLICT ? Kind.CONDITION_FAILED : kind, e);
-    } catch (NotAuthorizedException | BadRequestException e) {
-      throw failed(Kind.REFUSED, e);
+      throw failed(e.kind(unknown), e);
     } catch (RuntimeException e) {
-      throw failed(unanswered, e);
+      throw failed(e.getCause() instanceof ConnectException ? Kind.TRY_AGAIN : unknown, e);
     }
   }
 
@@ -182,7 +221,7 @@ final class CatalogClient {
       return secret;
     } catch (IOException _) {
       throw new StoreException(
-          Kind.REFUSED,
+          Kind.TRY_AGAIN,
           "Cannot read the catalog's secret: on each coordinator, %s must hold it and nothing else."
               .formatted(file));
     }

@@ -3,21 +3,32 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.GetNamespaceResponse;
+import org.apache.iceberg.rest.responses.ListNamespacesResponse;
+import org.apache.iceberg.rest.responses.ListTablesResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.rest.responses.LoadViewResponse;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -33,19 +44,23 @@ final class CatalogEntry implements TableHome {
 
   @Override
   public Optional<Version> current() {
+    return load(name).map(table -> new Version(table, 0, true));
+  }
+
+  private Optional<TableMetadata> load(TableIdentifier table) {
     return client
         .get()
-        .get(paths -> paths.table(name), Map.of("snapshots", "all"), LoadTableResponse.class)
-        .map(table -> new Version(table.tableMetadata(), 0, true));
+        .get(paths -> paths.table(table), Map.of("snapshots", "all"), LoadTableResponse.class)
+        .map(LoadTableResponse::tableMetadata);
   }
 
-  /** The table's folder, or the one that the catalog would give it. Nothing is created. */
-  String location() {
-    Version table = current().orElse(null);
-    return table == null ? newLocation() : table.metadata().location();
+  @Override
+  public Optional<Version> settled() {
+    return current();
   }
 
-  private String newLocation() {
+  /** The folder that the catalog would give the table. Nothing is created. */
+  String newLocation() {
     if (client
         .get()
         .get(paths -> paths.namespace(name.namespace()), Map.of(), GetNamespaceResponse.class)
@@ -54,6 +69,11 @@ final class CatalogEntry implements TableHome {
           ErrorCode.TABLE_NOT_FOUND,
           "Cannot create the table %s: the catalog has no namespace %s. Create it, or correct the name."
               .formatted(name, name.namespace()));
+    }
+    if (isView()) {
+      throw new JobException(
+          ErrorCode.OUTPUT_EXISTS,
+          "Cannot create the table %s: the catalog has a view of that name.".formatted(name));
     }
     var anyColumns = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
     try {
@@ -66,10 +86,29 @@ final class CatalogEntry implements TableHome {
     }
   }
 
+  /** A catalog need not have views. If it hides one, the commit meets it. */
+  private boolean isView() {
+    try {
+      return client
+          .get()
+          .get(paths -> paths.view(name), Map.of(), LoadViewResponse.class)
+          .isPresent();
+    } catch (StoreException _) {
+      return false;
+    }
+  }
+
   @Override
-  public void commit(@Nullable Version base, TableMetadata next) {
+  public boolean commit(@Nullable Version base, TableMetadata next) {
     UpdateTableRequest request = base == null ? creation(next) : update(base.metadata(), next);
-    var _ = client.get().post(paths -> paths.table(name), request);
+    TableMetadata reply = client.get().commit(paths -> paths.table(name), request).tableMetadata();
+    if (reply.snapshot(next.currentSnapshot().snapshotId()) == null) {
+      throw new StoreException(
+          StoreException.Kind.DOUBTFUL,
+          "The catalog's reply to a commit to %s lacks the new snapshot. Check what stands before it."
+              .formatted(name));
+    }
+    return true;
   }
 
   /**
@@ -102,9 +141,65 @@ final class CatalogEntry implements TableHome {
 
   private TableMetadata stage(CreateTableRequest.Builder table) {
     CreateTableRequest request = table.withName(name.name()).stageCreate().build();
-    return client.get().post(paths -> paths.tables(name.namespace()), request).tableMetadata();
+    return client.get().stage(paths -> paths.tables(name.namespace()), request).tableMetadata();
   }
 
   @Override
   public void announce(Version committed) {}
+
+  /** Reads every table that the pool may see, those of the same namespace first. */
+  @Override
+  public boolean hasRenamed(Predicate<TableMetadata> test) {
+    Deque<Namespace> unread = new ArrayDeque<>(List.of(name.namespace(), Namespace.empty()));
+    Set<Namespace> known = new HashSet<>(unread);
+    while (unread.poll() instanceof Namespace namespace) {
+      if (!namespace.isEmpty()
+          && tablesIn(namespace).stream()
+              .anyMatch(table -> ifReadable(() -> load(table)).filter(test).isPresent())) {
+        return true;
+      }
+      Map<String, String> parent =
+          namespace.isEmpty()
+              ? Map.of()
+              : Map.of("parent", RESTUtil.namespaceToQueryParam(namespace));
+      ifReadable(
+              () ->
+                  client.get().get(ResourcePaths::namespaces, parent, ListNamespacesResponse.class))
+          .ifPresent(below -> below.namespaces().stream().filter(known::add).forEach(unread::add));
+    }
+    return false;
+  }
+
+  private List<TableIdentifier> tablesIn(Namespace namespace) {
+    Optional<ListTablesResponse> tables =
+        ifReadable(
+            () ->
+                client
+                    .get()
+                    .get(paths -> paths.tables(namespace), Map.of(), ListTablesResponse.class));
+    if (tables.isEmpty() && namespace.equals(name.namespace())) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED, "The catalog does not list the tables of " + namespace);
+    }
+    return tables.map(ListTablesResponse::identifiers).orElse(List.of());
+  }
+
+  /**
+   * Another table's trouble must not hold this one up. An outage fails the look at this one too.
+   */
+  private <T> Optional<T> ifReadable(Supplier<Optional<T>> look) {
+    for (int tries = 0; tries < 2; tries++) {
+      try {
+        return look.get();
+      } catch (StoreException _) {
+        var _ = current();
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public boolean hasStray(Predicate<TableMetadata> test) {
+    return false;
+  }
 }

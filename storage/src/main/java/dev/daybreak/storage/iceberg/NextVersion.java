@@ -9,6 +9,7 @@ import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.parquet.FileReport;
+import dev.daybreak.storage.source.ScanRequest;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -44,10 +46,11 @@ final class NextVersion {
   static final String IN_CATALOG = "catalog-";
 
   private static final String FORMAT_VERSION = "2";
+  private static final String REPLACED = "the partitions that this job replaces";
 
   private final StoreIo io;
   private final String root;
-  private final String newFilePrefix;
+  private final String url;
   private final String job;
   private final WrittenFiles written;
   private final TableOutput output;
@@ -55,7 +58,7 @@ final class NextVersion {
   NextVersion(StoreIo io, String url, String job, WrittenFiles written) {
     this.io = io;
     root = IcebergUrl.place(url);
-    newFilePrefix = manifestPrefix(root, job) + (IcebergUrl.isInCatalog(url) ? IN_CATALOG : "");
+    this.url = url;
     this.job = job;
     this.written = written;
     output = written.table();
@@ -66,18 +69,37 @@ final class NextVersion {
     return root + "/metadata/" + job + "-";
   }
 
+  /** Null if another engine made the snapshot. */
+  static @Nullable String jobOf(Snapshot snapshot) {
+    return snapshot.summary() == null ? null : snapshot.summary().get(JOB_KEY);
+  }
+
   /** Fails if other writers have left the table in a state that the job must not commit to. */
   TableMetadata after(TableHome.@Nullable Version current) {
     if (current != null) {
       requireFit(Targets.describe(current, root, output.mode(), io));
     }
-    Draft draft = new Draft(io, current == null ? emptyTable() : current.metadata(), newFilePrefix);
+    TableMetadata base = current == null ? emptyTable() : current.metadata();
+    var _ = Manifests.of(base.currentSnapshot(), io);
+    // Other engines may know only the scheme that the table has.
+    String location = IcebergUrl.location(IcebergUrl.of(base.location()));
+    Draft draft =
+        new Draft(
+            io,
+            base,
+            manifestPrefix(location, job) + (IcebergUrl.isInCatalog(url) ? IN_CATALOG : ""));
     List<DataFile> files =
-        written.files().map(file -> dataFile(file, draft.current().spec())).toList();
+        written.files().map(file -> dataFile(file, location, base.spec())).toList();
+    if (output.mode() == TableWrite.Mode.OVERWRITE_PARTITIONS
+        && !files.isEmpty()
+        && !new ReplacedPartitions(io, base, files)
+            .areAsIn(output.base() == null ? null : output.base().snapshot())) {
+      throw changed(REPLACED);
+    }
     try {
       update(draft.table(), files).set(JOB_KEY, job).commit();
     } catch (ValidationException _) {
-      throw changed("the partitions that this job replaces");
+      throw changed(REPLACED);
     }
     return draft.current();
   }
@@ -97,7 +119,8 @@ final class NextVersion {
           ? base == null || !column.omissible()
           : !own.type().equals(column.type())
               || (column.required() && !own.required())
-              || (base == null && !own.name().equalsIgnoreCase(column.name()))) {
+              || (base == null
+                  && !ScanRequest.keyOf(own.name()).equals(ScanRequest.keyOf(column.name())))) {
         throw changed("column \"%s\"".formatted(column.name()));
       }
     }
@@ -132,7 +155,10 @@ final class NextVersion {
     PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
     output.partition().forEach(i -> spec.identity(output.columns().get(i).name()));
     return TableMetadata.newTableMetadata(
-        schema, spec.build(), root, Map.of(TableProperties.FORMAT_VERSION, FORMAT_VERSION));
+        schema,
+        spec.build(),
+        IcebergUrl.location(url),
+        Map.of(TableProperties.FORMAT_VERSION, FORMAT_VERSION));
   }
 
   private SnapshotUpdate<? extends SnapshotUpdate<?>> update(
@@ -157,10 +183,10 @@ final class NextVersion {
     return append;
   }
 
-  private DataFile dataFile(FileReport file, PartitionSpec spec) {
+  private DataFile dataFile(FileReport file, String location, PartitionSpec spec) {
     DataFiles.Builder builder =
         DataFiles.builder(spec)
-            .withPath(TableOutput.dataFolder(root, job) + "/" + file.name())
+            .withPath(TableOutput.dataFolder(location, job) + "/" + file.name())
             .withFormat(FileFormat.PARQUET)
             .withFileSizeInBytes(file.bytes())
             .withSplitOffsets(file.offsets())

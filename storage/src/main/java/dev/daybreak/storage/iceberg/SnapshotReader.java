@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,7 +26,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -87,19 +85,16 @@ public final class SnapshotReader {
         });
   }
 
-  /** SQL ignores case and a catalog may not, but most have names in lower case only. */
   private static TableMetadata inCatalog(Catalog catalog, String name) {
-    return Stream.of(name, name.toLowerCase(Locale.ROOT))
-        .distinct()
-        .flatMap(spelling -> catalog.entry(spelling).current().stream())
-        .findFirst()
+    return catalog
+        .find(name)
         .orElseThrow(
             () ->
                 new JobException(
                     ErrorCode.TABLE_NOT_FOUND,
                     "The catalog has no table %s. Correct the name, or create the table first."
                         .formatted(name)))
-        .metadata();
+        .table();
   }
 
   private static JobException noTable(String root) {
@@ -117,6 +112,7 @@ public final class SnapshotReader {
             ? 0
             : PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DATA_FILES_PROP, 0);
     beforeFiles.accept(count);
+    var _ = Manifests.of(table.currentSnapshot(), io);
     List<Field> measured = measured(count);
     List<FileScanTask> tasks = new ArrayList<>();
     try (CloseableIterable<FileScanTask> planned =
@@ -165,6 +161,9 @@ public final class SnapshotReader {
     boolean vector = file.content() != FileContent.DATA && file.format() == FileFormat.PUFFIN;
     if (file.format() != FileFormat.PARQUET && !vector) {
       throw unsupported(file.format() + " files", file);
+    }
+    if (file.recordCount() < 0) {
+      throw unsupported("files with no count of their rows", file);
     }
     if (file.keyMetadata() != null) {
       throw unsupported("encrypted files", file);

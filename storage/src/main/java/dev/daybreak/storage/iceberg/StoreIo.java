@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -14,16 +15,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** The library's view of the store. Its files are small, so each is read or written whole. */
 @SuppressWarnings("serial") // The interface is Serializable for engines that ship it to workers.
 final class StoreIo implements FileIO {
-  private static final Pattern HADOOP_SCHEME = Pattern.compile("^s3[an]://");
   private static final Pattern FILE_SCHEME = Pattern.compile("^file:(//)?(?=/)");
 
   private final JudgedFiles files;
@@ -67,9 +71,11 @@ final class StoreIo implements FileIO {
 
   /** The store's name for a location in a table's metadata. */
   static String plain(String location) {
-    return FILE_SCHEME
-        .matcher(HADOOP_SCHEME.matcher(location).replaceFirst("s3://"))
-        .replaceFirst("");
+    return IcebergUrl.withoutHadoopScheme(withoutFileScheme(location));
+  }
+
+  static String withoutFileScheme(String location) {
+    return FILE_SCHEME.matcher(location).replaceFirst("");
   }
 
   /** The same, once it has passed the check. */
@@ -90,7 +96,7 @@ final class StoreIo implements FileIO {
   }
 
   /** Gives what the library throws the form that jobs report. It wraps the store's own failures. */
-  static <T> T about(String root, Supplier<T> work) {
+  static <T extends @Nullable Object> T about(String root, Supplier<T> work) {
     try {
       return work.get();
     } catch (RuntimeException e) {
@@ -114,12 +120,41 @@ final class StoreIo implements FileIO {
             .formatted(url));
   }
 
+  TableMetadata readVersion(String url) {
+    return TableMetadataParser.read(new InMemoryInputFile(url, bytesOf(urlOf(url))));
+  }
+
+  /** Takes a list of manifests. */
   @Override
   public InputFile newInputFile(String location) {
-    String url = urlOf(location);
+    byte[] bytes = bytesOf(urlOf(location));
+    var _ = AvroFile.records(location, bytes);
+    return new InMemoryInputFile(location, bytes);
+  }
+
+  /**
+   * A tool that moves a table may leave a manifest's old length in the list, but not its counts.
+   */
+  @Override
+  public InputFile newInputFile(ManifestFile manifest) {
+    byte[] bytes = bytesOf(urlOf(manifest.path()));
+    long records = AvroFile.records(manifest.path(), bytes);
+    if (bytes.length < manifest.length()
+        && (manifest.addedFilesCount() == null
+            || manifest.existingFilesCount() == null
+            || manifest.deletedFilesCount() == null
+            || records
+                < (long) manifest.addedFilesCount()
+                    + manifest.existingFilesCount()
+                    + manifest.deletedFilesCount())) {
+      throw AvroFile.cutShort(manifest.path());
+    }
+    return new InMemoryInputFile(manifest.path(), bytes);
+  }
+
+  private byte[] bytesOf(String url) {
     byte[] own = written.get(url);
-    return new InMemoryInputFile(
-        location, own != null ? own : files.get(url).orElseThrow(() -> missing(url)).bytes());
+    return own != null ? own : files.get(url).orElseThrow(() -> missing(url)).bytes();
   }
 
   @Override

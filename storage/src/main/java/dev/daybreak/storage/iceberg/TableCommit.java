@@ -5,36 +5,45 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
-import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
-import java.util.Optional;
-import java.util.Set;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One try at committing a job's files to a table. A commit makes the next version, on condition
- * that the table is still as it was seen.
+ * One call to commit a job's files to a table. A commit makes the next version, on condition that
+ * the table is still as it was seen.
  *
- * <p>Invariant: version n + 1 is built only on a version n that has no snapshot with the job's id.
- * So any number of tries, by any number of leaders at once, commit at most once. And once a version
- * rules the job out, no try that is under way can succeed: it built on an earlier one, whose
- * successor exists.
+ * <p>Invariant: version n + 1 is built only on a version n that surely has never had the job's
+ * files. So any number of tries, by any number of leaders at once, commit at most once.
+ *
+ * <p>Invariant: the job has committed only if a table is seen to have its snapshot or its files. It
+ * is rejected only if no try had an effect, and none that is under way can have one.
  */
 public final class TableCommit {
   /** After so many lost races, the caller pauses. */
   private static final int MAX_RACES = 10;
 
-  /** How a commit ended. */
+  /** A conflict that leaves the table as it was is no race. These pauses take about 13 s. */
+  private static final int MAX_STANDSTILLS = 8;
+
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
+
+  /** What tries may have done, the least first. */
+  public enum Doubt {
+    NONE,
+    /** One may have committed, but none is under way. */
+    PAST,
+    /** One may have committed, or may yet. */
+    LIVE
+  }
+
+  /** How a call ended. */
   public sealed interface Outcome {}
 
   /** The table has, or has had, the job's files. */
@@ -46,12 +55,30 @@ public final class TableCommit {
   /** It may have had them, and no longer shows whether it did. */
   public record Untraceable() implements Outcome {}
 
+  /**
+   * A later call may tell.
+   *
+   * @param own what this call's own tries may have done
+   */
+  public record Unsettled(JobException cause, Doubt own) implements Outcome {}
+
   private final StoreIo io;
   private final String url;
   private final String root;
   private final String job;
   private final TableHome home;
-  private boolean doubted;
+  private final JobTrace trace;
+  private Doubt earlier = Doubt.NONE;
+  private Doubt own = Doubt.NONE;
+
+  /** Whether this call has sent a commit. Even a refusal may answer a proxy's second copy of it. */
+  private boolean sent;
+
+  /** Why the last try surely had no effect, and the table that it built on. */
+  private @Nullable StoreException declined;
+
+  private @Nullable TableMetadata declinedOn;
+  private int standstills;
 
   /** Takes a check that throws for a place that may not be written. */
   public TableCommit(
@@ -61,164 +88,185 @@ public final class TableCommit {
     io = StoreIo.below(root, store, check);
     this.job = job;
     home = catalog.homeOf(url, io);
+    trace = new JobTrace(io, root, job);
   }
 
   /**
-   * Commits unless that has been done. After a {@link StoreException} it may have been, or may yet.
+   * Commits unless that has been done. It is called once.
    *
    * @param files asked after each look at the table, so that one which throws once the job has
    *     ended stops a leader that wakes late
-   * @param triedBefore whether an earlier try may have committed
+   * @param earlier what the tries of earlier calls may have done
    */
-  public Outcome publish(Supplier<WrittenFiles> files, boolean triedBefore) {
-    doubted = triedBefore;
-    for (int races = 0; ; races++) {
+  public Outcome publish(Supplier<WrittenFiles> files, Doubt earlier) {
+    this.earlier = earlier;
+    for (int races = 0; races <= MAX_RACES; races++) {
       try {
-        return StoreIo.about(root, () -> attempt(files));
+        if (StoreIo.about(root, () -> attempt(files)) instanceof Outcome outcome) {
+          return outcome;
+        }
       } catch (JobException e) {
         if (e.code().fault() == ErrorCode.Fault.ENVIRONMENT) {
-          throw e;
+          return new Unsettled(e, own);
         }
-        return doubted ? new Untraceable() : new Rejected(e);
+        return isInDoubt() ? new Untraceable() : new Rejected(e);
       } catch (StoreException e) {
-        // The store's client repeats calls, so even a failed condition may follow our own success.
-        if (e.kind() != StoreException.Kind.CONDITION_FAILED || races == MAX_RACES) {
-          throw e;
+        if (e.kind() == StoreException.Kind.REFUSED && !isInDoubt() && !sent) {
+          return new Rejected(e.asJobException());
+        }
+        if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
+          return new Unsettled(e.asJobException(), own);
         }
       }
     }
+    return new Unsettled(
+        new JobException(
+            ErrorCode.STORE_UNAVAILABLE,
+            "Other writers keep committing first to the table at %s.".formatted(root)),
+        own);
   }
 
-  private Outcome attempt(Supplier<WrittenFiles> files) {
-    TableHome.Version current = home.current().orElse(null);
-    if (current != null && snapshotIn(current.metadata()).isPresent()) {
+  /** Null if the table must be looked at again. */
+  private @Nullable Outcome attempt(Supplier<WrittenFiles> files) {
+    TableHome.Version current = home.settled().orElse(null);
+    if (current != null && trace.hasSnapshotIn(current.metadata())) {
       home.announce(current);
       return new Committed();
     }
+    if (home.hasStray(trace::hasSnapshotIn)) {
+      if (current != null) {
+        home.announce(current);
+      }
+      return new Rejected(deleted());
+    }
     WrittenFiles written = files.get();
-    requireSameTable(written, current == null ? null : current.metadata());
+    TableMetadata table = current == null ? null : current.metadata();
+    if (hasCommittedUnseen(written.table().base(), table)) {
+      return new Committed();
+    }
+    requireFiles(written);
+    if (declined instanceof StoreException cause && isLasting(cause, table)) {
+      return rejectedOnceQuiet(cause.asJobException());
+    }
+    declined = null;
+    declinedOn = table;
+    try {
+      return commit(current, written);
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.REFUSED
+          && e.kind() != StoreException.Kind.CONDITION_FAILED) {
+        throw e;
+      }
+      declined = e;
+      return null;
+    }
+  }
+
+  /**
+   * For a table with no snapshot of the job. That proves something only if it is the same table,
+   * with its history whole. This fails if it is not, and a try may have committed.
+   */
+  private boolean hasCommittedUnseen(
+      TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
+    boolean replaced =
+        base != null && (table == null || !base.uuid().equals(String.valueOf(table.uuid())));
+    if ((replaced ? sent || isInDoubt() : base == null && isInDoubt())
+        && io.metadataFiles(root).stream().anyMatch(file -> trace.isManifest(file.url()))
+        && home.hasRenamed(trace::hasSnapshotIn)) {
+      return true;
+    }
+    if (replaced) {
+      throw deleted();
+    }
+    if (table == null) {
+      return false;
+    }
+    // A pool that was restored from a backup has no doubt, yet may have committed.
+    boolean whole = JobTrace.isWholeSince(base, table);
+    if (trace.hasManifestIn(table) || (!whole && trace.hasLiveFileIn(table))) {
+      return true;
+    }
+    if (!whole && isInDoubt()) {
+      throw deleted();
+    }
+    return false;
+  }
+
+  private void requireFiles(WrittenFiles written) {
+    String folder = TableOutput.dataFolder(root, job) + "/";
+    if (written
+        .files()
+        .limit(1)
+        .anyMatch(file -> io.store().head(folder + file.name()).isEmpty())) {
+      throw deleted();
+    }
+  }
+
+  /** Whether another try would be declined too. It pauses before one that may be. */
+  private boolean isLasting(StoreException cause, @Nullable TableMetadata table) {
+    boolean moved =
+        table == null || declinedOn == null
+            ? (table == null) != (declinedOn == null)
+            : table.lastUpdatedMillis() != declinedOn.lastUpdatedMillis()
+                || !Objects.equals(table.metadataFileLocation(), declinedOn.metadataFileLocation());
+    if (moved) {
+      return false;
+    }
+    if (cause.kind() == StoreException.Kind.REFUSED || standstills == MAX_STANDSTILLS) {
+      return true;
+    }
+    LockSupport.parkNanos(FIRST_PAUSE.toNanos() << standstills++);
+    return false;
+  }
+
+  private @Nullable Outcome commit(TableHome.@Nullable Version current, WrittenFiles written) {
+    if (current != null && Targets.obstacle(current, root) instanceof JobException obstacle) {
+      // At a path, a try that is under way built on an earlier version, whose successor exists.
+      return IcebergUrl.isInCatalog(url) ? rejectedOnceQuiet(obstacle) : new Rejected(obstacle);
+    }
     TableMetadata next;
     try {
-      next = new NextVersion(io, url, job, written).after(current);
+      next = StoreIo.about(root, () -> new NextVersion(io, url, job, written).after(current));
     } catch (JobException e) {
-      // These follow from the version alone, so every other try finds them too.
+      // These follow from the rows, columns and partitioning, which every try requires.
       if (e.code() != ErrorCode.OUTPUT_EXISTS && e.code() != ErrorCode.NOT_SUPPORTED) {
         throw e;
       }
       return new Rejected(e);
     }
-    doubted = true;
-    home.commit(current, next);
-    return new Committed();
-  }
-
-  /**
-   * Only in the same table, with its history whole, does the absence of the job's id prove much.
-   */
-  private void requireSameTable(WrittenFiles written, @Nullable TableMetadata table) {
-    TargetTable.Version base = written.table().base();
-    long since = base == null ? 0 : base.sequence();
-    boolean replaced =
-        base != null && (table == null || !base.uuid().equals(String.valueOf(table.uuid())));
-    boolean expired =
-        doubted
-            && table != null
-            && table.snapshots().stream()
-                    .filter(snapshot -> snapshot.sequenceNumber() > since)
-                    .count()
-                < table.lastSequenceNumber() - since;
-    boolean emptied =
-        written
-            .files()
-            .findFirst()
-            .filter(file -> io.store().head(dataFolder() + file.name()).isEmpty())
-            .isPresent();
-    if (replaced || expired || emptied) {
-      throw new JobException(
-          ErrorCode.OUTPUT_EXISTS,
-          "Cannot commit to the table at %s: it, or the job's files in it, were deleted while the job ran. Submit the job again."
-              .formatted(root));
-    }
-  }
-
-  /** Whether the last {@link #publish}, or a try before it, may have committed. */
-  public boolean isInDoubt() {
-    return doubted;
-  }
-
-  /** Whether the table shows the job's commit now. */
-  public boolean isPublished() {
-    return StoreIo.about(root, this::snapshot).isPresent();
-  }
-
-  /** Deletes what a job that has committed wrote in vain: the manifests of its lost attempts. */
-  public void tidy() {
-    StoreIo.about(root, () -> snapshot().map(this::manifestsOf))
-        .ifPresent(this::deleteManifestsBut);
-    if (ObjectStores.isLocal(root)) {
-      deleteData(file -> !file.endsWith(".parquet"));
-    }
-  }
-
-  /** Deletes all that a job wrote, which surely has not committed. */
-  public void discard() {
-    if (hasCommittedAfterAll()) {
-      return;
-    }
-    deleteData(_ -> true);
-    deleteManifestsBut(Set.of());
-    if (ObjectStores.isLocal(root)) {
-      // An empty folder is deleted as a file is.
-      io.files().delete(TableOutput.dataFolder(root, job));
-    }
-  }
-
-  /** A leader that woke just after another writer undid what ruled the job out could have. */
-  private boolean hasCommittedAfterAll() {
+    // If the folder is emptied after this, the version's manifests go too, which marks it a stray.
+    requireFiles(written);
+    Doubt before = own;
+    sent = true;
+    own = Doubt.LIVE;
     try {
-      return isPublished();
-    } catch (JobException unreadable) {
-      return false;
+      boolean proven = home.commit(current, next);
+      own = Doubt.PAST;
+      return proven ? new Committed() : null;
+    } catch (StoreException e) {
+      own =
+          switch (e.kind()) {
+            case DOUBTFUL -> Doubt.LIVE;
+            case GIVEN_UP -> Doubt.PAST;
+            case CONDITION_FAILED, CHANGED, UPLOAD_GONE, TRY_AGAIN, REFUSED -> before;
+          };
+      throw e;
     }
   }
 
-  private Set<String> manifestsOf(Snapshot snapshot) {
-    return Stream.concat(
-            Stream.of(snapshot.manifestListLocation()),
-            snapshot.allManifests(io).stream().map(ManifestFile::path))
-        .collect(Collectors.toSet());
+  /** For a cause that need not stop a try which is under way. */
+  private Outcome rejectedOnceQuiet(JobException cause) {
+    return earlier == Doubt.LIVE ? new Unsettled(cause, own) : new Rejected(cause);
   }
 
-  private void deleteManifestsBut(Set<String> kept) {
-    String prefix = NextVersion.manifestPrefix(root, job);
-    io.metadataFiles(root).stream()
-        .map(ObjectInfo::url)
-        .filter(file -> file.startsWith(prefix) && !kept.contains(file))
-        .forEach(io::deleteFile);
+  private boolean isInDoubt() {
+    return earlier != Doubt.NONE || own != Doubt.NONE;
   }
 
-  private void deleteData(Predicate<String> unwanted) {
-    io.store().list(io.urlOf(TableOutput.dataFolder(root, job)) + "/", Integer.MAX_VALUE).stream()
-        .map(ObjectInfo::url)
-        .filter(unwanted)
-        .forEach(io::deleteFile);
-  }
-
-  private String dataFolder() {
-    return TableOutput.dataFolder(root, job) + "/";
-  }
-
-  private Optional<Snapshot> snapshot() {
-    return home.current().flatMap(version -> snapshotIn(version.metadata()));
-  }
-
-  /** One that has been rolled back counts too. */
-  private Optional<Snapshot> snapshotIn(TableMetadata table) {
-    return table.snapshots().stream()
-        .filter(
-            snapshot ->
-                snapshot.summary() != null
-                    && job.equals(snapshot.summary().get(NextVersion.JOB_KEY)))
-        .findFirst();
+  private JobException deleted() {
+    return new JobException(
+        ErrorCode.OUTPUT_EXISTS,
+        "Cannot commit to the table at %s: it, or the job's files in it, were deleted while the job ran. Submit the job again."
+            .formatted(root));
   }
 }

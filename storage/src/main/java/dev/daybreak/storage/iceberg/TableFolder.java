@@ -1,21 +1,22 @@
 package dev.daybreak.storage.iceberg;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.Condition;
-import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
@@ -28,27 +29,38 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A catalog's are named {@code 00001-UUID.metadata.json}. It writes one before it commits, so
  * the highest of those may never have been current, and is read only if something names it.
+ *
+ * <p>Invariant: a job's version is hinted only after a look has found it current. One that the hint
+ * has not reached may be a <em>stray</em>, which landed after its table was dropped. No stray is
+ * deleted, since a late delete could take a real version of its number. It is replaced, on
+ * condition, once the table gets there.
  */
 final class TableFolder implements TableHome {
   private static final String ENDING = "(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?";
+  private static final String UUID = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
   private static final Pattern NUMBERED = Pattern.compile("v(\\d{1,9})" + ENDING);
-  private static final Pattern OF_CATALOG = Pattern.compile("(\\d{1,9})-[-\\p{XDigit}]+" + ENDING);
+  private static final Pattern OF_CATALOG = Pattern.compile("(\\d{1,9})-" + UUID + ENDING);
+  private static final Pattern OF_HADOOP = Pattern.compile(UUID + ENDING);
   private static final Pattern METADATA_FILE = Pattern.compile(".*" + ENDING);
-  private static final String HINT = "version-hint.text";
 
-  private record Name(int number, String url) {}
+  private record Name(int number, ObjectInfo file) {}
+
+  private record Stray(Name name, TableMetadata metadata) {}
 
   private final StoreIo io;
   private final String root;
   private final String folder;
+  private final VersionHint hint;
 
-  /** A commit replaces the hint on this condition, and so need not read it. */
-  private Condition hintAsListed = Condition.IF_ABSENT;
+  // What the last look found.
+  private List<ObjectInfo> files = List.of();
+  private final List<Stray> strays = new ArrayList<>();
 
   TableFolder(StoreIo io, String root) {
     this.io = io;
     this.root = root;
     folder = root + "/metadata/";
+    hint = new VersionHint(io, folder);
   }
 
   @Override
@@ -56,25 +68,20 @@ final class TableFolder implements TableHome {
     if (METADATA_FILE.matcher(root).matches()) {
       return io.store().head(io.urlOf(root)).map(_ -> new Version(read(root), 0, false));
     }
-    List<ObjectInfo> files = io.metadataFiles(root);
-    List<String> urls = files.stream().map(ObjectInfo::url).toList();
-    int hinted = urls.indexOf(folder + HINT);
-    hintAsListed =
-        hinted < 0 ? Condition.IF_ABSENT : new Condition.IfMatch(files.get(hinted).etag());
-    Optional<Version> numbered =
-        highest(urls, NUMBERED).map(name -> new Version(read(name.url), name.number, true));
-    Name ofCatalog = highest(urls, OF_CATALOG).orElse(null);
+    files = io.metadataFiles(root);
+    hint.read(files);
+    Optional<Version> numbered = highestNumbered();
+    String ofCatalog =
+        named(OF_CATALOG).stream().findFirst().map(name -> name.file.url()).orElse(null);
     if (ofCatalog == null) {
       return numbered;
     }
-    TableMetadata latest = read(ofCatalog.url);
+    TableMetadata latest = read(ofCatalog);
     if (numbered.isPresent()
         && numbered.get().metadata().lastUpdatedMillis() >= latest.lastUpdatedMillis()) {
       return numbered;
     }
-    String hint = io.store().get(io.urlOf(folder + HINT)).map(TableFolder::textOf).orElse("");
-    if (ofCatalog.url.equals(folder + hint)
-        || ofCatalog.url.equals(folder + hint + ".metadata.json")) {
+    if (hint.names(ofCatalog)) {
       return Optional.of(new Version(latest, 0, false));
     }
     throw new JobException(
@@ -83,70 +90,195 @@ final class TableFolder implements TableHome {
         The Iceberg table at %s belongs to a catalog, and only that knows which version was \
         committed. Name it as NAMESPACE.TABLE, or by the metadata file that the catalog gives, \
         such as %s."""
-            .formatted(root, IcebergUrl.of(ofCatalog.url)));
+            .formatted(root, IcebergUrl.of(ofCatalog)));
   }
 
+  private Optional<Version> highestNumbered() {
+    strays.clear();
+    List<Name> names = named(NUMBERED);
+    for (int i = 0; i < names.size(); i++) {
+      Name name = names.get(i);
+      List<Name> lower = names.subList(i + 1, names.size());
+      if (!lower.isEmpty() && lower.getFirst().number == name.number) {
+        throw new JobException(
+            ErrorCode.BAD_DATA,
+            """
+            The Iceberg table at %s has two versions of one number, from writers that did not see \
+            each other: %s and %s. Delete one, and make its change again."""
+                .formatted(root, name.file.url(), lower.getFirst().file.url()));
+      }
+      var version = new Version(read(name.file.url()), name.number, true);
+      if (!isUnconfirmed(version) || !isStray(version, lower)) {
+        return Optional.of(version);
+      }
+      strays.add(new Stray(name, version.metadata()));
+    }
+    return Optional.empty();
+  }
+
+  private boolean isUnconfirmed(Version version) {
+    return hint.number() < version.number()
+        && version.metadata().currentSnapshot() instanceof Snapshot snapshot
+        && NextVersion.jobOf(snapshot) != null;
+  }
+
+  private boolean isStray(Version version, List<Name> lower) {
+    TableMetadata table = version.metadata();
+    if (lower.isEmpty()) {
+      return io.store().head(io.urlOf(table.currentSnapshot().manifestListLocation())).isEmpty();
+    }
+    // The version just below may be a stray of the same table.
+    Name witness =
+        lower.stream().filter(name -> name.number == hint.number()).findFirst().orElse(null);
+    TableMetadata other;
+    try {
+      other = read((witness == null ? lower.getFirst() : witness).file.url());
+    } catch (JobException cleanedUpOrDamaged) {
+      return false;
+    }
+    // With no hint, the lower one may be the late one: a first version that took a freed number.
+    return other.uuid() != null
+        && !other.uuid().equals(table.uuid())
+        && (witness != null || other.lastUpdatedMillis() > table.lastUpdatedMillis());
+  }
+
+  /**
+   * Hadoop's catalog writes a version under a temporary name, sees that its number is free, and
+   * renames it over whatever has come since. Without that file the rename fails, and it commits
+   * again. Each look lists before it reads, so one that finds no such file reads what will stay.
+   */
   @Override
-  public void commit(@Nullable Version base, TableMetadata metadata) {
-    int number = base == null ? 1 : base.number() + 1;
-    String ending =
-        TableMetadataParser.getFileExtension(
-            metadata.property(
-                TableProperties.METADATA_COMPRESSION,
-                TableProperties.METADATA_COMPRESSION_DEFAULT));
+  public Optional<Version> settled() {
+    while (true) {
+      Optional<Version> current = current();
+      List<String> rivals =
+          current.filter(this::isUnconfirmed).map(this::rivalsOf).orElse(List.of());
+      if (rivals.isEmpty()) {
+        return current;
+      }
+      rivals.forEach(io::deleteFile);
+    }
+  }
+
+  /** In a bucket a rename is a copy, which nothing can stop. */
+  private List<String> rivalsOf(Version version) {
+    return files.stream()
+        .map(ObjectInfo::url)
+        .filter(url -> ObjectStores.isLocal(url) && OF_HADOOP.matcher(nameOf(url)).matches())
+        .filter(url -> mayBecome(url, version.number()))
+        .toList();
+  }
+
+  private boolean mayBecome(String temporary, int number) {
+    List<TableMetadata.MetadataLogEntry> log;
+    try {
+      log = read(temporary).previousFiles();
+    } catch (JobException e) {
+      // If it is gone, it may just have been renamed. If it is half written, its writer has yet to
+      // look whether the number is free.
+      return e.code() == ErrorCode.INPUT_CHANGED;
+    }
+    if (log.isEmpty()) {
+      return number == 1;
+    }
+    Matcher base = NUMBERED.matcher(log.getLast().file().replaceFirst(".*/", ""));
+    return base.matches() && numberIn(base) + 1 == number;
+  }
+
+  /** That the name was free proves nothing: a clean-up may have freed it, or a drop. */
+  @Override
+  public boolean commit(@Nullable Version base, TableMetadata metadata) {
+    // A hint that may not be written must not fall further behind, unseen.
+    hint.raiseTo(base == null ? 0 : base.number());
+    put(base == null ? 1 : base.number() + 1, metadata);
+    return false;
+  }
+
+  private void put(int number, TableMetadata metadata) {
+    ObjectInfo stray = strayAt(number);
+    String url =
+        stray != null
+            ? stray.url()
+            : folder
+                + "v"
+                + number
+                + TableMetadataParser.getFileExtension(
+                    metadata.property(
+                        TableProperties.METADATA_COMPRESSION,
+                        TableProperties.METADATA_COMPRESSION_DEFAULT));
     // The parser closes its stream after a failure too, which must not commit half a file.
-    var whole = new InMemoryOutputFile(ending);
+    var whole = new InMemoryOutputFile(url);
     TableMetadataParser.write(metadata, whole);
     io.files()
-        .put(io.urlOf(folder + "v" + number + ending), whole.toByteArray(), Condition.IF_ABSENT);
-    // This version was absent after the listing, so the hint that was listed is of an earlier one.
-    hint(number, hintAsListed);
+        .put(
+            io.urlOf(url),
+            whole.toByteArray(),
+            stray == null ? Condition.IF_ABSENT : new Condition.IfMatch(stray.etag()));
   }
 
-  /** Some readers do not list the folder, but follow a hint. It never goes back. */
+  private @Nullable ObjectInfo strayAt(int number) {
+    return strays.stream()
+        .map(Stray::name)
+        .filter(name -> name.number == number)
+        .map(Name::file)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Other engines would go on to a stray that comes next, so that becomes a copy of the version.
+   */
   @Override
   public void announce(Version committed) {
-    int number = committed.number();
     if (!committed.writable()) {
       return;
     }
-    ObjectContent old = io.store().get(io.urlOf(folder + HINT)).orElse(null);
-    if (old == null || !textOf(old).matches("\\d{1,9}") || Integer.parseInt(textOf(old)) < number) {
-      hint(number, old == null ? Condition.IF_ABSENT : new Condition.IfMatch(old.etag()));
-    }
-  }
-
-  private void hint(int number, Condition condition) {
-    String url = io.urlOf(folder + HINT);
+    int number = committed.number();
     try {
-      io.files().put(url, Integer.toString(number).getBytes(UTF_8), condition);
-      if (ObjectStores.isLocal(url)) {
-        // Hadoop would take the new hint for a damaged one.
-        io.files().delete(folder + "." + HINT + ".crc");
+      for (; strayAt(number + 1) != null; number++) {
+        put(number + 1, committed.metadata());
       }
+      hint.raiseTo(number);
     } catch (StoreException e) {
-      // The commit stands even if the hint may not be written.
+      // The commit stands even if these may not be written.
       if (e.kind() != StoreException.Kind.REFUSED) {
         throw e;
       }
     }
   }
 
-  private Optional<Name> highest(List<String> urls, Pattern pattern) {
-    return urls.stream()
-        .map(url -> pattern.matcher(url.substring(folder.length())))
-        .filter(Matcher::matches)
-        .map(
-            name ->
-                new Name(Integer.parseInt(requireNonNull(name.group(1))), folder + name.group()))
-        .max(Comparator.comparingInt(Name::number));
+  @Override
+  public boolean hasRenamed(Predicate<TableMetadata> test) {
+    return false;
+  }
+
+  @Override
+  public boolean hasStray(Predicate<TableMetadata> test) {
+    return strays.stream().map(Stray::metadata).anyMatch(test);
+  }
+
+  /** The highest first. */
+  private List<Name> named(Pattern pattern) {
+    List<Name> names = new ArrayList<>();
+    for (ObjectInfo file : files) {
+      Matcher name = pattern.matcher(nameOf(file.url()));
+      if (name.matches()) {
+        names.add(new Name(numberIn(name), file));
+      }
+    }
+    names.sort(Comparator.comparingInt(Name::number).reversed());
+    return names;
+  }
+
+  private String nameOf(String url) {
+    return url.substring(folder.length());
+  }
+
+  private static int numberIn(Matcher name) {
+    return Integer.parseInt(requireNonNull(name.group(1)));
   }
 
   private TableMetadata read(String url) {
-    return TableMetadataParser.read(io, url);
-  }
-
-  private static String textOf(ObjectContent hint) {
-    return new String(hint.bytes(), UTF_8).strip();
+    return StoreIo.about(root, () -> io.readVersion(url));
   }
 }

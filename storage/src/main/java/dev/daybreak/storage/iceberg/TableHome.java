@@ -1,6 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +18,25 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
   /** Empty if there is no table. */
   Optional<Version> current();
 
+  /** The same for a writer, which first finishes whatever a commit that was cut short left open. */
+  Optional<Version> settled();
+
   /**
-   * Makes the next version current, or fails with {@code CONDITION_FAILED} if the table's rows,
-   * columns or partitioning are no longer those of the base.
+   * Sends the next version, once. That fails with {@code CONDITION_FAILED} if the table's rows,
+   * columns or partitioning are no longer those of the base. Only {@code DOUBTFUL} and {@code
+   * GIVEN_UP} may have had an effect.
    *
    * @param base null if there must be no table
+   * @return whether the reply proves it current. If not, only another look can tell
    */
-  void commit(@Nullable Version base, TableMetadata next);
+  boolean commit(@Nullable Version base, TableMetadata next);
 
-  /** Finishes a commit that was cut short, for readers that would not find it by themselves. */
+  /** Makes the version of the last look known to readers that would not find it by themselves. */
   void announce(Version committed);
+
+  /** Whether a table that passes the test may be this one, under another name. */
+  boolean hasRenamed(Predicate<TableMetadata> test);
+
+  /** Whether the last look passed over such a version, which came after its table was dropped. */
+  boolean hasStray(Predicate<TableMetadata> test);
 }

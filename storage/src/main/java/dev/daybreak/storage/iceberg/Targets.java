@@ -63,11 +63,24 @@ public final class Targets {
                       .current()
                       .map(found -> describe(found, root, requireNonNull(write.mode()), io)));
       if (table.isEmpty()) {
+        requireNoOtherSpelling(catalog, url);
         requireNoOtherFiles(io, root, IcebergUrl.isInCatalog(url));
       }
       return table.orElse(null);
     } catch (StoreException e) {
       throw e.asJobException();
+    }
+  }
+
+  /** A job that waited for others may find that its inputs of this name now mean another table. */
+  private static void requireNoOtherSpelling(Catalog catalog, String url) {
+    if (IcebergUrl.loggedName(url) instanceof String name
+        && catalog.find(name).orElse(null) instanceof Catalog.Found found
+        && !found.name().equals(name)) {
+      throw new JobException(
+          ErrorCode.OUTPUT_EXISTS,
+          "Cannot create the table %s: the catalog now has %s. Submit the job again, or name that."
+              .formatted(name, found.name()));
     }
   }
 
@@ -87,11 +100,12 @@ public final class Targets {
                 url.equals(root) || !tolerated.matcher(url.substring(root.length() + 1)).matches())
         .findFirst()
         .ifPresent(
-            url -> {
+            // A team that may write here need not be one that may read the names.
+            _ -> {
               throw new JobException(
                   ErrorCode.OUTPUT_EXISTS,
-                  "Cannot create a table at %s: it has other files, such as %s. Choose an empty folder, or name a catalog's table as NAMESPACE.TABLE."
-                      .formatted(root, url));
+                  "Cannot create a table at %s: it has other files. Choose an empty folder, or name a catalog's table as NAMESPACE.TABLE."
+                      .formatted(root));
             });
   }
 
@@ -104,16 +118,8 @@ public final class Targets {
           "Cannot create a table at %s: there is one. Submit with --append, --overwrite-partitions or --overwrite."
               .formatted(root));
     }
-    if (!version.writable()) {
-      throw unsupported(
-          root,
-          "it belongs to a catalog, which would not see the commit. Name it as NAMESPACE.TABLE");
-    }
-    if (!IcebergUrl.place(IcebergUrl.of(StoreIo.plain(table.location()))).equals(root)) {
-      throw unsupported(root, "its metadata says that it lies at " + table.location());
-    }
-    if (table.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
-      throw unsupported(root, "it is encrypted");
+    if (obstacle(version, root) instanceof JobException obstacle) {
+      throw obstacle;
     }
     // It refuses columns whose names differ only in case.
     var _ = SnapshotSchema.of(table, root);
@@ -133,6 +139,23 @@ public final class Targets {
             table.lastSequenceNumber()),
         table.schema().columns().stream().map(Targets::columnOf).toList(),
         table.spec().fields().stream().map(field -> sourceOf(field, table, root)).toList());
+  }
+
+  /** What rules out every write, whatever the table's rows, columns and partitioning. */
+  static @Nullable JobException obstacle(TableHome.Version version, String root) {
+    TableMetadata table = version.metadata();
+    if (!version.writable()) {
+      return unsupported(
+          root,
+          "it belongs to a catalog, which would not see the commit. Name it as NAMESPACE.TABLE");
+    }
+    if (!IcebergUrl.place(IcebergUrl.of(StoreIo.plain(table.location()))).equals(root)) {
+      return unsupported(root, "its metadata says that it lies at " + table.location());
+    }
+    if (table.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
+      return unsupported(root, "it is encrypted");
+    }
+    return null;
   }
 
   private static boolean hasOtherPartitions(ManifestFile manifest, TableMetadata table) {

@@ -46,6 +46,11 @@ final class TableLogs {
   private static final Pattern ICEBERG_DATA =
       Pattern.compile("(\\d{5}-\\d+|\\d{8}_\\d{6}_\\d{5}_\\w{5})-" + UUID + "(-\\w+)*\\.parquet");
 
+  /** Daybreak's own, which are there before their table is, and stay if it never comes to be. */
+  private static final Pattern OWN_DATA =
+      Pattern.compile(
+          "(?<=/data/j\\p{XDigit}{16}/|/data/reference-[-\\p{XDigit}]{36}/)\\d{5,}-\\d{5,}(\\.[^/]*)?\\.parquet");
+
   /** DuckLake keeps its log in a database, and Paimon in folders with everyday names. */
   private static final Pattern OTHER_DATA =
       Pattern.compile(
@@ -150,6 +155,7 @@ final class TableLogs {
   static void refuseByNames(List<PinnedFile> files) {
     for (PinnedFile file : files) {
       refuseIfNamed(file.url(), ICEBERG_DATA, "an Iceberg", "Name that table as iceberg:URL");
+      refuseIfNamed(file.url(), OWN_DATA, "an Iceberg", "Name that table as iceberg:URL");
       refuseIfNamed(file.url(), OTHER_DATA, "a DuckLake or Paimon", "Export that table");
     }
   }

@@ -1,0 +1,288 @@
+package dev.daybreak.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.client.Client;
+import dev.daybreak.bench.cluster.EmbeddedCatalog;
+import dev.daybreak.bench.cluster.RealCluster;
+import dev.daybreak.bench.faults.StoreProxy;
+import dev.daybreak.bench.faults.StoreRequest;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.plan.table.TableWrite.Mode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway before the catalog misleads the leader, while others change the table. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+class CatalogCommitTest {
+  private static final Schema SCHEMA =
+      new Schema(Types.NestedField.optional(1, "n", Types.IntegerType.get()));
+
+  /** What becomes of the next request that commits. */
+  private static final AtomicReference<StoreProxy.Rule> NEXT_COMMIT = new AtomicReference<>();
+
+  @TempDir static Path folder;
+  private static volatile StoreProxy.Rule others = StoreRequest::pass;
+  private static EmbeddedCatalog catalog;
+  private static StoreProxy proxy;
+  private static RealCluster cluster;
+  private static Client client;
+
+  private final String name = "lake.t" + UUID.randomUUID().toString().substring(0, 8);
+
+  @BeforeAll
+  static void start() throws Exception {
+    catalog = new EmbeddedCatalog(folder.toRealPath().resolve("warehouse").toString(), "lake", 0);
+    catalog.tables().createNamespace(Namespace.of("live"));
+    proxy = new StoreProxy(catalog.uri());
+    proxy.follow(
+        request ->
+            commits(request) && NEXT_COMMIT.getAndSet(null) instanceof StoreProxy.Rule rule
+                ? rule.answer(request)
+                : others.answer(request));
+    cluster = new RealCluster(folder.resolve("cluster"), Map.of());
+    cluster.up(
+        "--coordinators", 1, "--workers", 1, "--memory", "512m", "--catalog", proxy.endpoint());
+    client = cluster.client();
+  }
+
+  @AfterEach
+  void mendTheGateway() {
+    others = StoreRequest::pass;
+    assertThat(NEXT_COMMIT.getAndSet(null)).isNull();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+    proxy.close();
+    catalog.close();
+  }
+
+  private static boolean commits(StoreRequest request) {
+    return new String(request.body(), UTF_8).contains("add-snapshot");
+  }
+
+  private static Submission writing(String sql, String table, Mode mode) {
+    return Submission.of(sql, Map.of(), table).writing(new TableWrite(mode, List.of()));
+  }
+
+  private JobStatus write(int n, Mode mode) {
+    return Waiting.finish(client, writing("SELECT %d AS n".formatted(n), name, mode));
+  }
+
+  private void append(int n) {
+    assertSucceeded(write(n, Mode.APPEND));
+  }
+
+  private static void assertSucceeded(JobStatus status) {
+    assertThat(status.state()).as(status.reason()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  private static List<String> rows(String table) throws IOException {
+    Path answer = folder.resolve(UUID.randomUUID() + ".csv");
+    assertSucceeded(
+        Waiting.finish(client, Submission.of("FROM " + table, Map.of(), answer.toString())));
+    return Files.readAllLines(answer).stream().skip(1).toList();
+  }
+
+  private BaseTable table() {
+    return (BaseTable) catalog.tables().loadTable(TableIdentifier.parse(name));
+  }
+
+  /** Another job appends, and the snapshot before its own expires. */
+  private void appendAndExpire(int n) {
+    long old = table().currentSnapshot().snapshotId();
+    append(n);
+    TableOperations operations = table().operations();
+    TableMetadata base = operations.current();
+    operations.commit(base, TableMetadata.buildFrom(base).removeSnapshots(List.of(old)).build());
+  }
+
+  private String rename() {
+    String other = name.replace("lake.", "live.");
+    catalog.tables().renameTable(TableIdentifier.parse(name), TableIdentifier.parse(other));
+    return other;
+  }
+
+  /** The next commit lands, then this is done, and then the gateway gives up on its reply. */
+  private static void loseReply(int status, Runnable meanwhile) {
+    NEXT_COMMIT.set(
+        request -> {
+          var _ = request.pass();
+          meanwhile.run();
+          return request.reply(status, "No server", "Retry-After: 1");
+        });
+  }
+
+  /** The gateway itself answers the next few requests. */
+  private static void beAway(int status, String body) {
+    var left = new AtomicInteger(12);
+    others = request -> left.getAndDecrement() > 0 ? request.reply(status, body) : request.pass();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,APPEND", "1,OVERWRITE", "2,APPEND"})
+  void aCommitWhoseSnapshotHasExpiredIsFoundByItsFiles(String format, Mode mode) throws Exception {
+    catalog
+        .tables()
+        .buildTable(TableIdentifier.parse(name), SCHEMA)
+        .withProperty("format-version", format)
+        .withProperty("commit.manifest.min-count-to-merge", "1")
+        .create();
+    loseReply(504, () -> appendAndExpire(2));
+    assertSucceeded(write(1, mode));
+    assertThat(rows(name)).containsExactly("1", "2");
+  }
+
+  @Test
+  void aLostRaceLeavesNoDoubt() throws Exception {
+    append(1);
+    NEXT_COMMIT.set(
+        request -> {
+          append(2);
+          appendAndExpire(3);
+          return request.pass();
+        });
+    append(4);
+    assertThat(rows(name)).containsExactly("1", "2", "3", "4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewTableThatIsRenamedAfterALostReplyIsFound(boolean retaken) throws Exception {
+    var renamed = new AtomicReference<String>();
+    loseReply(
+        504,
+        () -> {
+          renamed.set(rename());
+          if (retaken) {
+            catalog.tables().createTable(TableIdentifier.parse(name), SCHEMA);
+          }
+        });
+    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(catalog.tables().tableExists(TableIdentifier.parse(name))).isEqualTo(retaken);
+    assertThat(rows(renamed.get())).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void aCommitIsNeverRepeatedUnseen(int status) throws Exception {
+    append(1);
+    var renamed = new AtomicReference<String>();
+    loseReply(status, () -> renamed.set(rename()));
+    append(2);
+    assertThat(rows(renamed.get())).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {301, 302, 303})
+  void aRedirectLosesNoCommit(int status) throws Exception {
+    append(1);
+    NEXT_COMMIT.set(
+        request -> request.reply(status, "", "Location: " + catalog.uri() + request.target()));
+    append(2);
+    assertThat(rows(name)).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"404,false", "404,true", "401,false"})
+  void aCommitWaitsWhileTheGatewayHasNoRouteOrTheSecretIsOld(int status, boolean lands)
+      throws Exception {
+    append(1);
+    NEXT_COMMIT.set(
+        request -> {
+          beAway(status, "{\"error\": {\"code\": %d, \"message\": \"No\"}}".formatted(status));
+          return lands && request.pass().length > 0
+              ? request.reply(503, "No server", "Retry-After: 1")
+              : others.answer(request);
+        });
+    append(2);
+    assertThat(rows(name)).containsExactly("1", "2");
+  }
+
+  @Test
+  void aJobIsNotRejectedWhileItsCommitCanStillLand() throws Exception {
+    append(1);
+    var held = new AtomicReference<StoreRequest>();
+    var looks = new AtomicInteger();
+    NEXT_COMMIT.set(
+        request -> {
+          held.set(request);
+          table().updateLocation().setLocation(folder + "/moved").commit();
+          others =
+              look -> {
+                byte[] reply = look.pass();
+                if (looks.incrementAndGet() == 3) {
+                  var _ = held.get().pass();
+                }
+                return reply;
+              };
+          return request.reply(504, "It is still under way");
+        });
+    append(2);
+    assertThat(rows(name)).containsExactly("1", "2");
+  }
+
+  @Test
+  void aViewsNameIsRefusedOrFailsTheJob() {
+    Runnable makeView =
+        () ->
+            catalog
+                .tables()
+                .buildView(TableIdentifier.parse(name))
+                .withSchema(SCHEMA)
+                .withDefaultNamespace(Namespace.of("lake"))
+                .withQuery("spark", "SELECT 1 AS n")
+                .create();
+    NEXT_COMMIT.set(
+        request -> {
+          makeView.run();
+          return request.pass();
+        });
+    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo("OUTPUT_EXISTS");
+    assertThatThrownBy(() -> write(1, Mode.CREATE)).hasMessageContaining("has a view");
+  }
+
+  @Test
+  void oneNameMeansOneTable() throws Exception {
+    append(1);
+    String upper = name.replace("lake.t", "lake.T");
+    assertSucceeded(
+        Waiting.finish(client, writing("SELECT n + 1 AS n FROM " + upper, upper, Mode.OVERWRITE)));
+    assertThat(rows(name)).containsExactly("2");
+    assertThatThrownBy(
+            () ->
+                client.submit(
+                    writing("SELECT 3 AS n", "catalog:" + name + "@test", Mode.OVERWRITE)))
+        .hasMessageContaining("write catalog:NAMESPACE.TABLE");
+  }
+}

@@ -1,0 +1,145 @@
+package dev.daybreak.storage.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
+import org.apache.iceberg.rest.BaseHTTPClient;
+import org.apache.iceberg.rest.ErrorHandler;
+import org.apache.iceberg.rest.HTTPHeaders;
+import org.apache.iceberg.rest.HTTPRequest;
+import org.apache.iceberg.rest.ImmutableHTTPRequest;
+import org.apache.iceberg.rest.RESTClient;
+import org.apache.iceberg.rest.RESTResponse;
+import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each request to a catalog once, as it is. Thread-safe.
+ *
+ * <p>The library's own client repeats a commit after 429 or 503, and so hides a reply that left it
+ * in doubt. After 301 or 302 it turns a commit into a GET.
+ */
+final class CatalogHttp extends BaseHTTPClient {
+  private static final int MAX_CONNECTIONS = 100;
+  private static final Set<Integer> MOVED =
+      Set.of(HttpStatus.SC_MOVED_PERMANENTLY, HttpStatus.SC_MOVED_TEMPORARILY);
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Reply(int status, byte[] body) {}
+
+  private final URI uri;
+  private final CloseableHttpClient http =
+      HttpClients.custom()
+          .setConnectionManager(
+              PoolingHttpClientConnectionManagerBuilder.create()
+                  .useSystemProperties()
+                  .setMaxConnTotal(MAX_CONNECTIONS)
+                  .setMaxConnPerRoute(MAX_CONNECTIONS)
+                  .setDefaultConnectionConfig(
+                      ConnectionConfig.custom()
+                          .setConnectTimeout(Timeout.ofSeconds(5))
+                          .setSocketTimeout(Timeout.ofSeconds(30))
+                          .setValidateAfterInactivity(TimeValue.ofSeconds(1))
+                          .build())
+                  .build())
+          .disableAutomaticRetries()
+          .addResponseInterceptorLast(
+              (reply, _, _) -> {
+                if (MOVED.contains(reply.getCode())) {
+                  reply.setCode(HttpStatus.SC_TEMPORARY_REDIRECT);
+                }
+              })
+          .build();
+
+  CatalogHttp(String uri) {
+    this.uri = URI.create(RESTUtil.stripTrailingSlash(uri));
+  }
+
+  @Override
+  public RESTClient withAuthSession(AuthSession session) {
+    return this;
+  }
+
+  @Override
+  protected HTTPRequest buildRequest(
+      HTTPRequest.HTTPMethod method,
+      String path,
+      @Nullable Map<String, String> query,
+      Map<String, String> headers,
+      @Nullable Object body) {
+    Map<String, String> all = new HashMap<>(headers);
+    ContentType type =
+        body instanceof Map
+            ? ContentType.APPLICATION_FORM_URLENCODED
+            : ContentType.APPLICATION_JSON;
+    all.put(HttpHeaders.CONTENT_TYPE, type.getMimeType());
+    all.put(HttpHeaders.ACCEPT, ContentType.APPLICATION_JSON.getMimeType());
+    return ImmutableHTTPRequest.builder()
+        .baseUri(uri)
+        .method(method)
+        .path(path)
+        .queryParameters(query == null ? Map.of() : query)
+        .headers(HTTPHeaders.of(all))
+        .body(body)
+        .build();
+  }
+
+  @Override
+  protected <T extends RESTResponse> T execute(
+      HTTPRequest request,
+      Class<T> type,
+      Consumer<ErrorResponse> onError,
+      Consumer<Map<String, String>> onHeaders) {
+    try {
+      Reply reply = send(request);
+      if (reply.status != HttpStatus.SC_OK) {
+        String body = new String(reply.body, UTF_8);
+        onError.accept(((ErrorHandler) onError).parseResponse(reply.status, body));
+        throw new IOException("status " + reply.status);
+      }
+      return request.mapper().readValue(reply.body, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Reply send(HTTPRequest request) throws IOException {
+    var sent = new HttpUriRequestBase(request.method().name(), request.requestUri());
+    request.headers().entries().forEach(header -> sent.addHeader(header.name(), header.value()));
+    if (request.encodedBody() instanceof String body) {
+      sent.setEntity(new ByteArrayEntity(body.getBytes(UTF_8), null));
+    }
+    return http.execute(
+        sent,
+        reply ->
+            new Reply(
+                reply.getCode(),
+                reply.getEntity() == null
+                    ? new byte[0]
+                    : reply.getEntity().getContent().readAllBytes()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    http.close();
+  }
+}

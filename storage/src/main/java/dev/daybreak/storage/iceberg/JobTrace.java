@@ -1,0 +1,77 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.plan.table.TargetTable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.jspecify.annotations.Nullable;
+
+/** What a version of a table shows of one job's commit. */
+record JobTrace(StoreIo io, String root, String job) {
+  /** One that has been rolled back counts too. */
+  List<Snapshot> snapshotsIn(TableMetadata table) {
+    return table.snapshots().stream()
+        .filter(snapshot -> job.equals(NextVersion.jobOf(snapshot)))
+        .toList();
+  }
+
+  boolean hasSnapshotIn(TableMetadata table) {
+    return !snapshotsIn(table).isEmpty();
+  }
+
+  /** A manifest outlives its snapshot, until it is merged with others. */
+  boolean hasManifestIn(TableMetadata table) {
+    return Manifests.of(table.currentSnapshot(), io).stream()
+        .anyMatch(manifest -> isManifest(StoreIo.plain(manifest.path())));
+  }
+
+  /** Reads every manifest. */
+  boolean hasLiveFileIn(TableMetadata table) {
+    String folder = TableOutput.dataFolder(root, job) + "/";
+    return Manifests.of(table.currentSnapshot(), io).stream()
+        .filter(manifest -> manifest.content() == ManifestContent.DATA)
+        .anyMatch(
+            manifest ->
+                !Manifests.liveFiles(
+                        manifest,
+                        table,
+                        io,
+                        file -> StoreIo.plain(file.location()).startsWith(folder))
+                    .isEmpty());
+  }
+
+  /** Whether the URL is of a manifest, or a list of them, that the job wrote. */
+  boolean isManifest(String url) {
+    return url.startsWith(NextVersion.manifestPrefix(root, job));
+  }
+
+  /** Whether the table still has every snapshot that was made after the base. */
+  static boolean isWholeSince(TargetTable.@Nullable Version base, TableMetadata table) {
+    long since = base == null ? 0 : base.sequence();
+    long kept = table.snapshots().stream().filter(each -> each.sequenceNumber() > since).count();
+    // Version 1 of the format numbers no snapshot, and a table may leave it at any time.
+    return kept >= table.lastSequenceNumber() - since
+        && (since > 0 || leadsBack(table, base == null ? null : base.snapshot()));
+  }
+
+  private static boolean leadsBack(TableMetadata table, @Nullable Long base) {
+    Set<@Nullable Long> earlier = new HashSet<>();
+    earlier.add(base);
+    if (base != null && table.snapshot(base) != null) {
+      earlier.addAll(SnapshotUtil.ancestorIds(table.snapshot(base), table::snapshot));
+    }
+    Long id = table.currentSnapshot() == null ? null : table.currentSnapshot().snapshotId();
+    for (int left = table.snapshots().size(); !earlier.contains(id); left--) {
+      if (id == null || left == 0 || table.snapshot(id) == null) {
+        return false;
+      }
+      id = table.snapshot(id).parentId();
+    }
+    return true;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes what a job wrote to a table's folder in vain.
+ *
+ * <p>Invariant: once a commit may have been sent, which its manifests show, nothing is deleted on
+ * the word of the job's ending alone. The table is asked too, and in doubt the files stay.
+ */
+public final class TableSweep {
+  private final StoreIo io;
+  private final boolean inCatalog;
+  private final String root;
+  private final String dataFolder;
+  private final TableHome home;
+  private final JobTrace trace;
+
+  /** Takes a check that throws for a place that may not be written. */
+  public TableSweep(
+      ObjectStore store, Catalog catalog, String url, String job, Consumer<String> check) {
+    inCatalog = IcebergUrl.isInCatalog(url);
+    root = IcebergUrl.place(url);
+    dataFolder = TableOutput.dataFolder(root, job);
+    io = StoreIo.below(root, store, check);
+    home = catalog.homeOf(url, io);
+    trace = new JobTrace(io, root, job);
+  }
+
+  /**
+   * Deletes the temporary names that killed workers left. One may be a second name of a data file,
+   * whose version then changes, so this comes before the commit.
+   */
+  public void dropTemporaryNames() {
+    if (ObjectStores.isLocal(root)) {
+      dataFiles().stream().filter(url -> !url.endsWith(".parquet")).forEach(io::deleteFile);
+    }
+  }
+
+  /** For a job that has committed: deletes the manifests of its lost tries. */
+  public void tidy() {
+    StoreIo.about(root, () -> unused(manifests())).forEach(io::deleteFile);
+    dropTemporaryNames();
+  }
+
+  private List<String> unused(List<String> manifests) {
+    TableMetadata table = table();
+    List<Snapshot> own = table == null ? List.of() : trace.snapshotsIn(table);
+    // An earlier try may have created a table that has another name now.
+    if (own.isEmpty() || (inCatalog && own.getFirst().parentId() == null)) {
+      return List.of();
+    }
+    Set<String> used = new HashSet<>();
+    for (Snapshot snapshot : own) {
+      used.add(StoreIo.plain(snapshot.manifestListLocation()));
+      Manifests.of(snapshot, io).forEach(manifest -> used.add(StoreIo.plain(manifest.path())));
+    }
+    return manifests.stream().filter(url -> !used.contains(url)).toList();
+  }
+
+  /** For a job that has been found not to have committed: deletes all that it wrote. */
+  public void discard() {
+    List<String> data = dataFiles();
+    List<String> manifests = manifests();
+    if ((!data.isEmpty() || !manifests.isEmpty()) && mayBeInUse(!manifests.isEmpty())) {
+      return;
+    }
+    data.forEach(io::deleteFile);
+    manifests.forEach(io::deleteFile);
+    if (ObjectStores.isLocal(root)) {
+      // An empty folder is deleted as a file is.
+      io.files().delete(dataFolder);
+    }
+  }
+
+  /** A leader that woke late may have committed, or the pool before a backup was restored. */
+  private boolean mayBeInUse(boolean mayHaveSent) {
+    try {
+      return StoreIo.about(
+          root,
+          () ->
+              table() instanceof TableMetadata table
+                  ? trace.hasSnapshotIn(table) || trace.hasLiveFileIn(table)
+                  : mayHaveSent && home.hasRenamed(trace::hasSnapshotIn));
+    } catch (JobException unreadable) {
+      return mayHaveSent;
+    }
+  }
+
+  private @Nullable TableMetadata table() {
+    return home.current().map(TableHome.Version::metadata).orElse(null);
+  }
+
+  private List<String> manifests() {
+    return io.metadataFiles(root).stream().map(ObjectInfo::url).filter(trace::isManifest).toList();
+  }
+
+  private List<String> dataFiles() {
+    return io.store().list(io.urlOf(dataFolder) + "/", Integer.MAX_VALUE).stream()
+        .map(ObjectInfo::url)
+        .toList();
+  }
+}
