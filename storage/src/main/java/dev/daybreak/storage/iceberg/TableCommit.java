@@ -248,7 +248,7 @@ public final class TableCommit {
           switch (e.kind()) {
             case DOUBTFUL -> Doubt.LIVE;
             case GIVEN_UP -> Doubt.PAST;
-            case CONDITION_FAILED, CHANGED, UPLOAD_GONE, TRY_AGAIN, REFUSED -> before;
+            case CONDITION_FAILED, CHANGED, UPLOAD_GONE, TRY_AGAIN, FULL, REFUSED -> before;
           };
       throw e;
     }
