@@ -18,6 +18,7 @@ import dev.daybreak.cli.command.TokenCommand;
 import dev.daybreak.cli.command.UpCommand;
 import dev.daybreak.cli.command.WaitCommand;
 import dev.daybreak.cli.command.WorkerCommand;
+import dev.daybreak.cli.io.Terminal;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -84,11 +85,17 @@ public final class Main {
 
   /** Runs a command with Daybreak's conventions for arguments, errors and exit codes. */
   public static int execute(CommandLine command, String... args) {
-    return command
-        .setExpandAtFiles(false)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler((error, _, _) -> Exit.report(error))
-        .execute(args);
+    int code =
+        command
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler((error, _, _) -> Exit.report(error))
+            .execute(args);
+    if (Terminal.hasLostOutput()) {
+      Terminal.note("error: Cannot write the result to standard output.");
+      return Math.max(code, Exit.FAILED);
+    }
+    return code;
   }
 
   private static String nameOf(Class<?> command) {

@@ -23,6 +23,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.store.NativeCode;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.PrivateFolders;
@@ -33,6 +34,7 @@ import dev.daybreak.wire.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -119,6 +121,9 @@ public final class Coordinator implements AutoCloseable {
     // The log holds the teams' SQL, and values from their data in reasons and hot keys.
     var disk = new RaftDisk(PrivateFolders.make(config.dir()), credentials);
     closers.push(disk::close);
+    // These are read from files at their first use, and stay broken if that fails.
+    NativeCode.load(config.dir());
+    var _ = ZoneId.getAvailableZoneIds();
     warmUp.run();
     if (ObjectStores.isLocal(config.state())) {
       PrivateFolders.make(Path.of(config.state()));

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
@@ -49,10 +50,16 @@ public final class NodeCredentials {
    */
   public static NodeCredentials create(Path folder, List<String> hosts) {
     try {
-      Files.createDirectories(folder);
+      TlsFiles tls = TlsFiles.in(Files.createDirectories(folder));
+      for (Path file :
+          List.of(folder.resolve(SECRET_FILE), tls.authority(), tls.certificate(), tls.key())) {
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+          throw new FileAlreadyExistsException(file.toString());
+        }
+      }
       writePrivate(folder.resolve(SECRET_FILE), HexFormat.of().formatHex(newSecret()) + "\n");
       if (!hosts.isEmpty()) {
-        Certificates.write(TlsFiles.in(folder), hosts);
+        Certificates.write(tls, hosts);
       }
     } catch (FileAlreadyExistsException e) {
       throw invalid(

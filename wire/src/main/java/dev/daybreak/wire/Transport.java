@@ -5,6 +5,8 @@ import dev.daybreak.plan.JobException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -116,7 +118,8 @@ public final class Transport implements AutoCloseable {
 
   /**
    * Starts to connect, and hands over the channel, on its own thread, once the other end is
-   * trusted. Every failure closes the returned channel.
+   * trusted. It throws {@link JobException} if it cannot begin. Any later failure closes the
+   * channel.
    */
   public Channel connect(String host, int port, Consumer<Channel> whenTrusted) {
     return connect(host, port, 0, whenTrusted);
@@ -126,14 +129,25 @@ public final class Transport implements AutoCloseable {
   public Channel connect(String host, int port, int graceMillis, Consumer<Channel> whenTrusted) {
     InetSocketAddress address = new InetSocketAddress(host, port);
     credentials.requireTlsOffLoopback(address);
+    Channel channel = openSocket();
+    ChannelFactory<Channel> opened = () -> channel;
     return new Bootstrap()
         .group(threads)
-        .channel(NioSocketChannel.class)
+        .channelFactory(opened)
         .disableResolver()
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_LIMIT_MILLIS + graceMillis)
         .handler(initializer(false, whenTrusted))
         .connect(address)
         .channel();
+  }
+
+  // Where a bootstrap cannot open one, it gives a stand-in that never closes.
+  private static Channel openSocket() {
+    try {
+      return new NioSocketChannel();
+    } catch (ChannelException e) {
+      throw new JobException(ErrorCode.NODE_FAILED, "Cannot open a socket: " + e.getCause(), e);
+    }
   }
 
   /** The network threads, for timers and work that never blocks. */
@@ -185,8 +199,8 @@ public final class Transport implements AutoCloseable {
           connect(address.getHostString(), address.getPort(), trusted)
               .closeFuture()
               .addListener(_ -> later.run());
-    } catch (JobException refused) {
-      LOG.warn(refused.getMessage());
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot connect to {}: {}", address, e.getMessage());
       later.run();
     }
   }

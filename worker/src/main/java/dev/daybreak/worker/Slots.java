@@ -33,6 +33,7 @@ final class Slots implements AutoCloseable {
   private final FileStore store;
   private final Computation computation;
   private final Consumer<Event> events;
+  private final Consumer<Throwable> failWorker;
   private final Lease lease;
   private final SlotGate gate;
   private final ExecutorService threads;
@@ -44,7 +45,9 @@ final class Slots implements AutoCloseable {
       FileStore store,
       Computation computation,
       Lease lease,
-      Consumer<Event> events) {
+      Consumer<Event> events,
+      Consumer<Throwable> failWorker) {
+    this.failWorker = failWorker;
     this.count = count;
     this.memory = memory;
     this.store = store;
@@ -125,6 +128,10 @@ final class Slots implements AutoCloseable {
               keys -> events.accept(new Event.KeysSeen(work.task(), keys)));
       bytes = store.seal(start.file(), output, work.run(), summary);
     } catch (RuntimeException | Error failure) {
+      if (failure instanceof LinkageError) {
+        // A class that could not be loaded once, as for want of a descriptor, never will be.
+        failWorker.accept(failure);
+      }
       store.delete(start.file());
       return stopped(work, failure, clock.slotMicros() + group.othersSlotMicros());
     }

@@ -5,8 +5,10 @@ import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.store.NativeCode;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.task.run.CorruptRunException;
+import dev.daybreak.wire.Timers;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
@@ -72,6 +74,7 @@ public final class Worker implements AutoCloseable {
             config.dir(), config.diskBytes(), bytes -> host.post(new Event.DiskRefused(bytes)));
     store = new FileStore(config.dir(), cluster, config.blockBytes(), config.cacheBytes(), budget);
     closers.push(store::close);
+    NativeCode.load(config.dir());
     List<Event.Recovered> recovered = store.recover();
 
     int servingThreads = Math.ceilDiv(config.slots(), SLOTS_PER_SERVING_THREAD);
@@ -86,7 +89,7 @@ public final class Worker implements AutoCloseable {
         Math.clamp(config.poolBytes() / POOL_BYTES_PER_CONNECTION, LEAST_CONNECTIONS, 1024);
     peers = new PeerClient(self, config.credentials(), store, broadcasts, connections, host::post);
     closers.push(peers::close);
-    slots = new Slots(config.slots(), memory, store, computation, lease, host::post);
+    slots = new Slots(config.slots(), memory, store, computation, lease, host::post, this::fail);
     closers.push(slots::close);
     chores =
         Executors.newSingleThreadScheduledExecutor(
@@ -100,7 +103,7 @@ public final class Worker implements AutoCloseable {
     host.start(new WorkerControl(identity), store.ledger(), this::execute);
     recovered.forEach(host::post);
     measureDisk();
-    var _ = chores.scheduleWithFixedDelay(this::measureDisk, 1, 1, TimeUnit.SECONDS);
+    Timers.every(Duration.ofSeconds(1), chores, this::measureDisk);
 
     Transport links = new Transport(config.credentials(), config.name(), 1);
     closers.push(links::close);

@@ -13,6 +13,7 @@ import dev.daybreak.wire.NodeCredentials;
 import dev.daybreak.wire.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,11 +81,16 @@ public final class CredentialsCommand implements Callable<Integer> {
 
   private void create(PoolConfig pool) throws IOException {
     Path folder = Path.of(pool.credentials());
+    Path clusterFile = folder.resolve(ClusterFile.NAME);
+    if (Files.exists(clusterFile, LinkOption.NOFOLLOW_LINKS)) {
+      throw UserFiles.invalid(
+          "%s exists, and credentials are never replaced. Choose a new folder for a new pool."
+              .formatted(clusterFile));
+    }
     List<String> hosts = new ArrayList<>(spareHosts);
     pool.coordinators().forEach(member -> hosts.add(member.host()));
     NodeCredentials credentials = NodeCredentials.create(folder, hosts);
     Path authority = folder.relativize(Objects.requireNonNull(credentials.tls()).authority());
-    Path clusterFile = folder.resolve(ClusterFile.NAME);
     UserFiles.writePrivateJson(clusterFile, pool.clusterFile(authority.toString(), List.of()));
     Terminal.note(
         """

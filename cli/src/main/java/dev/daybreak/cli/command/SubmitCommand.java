@@ -76,6 +76,9 @@ public final class SubmitCommand implements Callable<Integer> {
               .formatted(status.id(), status.submittedAt().truncatedTo(ChronoUnit.SECONDS)));
     }
     json.print(status, () -> Terminal.print(status.id()));
+    if (Terminal.hasLostOutput()) {
+      Terminal.note("The job was submitted, as %s.".formatted(status.id()));
+    }
     return wait ? Exit.of(WaitCommand.follow(client, status.id()).state()) : Exit.SUCCESS;
   }
 

@@ -9,7 +9,6 @@ import dev.daybreak.cli.io.Words;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,15 +36,13 @@ public final class TokenCommand {
       throw UserFiles.invalid("--output must be a new file in a folder that you can write to.");
     }
     Client client = cluster.connect();
-    Token token = client.createToken(new Token.Request(team, expiresInS));
     String authority = null;
     if (own.authority() != null) {
       authority = output.getFileName() + ".pem";
-      Files.copy(
-          cluster.file().resolveSibling(own.authority()),
-          output.resolveSibling(authority),
-          StandardCopyOption.REPLACE_EXISTING);
+      copyAuthority(
+          cluster.file().resolveSibling(own.authority()), output.resolveSibling(authority));
     }
+    Token token = client.createToken(new Token.Request(team, expiresInS));
     String secret = Objects.requireNonNull(token.secret());
     UserFiles.writePrivateJson(
         output,
@@ -60,6 +57,14 @@ public final class TokenCommand {
               .formatted(team));
     }
     Terminal.print(token.id());
+  }
+
+  private static void copyAuthority(Path from, Path to) throws IOException {
+    if (!Files.exists(to)) {
+      Files.copy(from, to);
+    } else if (Files.mismatch(from, to) >= 0) {
+      throw UserFiles.invalid(to + " is another certificate. Choose another --output.");
+    }
   }
 
   @Command(name = "list", description = "List the tokens, without their secrets.")

@@ -4,11 +4,13 @@ import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.api.client.UnreachableException;
 import dev.daybreak.cli.Exit;
 import dev.daybreak.cli.io.Progress;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.cli.io.Words;
+import dev.daybreak.plan.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -41,12 +43,23 @@ public final class WaitCommand implements Callable<Integer> {
             progress.event("%s after %s %s".formatted(id, Words.age(job), Words.state(job)));
             return job;
           }
-          progress.show(
-              picture(job, progress.isLive() ? client.detail(id).profile() : JobProfile.EMPTY));
+          progress.show(picture(job, progress.isLive() ? profileOf(client, id) : JobProfile.EMPTY));
         } catch (UnreachableException e) {
           progress.event(e.getMessage() + "\nStill waiting.");
         }
       }
+    }
+  }
+
+  /** Only the job's team and operators may see its stages. */
+  private static JobProfile profileOf(Client client, String id) {
+    try {
+      return client.detail(id).profile();
+    } catch (RefusedException e) {
+      if (!e.code().equals(ErrorCode.ACCESS_DENIED.name())) {
+        throw e;
+      }
+      return JobProfile.EMPTY;
     }
   }
 

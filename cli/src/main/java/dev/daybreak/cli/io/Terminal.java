@@ -44,6 +44,11 @@ public final class Terminal {
     }
   }
 
+  /** Whether any result could not be written, as to a full disk. */
+  public static boolean hasLostOutput() {
+    return System.out.checkError();
+  }
+
   public static void note(String message) {
     System.err.println(harmless(message));
   }

@@ -47,7 +47,7 @@ public final class FreePorts {
     return lowest < FIRST + LEAST_CHOICE ? END : Math.min(END, lowest);
   }
 
-  private static boolean isFree(int port) {
+  static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return true;
     } catch (IOException _) {

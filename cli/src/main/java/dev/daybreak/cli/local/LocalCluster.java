@@ -12,6 +12,8 @@ import dev.daybreak.cli.node.NodeJvm;
 import dev.daybreak.cli.node.PoolConfig;
 import dev.daybreak.cli.node.Size;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.store.PrivateFolders;
 import dev.daybreak.wire.NodeCredentials;
@@ -60,6 +62,9 @@ public final class LocalCluster {
   /** Starts the nodes that are not running, waits for them, and returns them. */
   public List<Node> up(Shape shape) throws IOException, InterruptedException {
     boolean first = !Files.exists(clusterFile());
+    if (!first && nodes().isEmpty()) {
+      throw invalid("%s is for another pool. Use another --dir.".formatted(clusterFile()));
+    }
     if (first && shape.workers() == null) {
       throw invalid("%s holds no cluster. To make one, add --workers N --slots S.".formatted(dir));
     }
@@ -90,14 +95,12 @@ public final class LocalCluster {
 
   /** Stops every node. Their folders stay, so {@link #up} brings the same cluster back. */
   public void down() throws InterruptedException {
-    if (!Files.exists(clusterFile())) {
+    if (!Files.exists(clusterFile()) && !Files.exists(poolFile())) {
       throw invalid("%s holds no cluster.".formatted(dir));
     }
-    List<Node> nodes = nodes();
     // Nodes are built to be killed, and a worker has nobody to hand its runs to.
-    nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
-    while (nodes.stream().anyMatch(node -> node.process().isPresent())) {
-      Thread.sleep(10);
+    for (List<Node> left; !(left = RunningNodes.in(dir)).isEmpty(); Thread.sleep(10)) {
+      left.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
     }
   }
 
@@ -117,7 +120,8 @@ public final class LocalCluster {
       throw invalid(
           "--workers must be from %d to %d here.".formatted(Math.max(1, had), MAX_WORKERS));
     }
-    PoolConfig asked = configure(shape);
+    List<Node> running = RunningNodes.in(dir);
+    PoolConfig asked = configure(shape, !running.isEmpty());
     PoolConfig pool = asked.with(NodeJvm.fit(asked.workers(), workers));
     List<Node> wanted = new ArrayList<>();
     pool.coordinators().forEach(member -> wanted.add(unstarted(member.name(), Role.COORDINATOR)));
@@ -125,16 +129,12 @@ public final class LocalCluster {
       wanted.add(unstarted("worker-" + i, Role.WORKER));
     }
     // A pool that is running may be waiting for the worker.
-    boolean preTouch =
-        before.stream().allMatch(node -> node.process().isEmpty())
-            && NodeJvm.affordsPreTouch(pool.workers(), workers);
+    boolean preTouch = running.isEmpty() && NodeJvm.affordsPreTouch(pool.workers(), workers);
     List<Node> after = new ArrayList<>();
     for (Node node : wanted) {
-      Optional<Node> running =
-          before.stream()
-              .filter(old -> old.name().equals(node.name()) && old.process().isPresent())
-              .findAny();
-      after.add(running.isPresent() ? running.get() : start(node, pool, preTouch));
+      Optional<Node> found =
+          running.stream().filter(old -> old.name().equals(node.name())).findAny();
+      after.add(found.isPresent() ? found.get() : start(node, pool, preTouch));
     }
     ClusterFile file = pool.clusterFile(null, after);
     // The operator's token may have been replaced.
@@ -142,6 +142,15 @@ public final class LocalCluster {
         clusterFile(),
         before.isEmpty() ? file : file.withToken(ClusterFile.read(clusterFile()).token()));
     return after.stream().filter(node -> !before.contains(node)).toList();
+  }
+
+  /** The workers of a copy would join the original, and displace its own. */
+  private static void requireFreePorts(PoolConfig pool) {
+    if (!pool.coordinators().stream().allMatch(member -> FreePorts.isFree(member.workerPort()))) {
+      throw new JobException(
+          ErrorCode.NODE_FAILED,
+          "A coordinator's port is taken. If this folder is a copy, stop the original first.");
+    }
   }
 
   private Node unstarted(String name, Role role) {
@@ -171,8 +180,21 @@ public final class LocalCluster {
     return dir.resolve("pool.json");
   }
 
-  private PoolConfig configure(Shape shape) throws IOException {
-    PoolConfig pool = Files.exists(poolFile()) ? PoolConfig.read(poolFile()) : create(shape);
+  /** The file's settings, for where the folder is now: it may have been copied or renamed. */
+  private PoolConfig read(boolean running) throws IOException {
+    PoolConfig pool = PoolConfig.read(poolFile());
+    if (nodes().isEmpty()) {
+      return pool;
+    }
+    Path former = Path.of(nodes().getFirst().dir(), "../..").normalize();
+    if (running && !(Files.exists(former) && Files.isSameFile(former, dir))) {
+      throw invalid("%s was moved while its nodes ran. Run down, and then up.".formatted(dir));
+    }
+    return pool.moved(former, dir);
+  }
+
+  private PoolConfig configure(Shape shape, boolean running) throws IOException {
+    PoolConfig pool = Files.exists(poolFile()) ? read(running) : create(shape);
     if ((shape.state() != null && !shape.state().equals(pool.state()))
         || (shape.coordinators() != null && shape.coordinators() != pool.coordinators().size())) {
       throw invalid(
@@ -184,6 +206,9 @@ public final class LocalCluster {
       throw invalid(
           "To change this cluster's catalog, edit \"catalog\" in %s, and run down and up."
               .formatted(poolFile()));
+    }
+    if (!running) {
+      requireFreePorts(pool);
     }
     PoolConfig changed = pool.with(pool.workers().with(shape.slots(), shape.memory()));
     UserFiles.writePrivateJson(poolFile(), changed);

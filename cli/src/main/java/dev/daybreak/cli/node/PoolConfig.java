@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -157,6 +158,25 @@ public record PoolConfig(
   public PoolConfig with(Workers newWorkers) {
     return new PoolConfig(
         version, credentials, state, coordinators, newWorkers, allowed, denied, rates, catalog);
+  }
+
+  /** The same, with what was in one folder in another. What was denied there stays so. */
+  public PoolConfig moved(Path from, Path to) {
+    UnaryOperator<String> move =
+        url ->
+            ObjectStores.isLocal(url) && Path.of(url).startsWith(from)
+                ? to.resolve(from.relativize(Path.of(url))).toString()
+                : url;
+    return new PoolConfig(
+        version,
+        move.apply(credentials),
+        move.apply(state),
+        coordinators,
+        workers,
+        allowed,
+        Stream.concat(denied.stream(), denied.stream().map(move)).distinct().toList(),
+        rates,
+        catalog);
   }
 
   public NodeCredentials loadCredentials() {

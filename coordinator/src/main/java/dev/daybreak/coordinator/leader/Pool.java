@@ -69,7 +69,7 @@ final class Pool {
       tell(new Event.Inherited(tally.legacy()));
     }
     teamSlotS = new TreeMap<>(tally.teamSlotS());
-    roster = new Roster(log.ledger().workers(), now);
+    roster = new Roster(log.ledger().workers());
     history = new ArrayDeque<>(log.ledger().events());
     tally.events().forEach(this::record);
     record(PoolEvent.of(now.wall(), PoolEvent.Kind.LEADER_ELECTED, leader, leader + " leads."));

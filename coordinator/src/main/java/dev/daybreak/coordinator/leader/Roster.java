@@ -11,10 +11,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Every worker that this leader or an earlier one has known, so that a dead one stays in view. */
 final class Roster {
@@ -28,11 +30,11 @@ final class Roster {
   /** Those whose last session under this leader ended after a drain. */
   private final Set<String> stopped = new HashSet<>();
 
-  private final long electedMicros;
+  /** When the leader began to listen to workers, which may be long after its election. */
+  private @Nullable Long openedMicros;
 
-  Roster(List<Entry.Worker> logged, Moment now) {
+  Roster(List<Entry.Worker> logged) {
     logged.forEach(worker -> known.put(worker.name(), worker));
-    electedMicros = now.micros();
   }
 
   void sessionEnded(String worker, boolean drained) {
@@ -46,6 +48,7 @@ final class Roster {
    */
   List<Entry.Worker> update(
       List<PoolView.WorkerView> seen, Moment now, Consumer<String> neverCame) {
+    openedMicros = Objects.requireNonNullElse(openedMicros, now.micros());
     List<Entry.Worker> changed = new ArrayList<>();
     Set<String> registered = new HashSet<>();
     for (PoolView.WorkerView worker : seen) {
@@ -58,7 +61,7 @@ final class Roster {
     for (Entry.Worker worker : known.values()) {
       if (worker.goneAt() == null
           && !registered.contains(worker.name())
-          && now.micros() - electedMicros > RETURN_MICROS) {
+          && now.micros() - openedMicros > RETURN_MICROS) {
         changed.add(
             new Entry.Worker(
                 worker.name(), worker.address(), worker.rack(), worker.slots(), now.wall(), false));

@@ -3,6 +3,7 @@ package dev.daybreak.storage.output;
 import com.github.luben.zstd.Zstd;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.NativeCode;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 import org.apache.parquet.format.CompressionCodec;
@@ -19,9 +20,10 @@ final class ZstdEncoder implements PageCodec {
   private static volatile boolean checked;
 
   ZstdEncoder() {
+    NativeCode.requireZstd();
     if (!checked && checksumOfSample() != SAMPLE_CHECKSUM) {
       throw new JobException(
-          ErrorCode.NOT_SUPPORTED,
+          ErrorCode.NODE_FAILED,
           """
           This machine's zstd compresses differently from Daybreak's own, so its Parquet would \
           differ from other machines'. Use the zstd-jni that came with Daybreak, or write CSV.""");
@@ -55,15 +57,7 @@ final class ZstdEncoder implements PageCodec {
       sample.write(digits, 0, digits.length);
     }
     ByteSink compressed = new ByteSink();
-    try {
-      append(sample, compressed);
-    } catch (LinkageError _) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED,
-          """
-          Cannot load zstd, which Parquet outputs need. It is unpacked into the temporary folder: \
-          set java.io.tmpdir to one that is writable and not mounted noexec.""");
-    }
+    append(sample, compressed);
     CRC32C checksum = new CRC32C();
     checksum.update(compressed.bytes(), 0, compressed.size());
     return checksum.getValue();

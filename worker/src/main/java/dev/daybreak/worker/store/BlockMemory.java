@@ -150,10 +150,13 @@ final class BlockMemory {
     if (isShort() && due.compareAndSet(false, true)) {
       background.execute(
           () -> {
-            while (writeNext(() -> isShort() ? leastUsedEvenIfRead() : List.of())) {
-              // Each round writes one file.
+            try {
+              while (writeNext(() -> isShort() ? leastUsedEvenIfRead() : List.of())) {
+                // Each round writes one file.
+              }
+            } finally {
+              due.set(false);
             }
-            due.set(false);
           });
     }
     return granted;

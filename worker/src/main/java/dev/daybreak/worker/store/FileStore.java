@@ -14,11 +14,13 @@ import dev.daybreak.task.run.Caching;
 import dev.daybreak.task.run.CorruptRunException;
 import dev.daybreak.task.run.ReadWindows;
 import dev.daybreak.task.run.RunWriter;
+import dev.daybreak.wire.Timers;
 import dev.daybreak.worker.control.Event;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +28,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -88,7 +89,7 @@ public final class FileStore implements AutoCloseable {
     } catch (IOException e) {
       throw unusable(dir, e);
     }
-    var _ = writing.scheduleWithFixedDelay(memory::tick, 1, 1, TimeUnit.SECONDS);
+    Timers.every(Duration.ofSeconds(1), writing, memory::tick);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.daybreak.worker.transfer;
 
-import dev.daybreak.plan.JobException;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Priorities;
 import dev.daybreak.wire.Frames;
@@ -142,8 +141,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel =
           transport.connect(peer.host(), peer.port(), graceMillis.getAsInt(), this::nowTrusted);
       var _ = channel.closeFuture().addListener(_ -> transport.executor().execute(this::close));
-    } catch (JobException refused) {
-      LOG.warn(refused.getMessage());
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot connect to {}: {}", peer.name(), e.getMessage());
       transport.executor().execute(this::close);
     }
   }

@@ -1,8 +1,10 @@
 package dev.daybreak.worker.transfer;
 
 import dev.daybreak.protocol.Peer;
+import dev.daybreak.wire.Timers;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.store.FileStore;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -10,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,10 +44,7 @@ final class Connections {
     this.disk = disk;
     this.mostBusy = mostBusy;
     this.mostOpen = mostOpen;
-    var _ =
-        transport
-            .executor()
-            .scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    Timers.every(Duration.ofMillis(TICK_MILLIS), transport.executor(), this::tick);
   }
 
   void call(Peer peer, Call call) {

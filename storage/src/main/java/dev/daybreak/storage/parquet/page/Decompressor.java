@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdException;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.storage.source.LittleEndian;
 import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.store.NativeCode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +28,9 @@ final class Decompressor {
     }
     // A few bytes must not be able to ask for a large array.
     MalformedException.require(size <= input.length() * greatestRatio(codec), DAMAGED);
+    if (codec == CompressionCodec.ZSTD) {
+      NativeCode.requireZstd();
+    }
     byte[] out = buffer.ensure(size);
     long made;
     try {
