@@ -7,6 +7,7 @@ import dev.daybreak.sql.syntax.SqlText;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlStarExclude;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of all of a table's columns fails when it meets one that the sample missed. A star with
- * EXCLUDE or REPLACE scans fewer, and would drop that column in silence.
+ * EXCLUDE or REPLACE scans fewer, and would drop that column in silence. A NATURAL join would not
+ * match on it.
  */
 public final class PartialStars {
   private PartialStars() {}
@@ -48,6 +50,7 @@ public final class PartialStars {
   private static boolean holdsOne(@Nullable SqlNode node) {
     return switch (node) {
       case SqlStarExclude _, SqlStarReplace _ -> true;
+      case SqlJoin join when join.isNatural() -> true;
       case SqlCall call -> call.getOperandList().stream().anyMatch(PartialStars::holdsOne);
       case SqlNodeList list -> list.stream().anyMatch(PartialStars::holdsOne);
       case null, default -> false;

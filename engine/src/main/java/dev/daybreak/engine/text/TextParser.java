@@ -1,6 +1,7 @@
 package dev.daybreak.engine.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.engine.column.Bounds;
 import dev.daybreak.engine.column.Int128;
@@ -90,6 +91,13 @@ public final class TextParser {
   /** False if the last value lost digits to rounding, or is a date whose text had a time. */
   public boolean exact() {
     return exact;
+  }
+
+  /** Whether the text is exactly a value of a type that is not text itself. */
+  public static boolean holds(Type type, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    TextParser parser = new TextParser(type);
+    return parser.parse(bytes, 0, bytes.length) && parser.exact();
   }
 
   /** Why the last text, though it is a time, is no value of the type, and what to do. Or null. */

@@ -167,14 +167,22 @@ final class TimeParser {
     boolean negative = take('-');
     int start = at;
     long year = number(1, 7);
-    exact &= at - start > 1;
+    int yearDigits = at - start;
+    exact &= yearDigits > 1;
     int separator = peek();
     if (year < 0 || !(take('-') || take('/') || take('\\') || take(' '))) {
       return INVALID;
     }
     long month = number(1, 2);
     long day = take(separator) ? number(1, 2) : -1;
-    year = take(" (bc)") ? 1 - year : negative ? -year : year;
+    boolean beforeChrist = take(" (bc)");
+    // 31/01/26 may have its year first or last, and in any century but the first.
+    // 1-1-1 is how people write the earliest date.
+    boolean earliest = separator == '-' && year == 1 && month == 1 && day == 1 && yearDigits == 1;
+    if (yearDigits <= 2 && !beforeChrist && !negative && !earliest) {
+      return INVALID;
+    }
+    year = beforeChrist ? 1 - year : negative ? -year : year;
     return Civil.isValid(year, month, day) ? Civil.days(year, (int) month, (int) day) : INVALID;
   }
 

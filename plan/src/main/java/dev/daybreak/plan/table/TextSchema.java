@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * How a table's text files are read: what was declared, and what their samples showed.
  *
  * @param dateOrders by column name, for those whose dates have the year last
+ * @param dateSeparators by column name, where the order was found and holds only for that form
  * @param doubts by column name
  * @param versionLike the columns of numbers whose samples could be versions, and have none like
  *     1.10
@@ -18,18 +19,20 @@ import org.jspecify.annotations.Nullable;
 public record TextSchema(
     TextOptions options,
     Map<String, TextOptions.DateOrder> dateOrders,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> dateSeparators,
     Map<String, Doubt> doubts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> versionLike,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String headerDoubt) {
   public static final TextSchema PLAIN =
-      new TextSchema(TextOptions.NONE, Map.of(), Map.of(), List.of(), null);
+      new TextSchema(TextOptions.NONE, Map.of(), Map.of(), Map.of(), List.of(), null);
 
   public TextSchema {
+    dateSeparators = Objects.requireNonNullElse(dateSeparators, Map.of());
     versionLike = Objects.requireNonNullElse(versionLike, List.of());
   }
 
   public TextSchema withDoubts(Map<String, Doubt> others) {
-    return new TextSchema(options, dateOrders, others, versionLike, headerDoubt);
+    return new TextSchema(options, dateOrders, dateSeparators, others, versionLike, headerDoubt);
   }
 
   /** Tells Jackson which value to leave out. */

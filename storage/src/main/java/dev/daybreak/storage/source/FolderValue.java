@@ -1,5 +1,6 @@
 package dev.daybreak.storage.source;
 
+import dev.daybreak.engine.text.TextParser;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
@@ -12,10 +13,13 @@ public record FolderValue(String column, String url) {
   public static final String REMEDY =
       "Declare it as a partition column to use the folders' values, or rename the folders to use the files'";
 
-  /** Null if the folder's text is no value of this type. */
+  /** Null if the folder's text is not exactly a value of this type. */
   public @Nullable Literal as(Type type) {
     try {
-      return Partitions.valueOf(new Symbol(0, column, type), Partitions.folderOf(url));
+      Literal value = Partitions.valueOf(new Symbol(0, column, type), Partitions.folderOf(url));
+      return type.bytes() || value instanceof Literal.Null || TextParser.holds(type, text())
+          ? value
+          : null;
     } catch (JobException _) {
       return null;
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
 import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.text.TextParser;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Function;
@@ -78,6 +79,9 @@ public final class Partitions {
 
   /** A folder's decoded text as a value of this type. */
   public static Literal parse(String text, Type type) {
+    if (type.integral() && !TextParser.holds(type, text)) {
+      throw new JobException(ErrorCode.BAD_CAST, "\"%s\" is not a %s.".formatted(text, type));
+    }
     return type.equals(Type.VARCHAR)
         ? Literal.of(text)
         : Constants.evaluate(Call.of(Function.CAST, type, Literal.of(text)));

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.table;
 
+import dev.daybreak.engine.text.TextParser;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
@@ -96,7 +97,7 @@ final class PartitionColumns {
               .allMatch(
                   text ->
                       inside.equals(Type.VARCHAR)
-                          || (!inside.bytes() && TypeGuess.holds(inside, text)))) {
+                          || (!inside.bytes() && TextParser.holds(inside, text)))) {
         return new Inferred.Typed(inside);
       }
       if (values.isEmpty()) {

@@ -14,6 +14,7 @@ import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.plan.table.Unusable;
 import dev.daybreak.storage.parquet.Footer;
+import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.Inferred;
 import dev.daybreak.storage.source.Partitions;
@@ -53,6 +54,7 @@ final class Survey {
   private final BitSet wholeSchemas = new BitSet();
   private int wholeFiles;
   private final FirstLines firstLines = new FirstLines();
+  private final Kinship kinship = new Kinship();
   private final FolderConflicts conflicts = new FolderConflicts();
   private final boolean small;
   private TextOptions textOptions;
@@ -70,6 +72,8 @@ final class Survey {
     wholeFiles++;
     examinedBytes += files.get(file).size();
     examinedRows += footer.groups().stream().mapToLong(Footer.Group::rows).sum();
+    kinship.add(
+        files.get(file).url(), false, footer.columns().stream().map(FileColumn::name).toList());
     Set<String> folders = folderColumns(file);
     for (int i = 0; i < footer.columns().size(); i++) {
       String name = footer.columns().get(i).name();
@@ -85,6 +89,9 @@ final class Survey {
     textOptions = sample.options().escape() == null ? textOptions : sample.options();
     if (sample.firstLine() != null) {
       firstLines.add(sample.firstLine());
+    }
+    if (sample.estimatedRows() > 0) {
+      kinship.add(files.get(file).url(), sample.csv(), sample.columns().keySet());
     }
     wholeFiles += sample.whole() ? 1 : 0;
     examinedBytes += files.get(file).size();
@@ -176,6 +183,9 @@ final class Survey {
   /** How to read the text files of a table with these columns. */
   TextSchema text(TableSpec spec, List<Field> columns) {
     firstLines.requireAgreement();
+    if (spec.columns().isEmpty()) {
+      kinship.requireOneFamily();
+    }
     Map<Field, TextValues> values = new HashMap<>();
     for (Field column : columns) {
       ColumnEvidence evidence = seen.get(ScanRequest.keyOf(column.name()));

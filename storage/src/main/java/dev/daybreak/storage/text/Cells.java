@@ -24,6 +24,9 @@ final class Cells {
 
   byte[] bytes = {};
 
+  /** Whether they are of a CSV file whose delimiter is the semicolon. */
+  boolean semicolons;
+
   /**
    * Cells for so many columns, and for as many rows as {@code mostColumns} would leave room for.
    */

@@ -31,6 +31,8 @@ record CsvHeader(
   enum Basis {
     /** The file has no header, so they go by position. */
     POSITION,
+    /** It has only blank lines. */
+    NO_RECORD,
     /** The table says that there is a header, or declares a column that this one names. */
     DECLARED,
     /** A word stands above numbers or dates. */
@@ -54,7 +56,7 @@ record CsvHeader(
     }
     if (!skipToFirstLine(text)) {
       CsvDialect any = CsvDialect.of(',', file.options());
-      return new CsvHeader(any, List.of(), Basis.DECLARED, false, 0, text.offset());
+      return new CsvHeader(any, List.of(), Basis.NO_RECORD, false, 0, text.offset());
     }
     CsvDialect dialect = CsvDialect.of(CsvDelimiter.of(file, text), file.options());
     CsvTokenizer tokens = new CsvTokenizer(dialect);
@@ -113,7 +115,13 @@ record CsvHeader(
           !names.equals(first.getFirst()),
           "it names the columns, but the table declares header=false");
     }
-    return new CsvHeader(dialect, names, Basis.POSITION, false, 0, text.offset());
+    return new CsvHeader(
+        dialect,
+        names,
+        first.isEmpty() ? Basis.NO_RECORD : Basis.POSITION,
+        false,
+        0,
+        text.offset());
   }
 
   CsvTokenizer tokenizer() {
@@ -212,7 +220,7 @@ record CsvHeader(
     for (int field = 0; field < tokens.fields(); field++) {
       int length = Math.max(0, tokens.unescape(bytes, field));
       utf8.require(bytes, tokens.start(field), length);
-      fields.add(new String(bytes, tokens.start(field), length, UTF_8).strip());
+      fields.add(Records.nameOf(new String(bytes, tokens.start(field), length, UTF_8)).strip());
     }
     return fields;
   }
@@ -223,7 +231,7 @@ record CsvHeader(
         .toList();
   }
 
-  private static String unnamed(int position) {
+  static String unnamed(int position) {
     return "column" + position;
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.storage.source.MalformedException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -29,13 +30,20 @@ final class CsvRecords implements Records {
   private final int[] wantedFields;
   private final Spelling spelling;
   private final byte[][] names;
+
+  /** The fields for which the header has no name. */
+  private final BitSet unnamed = new BitSet();
+
   private final boolean checksQuotes;
   private final boolean checksRepeats;
   private final boolean sampling;
   private boolean endChecked;
 
-  /** The text of the last record so far that is not blank. */
+  /** The text of the last record so far that is not empty. */
   private String last = "";
+
+  /** Whether empty rows follow it, which may go on to the end of the file. */
+  private boolean endsEmpty;
 
   CsvRecords(TextFile file, long start, long end, TextWindow text, Columns columns) {
     this.file = file;
@@ -57,11 +65,16 @@ final class CsvRecords implements Records {
     checksQuotes = QuoteCheck.appliesTo(file, header);
     sampling = columns.sampling();
     names = header.names().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
-    // A single word may well be a value too, and so may the words of a header that is declared.
+    for (int field = 0; field < names.length; field++) {
+      unnamed.set(field, header.names().get(field).equals(CsvHeader.unnamed(field)));
+    }
+    // A single word may well be a value too, and so may single letters.
     checksRepeats =
-        header.basis() == CsvHeader.Basis.EVIDENT
-            ? names.length > 1
-            : header.basis().isAssumed() && names.length > 1 && names[0].length > 1;
+        switch (header.basis()) {
+          case POSITION, NO_RECORD -> false;
+          case EVIDENT -> true;
+          case DECLARED, LIKELY, GUESSED -> names.length > 1 && names[0].length > 1;
+        };
     wantedFields =
         IntStream.range(0, columnOfField.length).filter(i -> columnOfField[i] >= 0).toArray();
     if (start > 0) {
@@ -110,7 +123,8 @@ final class CsvRecords implements Records {
           if (header.isRow(tokens)) {
             check(next);
             store(cells, rows++);
-            if (!tokens.blank()) {
+            endsEmpty = isEmpty();
+            if (!endsEmpty) {
               lastStart = text.position();
               lastEnd = next;
             }
@@ -129,6 +143,7 @@ final class CsvRecords implements Records {
       throw file.located(e, text.offset(), "");
     }
     cells.bytes = text.bytes();
+    cells.semicolons = header.dialect().delimiter() == ';';
     if (lastEnd > 0) {
       last = new String(cells.bytes, lastStart, lastEnd - lastStart, UTF_8);
     } else if (rows == 0) {
@@ -141,7 +156,9 @@ final class CsvRecords implements Records {
   private void checkLastRow() {
     if (!sampling
         && file.declared().columns().isEmpty()
-        && (end == Long.MAX_VALUE || file.file().size() - text.offset() <= MAX_BLANK_TAIL_BYTES)
+        && (end == Long.MAX_VALUE
+            || endsEmpty
+            || file.file().size() - text.offset() <= MAX_BLANK_TAIL_BYTES)
         && TotalRow.resembles(last)) {
       LastRow.judge(file);
     }
@@ -169,7 +186,8 @@ final class CsvRecords implements Records {
       boolean endsInName =
           tokens.length(field) >= name.length
               && Arrays.equals(name, 0, name.length, text.bytes(), end - name.length, end);
-      if (!endsInName || (tokens.length(field) > name.length && !isName(field))) {
+      boolean repeats = endsInName && (tokens.length(field) == name.length || isName(field));
+      if (!repeats && !(unnamed.get(field) && written(field).isEmpty())) {
         return false;
       }
     }
@@ -177,8 +195,21 @@ final class CsvRecords implements Records {
   }
 
   private boolean isName(int field) {
-    String written = tokens.written(text.bytes(), field).replace("\uFEFF", "");
-    return written.strip().equals(header.names().get(field));
+    return written(field).equals(header.names().get(field));
+  }
+
+  private String written(int field) {
+    return Records.nameOf(tokens.written(text.bytes(), field)).strip();
+  }
+
+  /** Whether the record has only delimiters, as a spreadsheet's empty row does. */
+  private boolean isEmpty() {
+    for (int field = 0; field < tokens.fields(); field++) {
+      if (tokens.length(field) > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void store(Cells cells, int row) {

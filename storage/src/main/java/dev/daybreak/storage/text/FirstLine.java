@@ -59,11 +59,12 @@ final class FirstLine {
   static boolean hasName(List<String> fields, List<List<String>> below) {
     return IntStream.range(0, fields.size())
         .anyMatch(
-            i ->
-                USUAL_NAME.matcher(fields.get(i)).matches()
-                    || valuesOf(below, i)
-                        .map(FirstLine::styleOf)
-                        .noneMatch(styleOf(fields.get(i))::equals));
+            i -> {
+              List<List<Boolean>> styles = valuesOf(below, i).map(FirstLine::styleOf).toList();
+              return USUAL_NAME.matcher(fields.get(i)).matches()
+                  || below.isEmpty()
+                  || !(styles.isEmpty() || styles.contains(styleOf(fields.get(i))));
+            });
   }
 
   /** The case of the first letter, and whether there are small letters, digits and underscores. */

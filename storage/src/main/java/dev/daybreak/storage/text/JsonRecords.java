@@ -9,6 +9,7 @@ import dev.daybreak.storage.source.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
@@ -35,6 +36,9 @@ final class JsonRecords implements Records {
   private final Map<String, Integer> columnByName = new HashMap<>();
   private final TextWriter values = new TextWriter();
   private final Utf8 utf8 = new Utf8();
+
+  /** The columns that the current object has named. */
+  private final BitSet given = new BitSet();
 
   JsonRecords(TextFile file, long start, long end, TextWindow text, Columns columns) {
     this.file = file;
@@ -90,6 +94,7 @@ final class JsonRecords implements Records {
       throw file.located(new MalformedException(problem), text.offset(), "");
     }
     cells.bytes = values.bytes();
+    cells.semicolons = false;
     return rows;
   }
 
@@ -134,20 +139,22 @@ final class JsonRecords implements Records {
   }
 
   private void readObject(JsonParser parser, int base, Cells cells, int row) {
+    given.clear();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       int column = columnOf(name);
       JsonToken token = parser.nextToken();
-      if (column < 0 || token == JsonToken.VALUE_NULL) {
+      if (column >= 0 && !columns.sampling()) {
+        if (given.get(column)) {
+          throw new MalformedException(
+              "the key \"%s\" comes twice in one object, if case is ignored".formatted(name));
+        }
+        given.set(column);
+      }
+      if (column < 0
+          || token == JsonToken.VALUE_NULL
+          || cells.lengths.get(column)[row] != Cells.NULL) {
         parser.skipChildren();
         continue;
-      }
-      if (cells.lengths.get(column)[row] != Cells.NULL) {
-        if (columns.sampling()) {
-          parser.skipChildren();
-          continue;
-        }
-        throw new MalformedException(
-            "the key \"%s\" comes twice in one object, if case is ignored".formatted(name));
       }
       int start = values.size();
       if (token.isStructStart()) {
@@ -168,7 +175,7 @@ final class JsonRecords implements Records {
   private int columnOf(String name) {
     Integer known = columnByName.get(name);
     if (known == null) {
-      known = columns.columnOf(name);
+      known = columns.columnOf(Records.nameOf(name));
       if (columnByName.size() < MAX_REMEMBERED_NAMES) {
         columnByName.put(name, known);
       }

@@ -55,17 +55,24 @@ final class LastRow {
   }
 
   void add(Cells cells, int rows) {
-    for (int i = 0; i < cells.starts.size(); i++) {
-      if (i == columns.size()) {
-        columns.add(new TotalRow());
-      }
-      for (int row = 0; row < rows; row++) {
-        int length = cells.lengths.get(i)[row];
-        int start = cells.starts.get(i)[row];
-        columns.get(i).add(length > 0 ? new String(cells.bytes, start, length, UTF_8) : null);
+    while (columns.size() < cells.starts.size()) {
+      columns.add(new TotalRow(file.options()));
+    }
+    for (int i = 0; i < rows; i++) {
+      int row = i;
+      if (cells.lengths.stream().anyMatch(lengths -> lengths[row] > 0)) {
+        addRow(cells, row);
       }
     }
-    offset = rows > 0 ? cells.offsets[rows - 1] : offset;
+  }
+
+  private void addRow(Cells cells, int row) {
+    for (int i = 0; i < columns.size(); i++) {
+      int length = cells.lengths.get(i)[row];
+      int start = cells.starts.get(i)[row];
+      columns.get(i).add(length > 0 ? new String(cells.bytes, start, length, UTF_8) : null);
+    }
+    offset = cells.offsets[row];
   }
 
   void require() {

@@ -22,6 +22,11 @@ sealed interface Records permits CsvRecords, JsonRecords {
     }
   }
 
+  /** A program that misread a byte-order mark keeps it in the first name, and writes it again. */
+  static String nameOf(String written) {
+    return written.replace("\uFEFF", "");
+  }
+
   /** Starts to fetch a piece, so that {@link #open} later finds its first bytes at hand. */
   static TextWindow prefetch(TextFile file, FilePiece piece, int blockBytes) {
     // The byte before a piece shows whether a record starts with the piece.

@@ -20,12 +20,18 @@ final class Spelling {
 
   private static final Pattern LONE_DIGIT = Pattern.compile("-(?=\\d\\b)");
 
+  static final Pattern SHORT_YEAR = Pattern.compile(" *\\d\\d?([-/.])\\d\\d?\\1\\d\\d?(?:[ T].*)?");
+
+  /** Such as 1.200, which is twelve hundred where the comma is the decimal mark. */
+  static final Pattern GROUPED_BY_POINT = Pattern.compile(" *-?[1-9]\\d{0,2}\\.\\d{3} *");
+
   private static final String GROUPED =
-      "-?(?:[1-9]\\d{0,2}(?:%1$s\\d{2,3}){0,20}%1$s\\d{3}|\\d*)(?:%2$s\\d+)?(?:[eE][+-]?\\d+)?";
+      "-?(?:[1-9]\\d{0,2}(?:%s\\d{3}){1,20}|%s\\d*)(?:%s\\d+)?(?:[eE][+-]?\\d+)?";
+  private static final String AS_IN_INDIA = "[1-9]\\d?(?:,\\d\\d){1,20},\\d{3}|";
   private static final Pattern WITH_POINT =
-      Pattern.compile(GROUPED.formatted("[,' \u00a0\u202f]", "\\."));
+      Pattern.compile(GROUPED.formatted("[,' \u00a0\u202f]", AS_IN_INDIA, "\\."));
   private static final Pattern WITH_COMMA =
-      Pattern.compile(GROUPED.formatted("[.' \u00a0\u202f]", ","));
+      Pattern.compile(GROUPED.formatted("[.' \u00a0\u202f]", "", ","));
   private static final Pattern NO_PART_OF_NUMBER = Pattern.compile("[^-+\\deE]");
 
   private final byte[][] nullTexts;

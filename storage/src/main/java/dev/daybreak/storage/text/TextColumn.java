@@ -18,16 +18,11 @@ import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.source.Utf8;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
 /** Gives one column's cells their type. */
 final class TextColumn {
-  /** Programs print a double with up to this many digits, so such text came from one. */
-  private static final int PRINTED_DOUBLE_DIGITS = 17;
-
-  /** Unless it is this large, when its last digits are more likely cents or part of an id. */
-  private static final int LARGE_WHOLE_DIGITS = 12;
-
   private final Symbol symbol;
   private final Type type;
   private final boolean inferred;
@@ -35,6 +30,7 @@ final class TextColumn {
   private final Spelling spelling;
   private final @Nullable String decimalMark;
   private final @Nullable DateOrder dateOrder;
+  private final @Nullable String dateSeparator;
 
   /** Whether the query was planned in the belief that this text has no \N. */
   private final boolean refusesDumpedNull;
@@ -60,12 +56,13 @@ final class TextColumn {
     boolean number = type.exact() || type.floating();
     decimalMark = number ? options.decimalMark() : null;
     dateOrder = number ? null : text.dateOrders().getOrDefault(symbol.name(), options.dateOrder());
+    dateSeparator = text.dateSeparators().get(symbol.name());
     Doubt doubt = text.doubts().get(symbol.name());
     refusesDumpedNull =
         inferred
             && options.nullText().isEmpty()
             && (doubt == null || doubt.extent() != Doubt.Extent.VALUES);
-    refusesVersions = decimalMark == null && text.versionLike().contains(symbol.name());
+    refusesVersions = !",".equals(decimalMark) && text.versionLike().contains(symbol.name());
     parser = type.bytes() ? null : new TextParser(type);
     nulls = new boolean[capacity];
     starts = new int[type.bytes() ? capacity : 0];
@@ -103,6 +100,9 @@ final class TextColumn {
           high[i] = 0;
         } else {
           parse(parser, cells.bytes, cellStarts[row], length, csv);
+          if (cells.semicolons && type.integral() && decimalMark == null) {
+            requireUngrouped(cells.bytes, cellStarts[row], length);
+          }
           low[i] = parser.low();
           high[i] = parser.high();
           beyondLong |= high[i] ^ (low[i] >> 63);
@@ -145,12 +145,34 @@ final class TextColumn {
     }
   }
 
+  /** Semicolons separate fields where the comma is the decimal mark. */
+  private static void requireUngrouped(byte[] bytes, int start, int length) {
+    int at = start;
+    while (at < start + length && bytes[at] != '.') {
+      at++;
+    }
+    if (at < start + length) {
+      String value = new String(bytes, start, length, UTF_8);
+      if (Spelling.GROUPED_BY_POINT.matcher(value).matches()) {
+        throw new MalformedException(
+            "%s may be in thousands. Declare the option decimal_mark as \",\" if it is, or as \".\""
+                .formatted(Utf8.show(value)));
+      }
+    }
+  }
+
   private static boolean mayEndInPaddedFraction(byte[] bytes, int start, int length) {
     int end = start + length;
     return length > ".10".length() && bytes[end - 1] == '0' && bytes[end - ".10".length()] == '.';
   }
 
   private byte[] respelt(String value) {
+    if (dateSeparator != null
+        && Spelling.YEAR_LAST.matcher(value.strip()) instanceof Matcher date
+        && date.matches()
+        && !dateSeparator.equals(date.group(2))) {
+      return new byte[0];
+    }
     String plain =
         dateOrder != null
             ? Spelling.date(value, dateOrder)
@@ -159,7 +181,9 @@ final class TextColumn {
   }
 
   private boolean fits(TextParser reader, byte[] bytes, int start, int length) {
+    // In a file, even 1-01-01 may be of the year 2001.
     return reader.parse(bytes, start, length)
+        && !(type.moment() && length > 1 && bytes[start + 1] == '-')
         && (inferred
             ? reader.exact() && keepsValue(bytes, start, length)
             : reader.exact() || !type.integral());
@@ -169,6 +193,10 @@ final class TextColumn {
     if (objection != null) {
       return "%s is no %s, the column's type, since %s"
           .formatted(Utf8.show(value), type, objection);
+    }
+    if (type.moment() && Spelling.SHORT_YEAR.matcher(value).matches()) {
+      return "%s has a year of two digits, and so no sure reading. Declare the column as VARCHAR, and use strptime"
+          .formatted(Utf8.show(value));
     }
     String option =
         switch (Look.of(value)) {
@@ -191,11 +219,13 @@ final class TextColumn {
   private boolean keepsValue(byte[] bytes, int start, int length) {
     boolean evident =
         switch (type.kind()) {
-          case DATE, TIME, TIMESTAMP -> bytes[start] >= '0' && bytes[start] <= '9';
+          case DATE, TIMESTAMP -> bytes[start] >= '0' && bytes[start] <= '9';
+          case TIME -> length > 2 && (bytes[start + 1] == ':' || bytes[start + 2] == ':');
+          case FLOAT -> false;
           case BOOLEAN -> length >= "true".length();
           default -> isPlainNumber(bytes, start, start + length);
         };
-    return evident || TypeGuess.of(new String(bytes, start, length, UTF_8)).allows(type);
+    return evident || TypeGuess.isKeptBy(type, new String(bytes, start, length, UTF_8));
   }
 
   /** Digits and perhaps a point, with no leading zero, and few enough for the type to keep. */
@@ -217,8 +247,6 @@ final class TextColumn {
       significant++;
     }
     int digits = end - significant - (significant < point && point < end ? 1 : 0);
-    return !type.floating()
-        || digits <= TypeGuess.DOUBLE_DIGITS
-        || (digits <= PRINTED_DOUBLE_DIGITS && point - first < LARGE_WHOLE_DIGITS);
+    return !type.floating() || digits <= TypeGuess.DOUBLE_DIGITS;
   }
 }

@@ -2,11 +2,11 @@ package dev.daybreak.storage.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import dev.daybreak.storage.source.FolderValue;
 import dev.daybreak.storage.source.Partitions;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Fails a scan if a text file holds other values of a partition column than its folder's. */
 final class TextFolderCheck {
@@ -16,27 +16,29 @@ final class TextFolderCheck {
   private final Spelling spelling;
 
   /** The last spelling that agreed, which nearly every row repeats. */
-  private byte[] agreed;
+  private byte @Nullable [] agreed;
 
   TextFolderCheck(TextFile file, String column) {
     this.file = file;
     folder = new FolderValue(column, file.file().url());
     expected = folder.text();
     spelling = new Spelling(file.options().nullText());
-    agreed = expected.getBytes(UTF_8);
+    agreed = VersionTwins.isNamed(column) ? expected.getBytes(UTF_8) : null;
   }
 
-  /** The folder {@code month=01} agrees with the value 1. */
-  private static boolean spellSame(String value, String folder) {
-    if (value.strip().equalsIgnoreCase(folder.strip())) {
+  /** The folder {@code month=01} agrees with the value 1, and {@code rate=2.5} with 2.50. */
+  private boolean agrees(String value) {
+    if (value.equals(expected)) {
       return true;
     }
     Type type = TypeGuess.of(value).type();
-    try {
-      return Partitions.parse(value, type).equals(Partitions.parse(folder, type));
-    } catch (JobException _) {
-      return false;
-    }
+    return !type.equals(Type.VARCHAR) && Partitions.parse(value, type).equals(folder.as(type));
+  }
+
+  /** As versions, 1.1 and 1.10 differ. Amounts would all be written alike. */
+  private static boolean mayBeOtherVersion(String value, String earlier) {
+    return (VersionTwins.isPadded(value) || VersionTwins.isPadded(earlier))
+        && !value.equals(earlier);
   }
 
   void check(Cells cells, int column, int rows) {
@@ -58,12 +60,16 @@ final class TextFolderCheck {
         if (!expected.isEmpty()) {
           return row;
         }
-      } else if (!Arrays.equals(agreed, 0, agreed.length, cells.bytes, start, start + length)) {
+      } else if (agreed == null
+          || !Arrays.equals(agreed, 0, agreed.length, cells.bytes, start, start + length)) {
         String value = new String(cells.bytes, start, length, UTF_8);
         boolean isNull =
             spelling.isNoValue(cells.bytes, start, length)
                 || Spelling.isDumpedNull(cells.bytes, start, length);
-        if (!spellSame(isNull ? "" : value, expected)) {
+        if (!agrees(value) && !(isNull && expected.isEmpty())) {
+          return row;
+        }
+        if (agreed != null && mayBeOtherVersion(value, new String(agreed, UTF_8))) {
           return row;
         }
         agreed = value.getBytes(UTF_8);

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasAllColumns false if later records may have other keys
  * @param whole whether every record was examined
  * @param options as declared, and with an escape if the file can be read only with one
+ * @param csv whether it is a CSV file
  * @param firstLine of a CSV file with a header, unless something was declared that settles it
  */
 public record TextSample(
@@ -43,6 +44,7 @@ public record TextSample(
     boolean whole,
     long estimatedRows,
     TextOptions options,
+    boolean csv,
     FirstLines.@Nullable Line firstLine) {
   /** A name that is also the value of one row in so many is likely a value itself. */
   private static final int ROWS_PER_ECHO = 100;
@@ -102,6 +104,7 @@ public record TextSample(
         whole,
         Math.round(rows / share),
         file.options(),
+        sampled.csv,
         sampled.firstLine);
   }
 
@@ -130,12 +133,11 @@ public record TextSample(
     FirstLines.@Nullable Line firstLine;
     private final TextFile file;
     private final String url;
-    private final boolean csv;
+    final boolean csv;
     private final boolean seeksTotal;
     final LastRow last;
     final Set<String> unlikeFolders = new HashSet<>();
     private final Set<String> folderKeys;
-    private boolean semicolons;
     private final TextOptions options;
     private final Spelling spelling;
     private final Map<String, Integer> columnByKey = new HashMap<>();
@@ -155,6 +157,10 @@ public record TextSample(
     public int columnOf(String name) {
       Integer known = columnByKey.putIfAbsent(ScanRequest.keyOf(name), columns.size());
       if (known != null) {
+        if (csv) {
+          // Its twin may have values, so a scan must be made, which refuses both.
+          columns.get(known).values.addBlank();
+        }
         return known;
       }
       if (columns.size() == ScanRequest.MAX_COLUMNS) {
@@ -174,7 +180,6 @@ public record TextSample(
 
     @Override
     public void sawHeader(CsvHeader header) {
-      semicolons = header.dialect().delimiter() == ';';
       boolean assumed = header.basis().isAssumed();
       if (assumed || header.basis() == CsvHeader.Basis.EVIDENT) {
         boolean guessed = header.basis() == CsvHeader.Basis.GUESSED;
@@ -221,10 +226,10 @@ public record TextSample(
         String mark = csv ? options.decimalMark() : null;
         column.values.add(value, string, mark, options.dateOrder(), url);
         if (mark == null && value.indexOf('.') >= 0) {
-          column.values.addPoint(value, semicolons, url);
-          if (column.versions && VersionTwins.endsInZero(value)) {
-            column.values.addVersion(value, url);
-          }
+          column.values.addPoint(value, cells.semicolons, url);
+        }
+        if (column.versions && !",".equals(mark) && VersionTwins.endsInZero(value)) {
+          column.values.addVersion(value, url);
         }
       }
     }

@@ -26,6 +26,7 @@ public final class TextSchemas {
       FirstLines firstLines,
       boolean whole) {
     Map<String, TextOptions.DateOrder> dateOrders = new TreeMap<>();
+    Map<String, String> dateSeparators = new TreeMap<>();
     Map<String, Doubt> doubts = new TreeMap<>();
     boolean dump =
         columns.entrySet().stream()
@@ -34,6 +35,7 @@ public final class TextSchemas {
         (column, values) -> {
           if (!isText(column)) {
             dateOrders.compute(column.name(), (_, _) -> values.dateOrder());
+            dateSeparators.compute(column.name(), (_, _) -> values.dateSeparator());
           } else if (spec.columns().isEmpty()) {
             doubts.compute(column.name(), (name, _) -> values.doubt(name, spec.url(), whole));
           } else if (dump) {
@@ -48,7 +50,8 @@ public final class TextSchemas {
             .map(column -> column.getKey().name())
             .sorted()
             .toList();
-    return new TextSchema(options, dateOrders, doubts, versionLike, firstLines.doubt());
+    return new TextSchema(
+        options, dateOrders, dateSeparators, doubts, versionLike, firstLines.doubt());
   }
 
   private static boolean isText(Field column) {

@@ -112,9 +112,23 @@ public final class TextSource implements RowSource {
     /** Pinning compares the first lines of only some files, and of none if columns are declared. */
     @Override
     public void sawHeader(CsvHeader header) {
-      if (!header.basis().isAssumed()) {
-        return;
+      if (header.basis() == CsvHeader.Basis.POSITION) {
+        int fields = header.names().size();
+        MalformedException.require(
+            !request.inferred() || !knownKeys.contains(CsvHeader.unnamed(fields)),
+            "it has %d fields, and other files have more. With no header, columns go by position"
+                .formatted(fields));
+      } else if (header.basis().isAssumed()) {
+        requireAllKnown(header);
+      } else if (header.basis() != CsvHeader.Basis.NO_RECORD
+          && (request.inferred() || !declared.columns().isEmpty())) {
+        MalformedException.require(
+            header.names().stream().map(ScanRequest::keyOf).anyMatch(knownKeys::contains),
+            "it names none of the table's columns. Check its header and delimiter, or move the file");
       }
+    }
+
+    private void requireAllKnown(CsvHeader header) {
       for (String name : header.names()) {
         if (!knownKeys.contains(ScanRequest.keyOf(name))) {
           throw new MalformedException(

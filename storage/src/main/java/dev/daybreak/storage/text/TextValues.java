@@ -26,7 +26,6 @@ public final class TextValues {
   /** A column with so many more words than numbers is text, whatever follows. */
   private static final int DECISIVE_WORDS = 1_000;
 
-  private static final Pattern GROUPED_BY_POINT = Pattern.compile(" *-?[1-9]\\d{0,2}\\.\\d{3} *");
   private static final String AS_TEXT = "or declare the column as VARCHAR if it is text.";
 
   /** The first value of some kind, as a message shows it. */
@@ -74,7 +73,7 @@ public final class TextValues {
    * mark, and there 1.200 may be twelve hundred, unless another number shows what points mean.
    */
   void addPoint(String value, boolean semicolons, String url) {
-    if (pointIsDecimal || !semicolons || !GROUPED_BY_POINT.matcher(value).matches()) {
+    if (pointIsDecimal || !semicolons || !Spelling.GROUPED_BY_POINT.matcher(value).matches()) {
       pointIsDecimal = true;
     } else if (groupedByPoint == null) {
       groupedByPoint = new Example(value, url);
@@ -110,7 +109,7 @@ public final class TextValues {
       look = number ? Look.QUOTED_NUMBER : look;
     }
     examples.computeIfAbsent(look, _ -> new Example(value, url));
-    if (mark == null) {
+    if (!",".equals(mark)) {
       twins.add(value);
     }
     if (!sawNoCode) {
@@ -222,12 +221,22 @@ public final class TextValues {
         : null;
   }
 
+  /** What stands between the parts of those dates, if only they showed their order. */
+  @Nullable String dateSeparator() {
+    return dateOrder() == null || dateSeparators.contains("")
+        ? null
+        : dateSeparators.iterator().next();
+  }
+
   /**
    * What speaks against reading the column as VARCHAR, which is its type.
    *
    * @param whole whether these are all its values
    */
   public @Nullable Doubt doubt(String column, String tableUrl, boolean whole) {
+    if (!type().equals(Type.VARCHAR)) {
+      return null; // Other files disagree with this type, for which the column is refused.
+    }
     Example standIn = dumpedNull != null ? dumpedNull : examples.get(Look.STAND_IN);
     boolean measures = areMeasures();
     boolean booleans = examples.containsKey(Look.BOOLEAN) && wordCount == 0;

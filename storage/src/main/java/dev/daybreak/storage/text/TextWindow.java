@@ -1,17 +1,21 @@
 package dev.daybreak.storage.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.luben.zstd.ZstdInputStream;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.storage.source.FileKind.Compression;
 import dev.daybreak.storage.source.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a text that is in memory: from a position, which only moves on, to a limit. */
 final class TextWindow {
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final int FIRST_BYTES = 16 << 10;
   private static final int USUAL_BYTES = 256 << 10;
 
@@ -123,7 +127,15 @@ final class TextWindow {
   void begin() {
     fill(0);
     if (startsWith(0xEF, 0xBB, 0xBF)) {
-      position = 3;
+      do {
+        position += BYTE_ORDER_MARK.length;
+      } while (Arrays.equals(
+          BYTE_ORDER_MARK,
+          0,
+          BYTE_ORDER_MARK.length,
+          bytes,
+          position,
+          Math.min(limit, position + BYTE_ORDER_MARK.length)));
     } else if (startsWith(0xFF, 0xFE) || startsWith(0xFE, 0xFF) || holdsZeroAtStart()) {
       throw new MalformedException("it is UTF-16, or not text at all. Save it as UTF-8");
     } else if (startsWith(0x1F, 0x8B)) {

@@ -1,8 +1,10 @@
 package dev.daybreak.storage.text;
 
+import dev.daybreak.plan.table.TextOptions;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one column, to tell whether a spreadsheet's last row is the sum of those above. */
@@ -14,33 +16,69 @@ final class TotalRow {
   private static final Pattern EITHER_AS_FIELD =
       Pattern.compile(
           "(^|[^\\w ]) *(%s|%s) *($|[^\\w ])".formatted(LABEL.pattern(), ROW_COUNT.pattern()));
-  private static final Pattern AMOUNT = Pattern.compile("-?\\d{1,38}(\\.\\d{1,38})?");
+  private static final Pattern AMOUNT =
+      Pattern.compile("-?(\\d{1,38}(\\.\\d{1,38})?|\\.\\d{1,38})([eE][-+]?\\d\\d?)?");
+  private static final Pattern UNIT = Pattern.compile("\\p{Sc}");
 
   /** What a spreadsheet's rounding may leave between its total and the exact one. */
   private static final BigDecimal TOLERANCE = new BigDecimal("1e-6");
 
-  private BigDecimal sumAbove = BigDecimal.ZERO;
-  private long amountsAbove;
+  /** One for each decimal mark that the amounts may have. */
+  private final List<Sum> sums;
+
   private @Nullable String last;
   private @Nullable String lastGiven;
-  private boolean words;
   private long labels;
+
+  /** Of the values above the last. */
+  private static final class Sum {
+    private final String decimalMark;
+    private BigDecimal above = BigDecimal.ZERO;
+    private long amounts;
+    private boolean words;
+
+    Sum(String decimalMark) {
+      this.decimalMark = decimalMark;
+    }
+
+    void add(String value) {
+      BigDecimal amount = words ? null : amountOf(value);
+      if (amount != null) {
+        above = above.add(amount);
+        amounts++;
+      } else {
+        words = words || !(value.isBlank() || Look.of(value) == Look.STAND_IN);
+      }
+    }
+
+    boolean comesTo(String value) {
+      BigDecimal total = amountOf(value);
+      return !words
+          && amounts > 1
+          && total != null
+          && total.signum() != 0
+          && total.subtract(above).abs().compareTo(TOLERANCE) <= 0;
+    }
+
+    private @Nullable BigDecimal amountOf(String value) {
+      String plain = Spelling.number(UNIT.matcher(value).replaceAll(""), decimalMark);
+      return plain != null && AMOUNT.matcher(plain).matches() ? new BigDecimal(plain) : null;
+    }
+  }
+
+  TotalRow(TextOptions options) {
+    String mark = options.decimalMark();
+    sums = (mark == null ? Stream.of(".", ",") : Stream.of(mark)).map(Sum::new).toList();
+  }
 
   /** Takes in each row's value in turn. */
   void add(@Nullable String value) {
-    BigDecimal amount = words ? null : lastAmount();
-    if (amount != null) {
-      sumAbove = sumAbove.add(amount);
-      amountsAbove++;
+    if (last instanceof String above) {
+      sums.forEach(sum -> sum.add(above));
     }
-    words |= amount == null && last != null;
     last = value;
     labels += isLabel(value) ? 1 : 0;
     lastGiven = value == null ? lastGiven : value;
-  }
-
-  private @Nullable BigDecimal lastAmount() {
-    return last != null && AMOUNT.matcher(last).matches() ? new BigDecimal(last) : null;
   }
 
   private static boolean isLabel(@Nullable String value) {
@@ -72,11 +110,6 @@ final class TotalRow {
   }
 
   private boolean addsUp() {
-    BigDecimal total = lastAmount();
-    return !words
-        && amountsAbove > 1
-        && total != null
-        && total.signum() != 0
-        && total.subtract(sumAbove).abs().compareTo(TOLERANCE) <= 0;
+    return last instanceof String total && sums.stream().anyMatch(sum -> sum.comesTo(total));
   }
 }

@@ -70,7 +70,7 @@ public record TypeGuess(int candidates, int digits, int scale, Type timestamp) {
       candidates = DOUBLE;
     } else if (moment.matches()) {
       return ofMoment(text, moment.group(2) == null ? DATE | TIMESTAMP : TIMESTAMP);
-    } else if (CLOCK.matcher(text).matches() && holds(Type.TIME, text)) {
+    } else if (CLOCK.matcher(text).matches() && TextParser.holds(Type.TIME, text)) {
       candidates = TIME;
     }
     return new TypeGuess(candidates, 0, 0);
@@ -91,7 +91,7 @@ public record TypeGuess(int candidates, int digits, int scale, Type timestamp) {
     boolean whole = plain && scale == 0;
     int candidates = plain ? DECIMAL : 0;
     boolean small = plain && digits + scale <= DOUBLE_DIGITS;
-    candidates |= whole && (small || holds(Type.BIGINT, text)) ? BIGINT : 0;
+    candidates |= whole && (small || TextParser.holds(Type.BIGINT, text)) ? BIGINT : 0;
     candidates |= small || fitsDouble(text, whole) || isPrintedDouble(text, parts) ? DOUBLE : 0;
     return new TypeGuess(candidates, digits, scale);
   }
@@ -116,16 +116,25 @@ public record TypeGuess(int candidates, int digits, int scale, Type timestamp) {
       return false;
     }
     BigDecimal written = new BigDecimal(text).stripTrailingZeros();
-    var digits = new MathContext(written.precision(), RoundingMode.HALF_EVEN);
-    return new BigDecimal(nearest).round(digits).compareTo(written) == 0
-        || BigDecimal.valueOf(nearest).compareTo(written) == 0;
+    return BigDecimal.valueOf(nearest).compareTo(written) == 0 || roundsTo(nearest, written);
   }
 
-  /** Whether the text is exactly a value of a type that is not text itself. */
-  public static boolean holds(Type type, String text) {
-    byte[] bytes = text.getBytes(UTF_8);
-    TextParser parser = new TextParser(type);
-    return parser.parse(bytes, 0, bytes.length) && parser.exact();
+  private static boolean roundsTo(double nearest, BigDecimal written) {
+    var digits = new MathContext(written.precision(), RoundingMode.HALF_EVEN);
+    return new BigDecimal(nearest).round(digits).compareTo(written) == 0;
+  }
+
+  /** Whether a value could have been among those from which this type was inferred. */
+  static boolean isKeptBy(Type type, String value) {
+    if (!of(value).allows(type)) {
+      return false;
+    }
+    String text = value.strip();
+    if (!type.equals(Type.FLOAT) || !NUMBER.matcher(text).matches()) {
+      return true;
+    }
+    float nearest = Float.parseFloat(text);
+    return Float.isFinite(nearest) && roundsTo(nearest, new BigDecimal(text).stripTrailingZeros());
   }
 
   public TypeGuess merge(TypeGuess other) {
@@ -145,8 +154,7 @@ public record TypeGuess(int candidates, int digits, int scale, Type timestamp) {
     return candidates != ANY;
   }
 
-  /** Whether the values could have been among those from which this type was inferred. */
-  boolean allows(Type type) {
+  private boolean allows(Type type) {
     int flag =
         switch (type.kind()) {
           case BOOLEAN -> BOOLEAN;

@@ -1,0 +1,284 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.plan.table.TextOptions;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Text that has more than one reading gives the right answer, or a refusal that names the cause.
+ */
+class MisreadTextTest {
+  private static final TextOptions HEADERLESS = options(false, null, null);
+
+  @TempDir Path table;
+  @TempDir Path scratch;
+  private TextOptions options = TextOptions.NONE;
+  private List<Field> declared = List.of();
+  private List<Field> partitions = List.of();
+
+  private static TextOptions options(Boolean header, String delimiter, String decimalMark) {
+    return new TextOptions(header, delimiter, null, null, List.of(), null, decimalMark);
+  }
+
+  private void write(String name, String text) throws IOException {
+    Files.createDirectories(table.resolve(name).getParent());
+    Files.writeString(table.resolve(name), text.replace("\\n", "\n"));
+  }
+
+  private void writeParquet(String name, String query) throws IOException {
+    Files.createDirectories(table.resolve(name).getParent());
+    try (DuckDb db = DuckDb.open()) {
+      db.execute("COPY (%s) TO %s".formatted(query, DuckDb.quote(table.resolve(name))));
+    }
+  }
+
+  /** So many files that the odd one is not examined. */
+  private void writeUnexamined(String usual, String odd) throws IOException {
+    for (int i = 0; i < 4100; i++) {
+      write("%04d.csv".formatted(i), i == 1 ? odd : usual);
+    }
+  }
+
+  /** The rows, with a space between them. */
+  private String run(String sql) throws IOException {
+    Path output = scratch.resolve("out.csv");
+    Files.deleteIfExists(output);
+    Reference.run(
+        sql,
+        Map.of("t", new TableSpec(table.toString(), null, declared, partitions, options)),
+        output.toString(),
+        ObjectStores.fromEnvironment(),
+        Reference.Options.defaults().withPool(1, 1, 64 << 20));
+    return String.join(" ", Files.readAllLines(output).stream().skip(1).toList());
+  }
+
+  private void assertRefused(String sql, String cause) {
+    assertThatThrownBy(() -> run(sql)).isInstanceOf(JobException.class).hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"31/01/26", "1/2/26", "26-01-05", "31-01-26 08:00:00"})
+  void aYearOfTwoDigitsIsNoDate(String date) throws IOException {
+    write("a.csv", "id,d\n1," + date + "\n");
+    assertRefused("SELECT d::DATE FROM t", date);
+    assertThat(run("SELECT TRY_CAST(d AS DATE) IS NULL FROM t")).isEqualTo("true");
+    declared = List.of(new Field("d", Type.TIMESTAMP));
+    assertRefused("FROM t", "year");
+  }
+
+  @Test
+  void aPartOfOneRecordIsNotSplitByTheWrongDelimiter() throws IOException {
+    options = HEADERLESS;
+    write("0.csv", "Lyon;4\nRome;1,5\n");
+    write("1.csv", "Oslo;2,5\n");
+    assertRefused("FROM t", "delimiter");
+
+    write("1.csv", "Oslo;2,5,0\n");
+    declared = List.of(new Field("city", Type.VARCHAR), new Field("kg", Type.VARCHAR));
+    assertThat(run("SELECT city FROM t")).isEqualTo("Lyon Oslo Rome");
+  }
+
+  @Test
+  void sparksEscapeLetsNoOtherDelimiterWin() throws IOException {
+    options = HEADERLESS;
+    write("a.csv", "cy,\"say \\\"hi\\\" a|b\"\ndi,c|d\n");
+    assertRefused("SELECT column0 FROM t", "delimiter");
+  }
+
+  @Test
+  void partsWithNoHeaderAreOfOneWidth() throws IOException {
+    options = HEADERLESS;
+    write("0.csv", "1,Oslo,2\n");
+    write("1.csv", "\n");
+    assertThat(run("SELECT sum(column2) FROM t")).isEqualTo("2");
+    write("2.csv", "2,5\n");
+    assertRefused("SELECT sum(column2) FROM t", "2 fields");
+  }
+
+  @Test
+  void aColumnWhoseTypesDisagreeHindersOnlyItsOwnQueries() throws IOException {
+    writeParquet("a.parquet", "SELECT 1 id, DATE '2026-01-01' x");
+    write("b.csv", "id,x\n2,9\n3,10\n");
+    assertThat(run("SELECT id FROM t")).isEqualTo("1 2 3");
+    assertRefused("SELECT max(x) FROM t", "Declare");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Oslo;2,5\\nLyon;4\\nTotal;6,5|,",
+        "Oslo;2,5\\nLyon;4\\nTotal;6,5|",
+        "Oslo;1.200\\nLyon;4\\nTotal;1.204|,",
+        "Oslo;1,200\\nLyon;4\\nTotal;1,204|",
+        "Oslo;   2\\nLyon;  40\\nTotal;  42|",
+        "Oslo;2\\nBern;\\N\\nLyon;4\\nTotal;6|",
+        "Oslo;2\\nBern;N/A\\nLyon;4\\nTotal;6|",
+        "Oslo;2\\nLyon;4\\nTotal;6\\n;\\n;|"
+      })
+  void aLastRowOfTotalsIsFoundHoweverAmountsAreWritten(String rows, String mark)
+      throws IOException {
+    options = options(null, null, mark);
+    write("a.csv", "city;kg\n" + rows + "\n");
+    assertRefused("SELECT count(*) FROM t", "total of the rows above");
+  }
+
+  @Test
+  void aTotalAboveEmptyRowsIsFoundBeyondTheSample() throws IOException {
+    write(
+        "a.csv", "city,kg\n" + "Oslo,1\n".repeat(700_000) + "Total,700000\n" + ",\n".repeat(5000));
+    assertRefused("SELECT sum(kg) FROM t", "total of the rows above");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {",city,kg|0,Oslo,2.5|", "name,city|ann,Oslo|true", "id|7|"})
+  void aRepeatedHeaderIsNoRow(String header, String row, Boolean hasHeader) throws IOException {
+    options = options(hasHeader, null, null);
+    write("a.csv", (header + "\n" + (row + "\n").repeat(200)).repeat(2));
+    assertRefused("SELECT count(*) FROM t", "repeats the header");
+  }
+
+  @Test
+  void aDecimalMarkMakesNoNumberOfAnAddressOrAVersion() throws IOException {
+    options = options(null, null, ",");
+    write("a.csv", "ip;kg\n192.168.10.101;2,5\n10.10.10.100;4\n");
+    assertThat(run("SELECT ip FROM t")).isEqualTo("10.10.10.100 192.168.10.101");
+
+    options = options(null, null, ".");
+    write("a.csv", "v,kg\n1.1,\"1,200\"\n1.10,\"12,34,567\"\n1.9,3\n");
+    assertThat(run("SELECT sum(kg) FROM t")).isEqualTo("1235770");
+    assertRefused("SELECT count(DISTINCT v) FROM t", "1.10");
+  }
+
+  @Test
+  void aThousandBetweenSemicolonsIsNotOne() throws IOException {
+    write("a.csv", "id;n\n1;950\n2;1.000\n");
+    declared = List.of(new Field("n", Type.INTEGER));
+    assertRefused("SELECT sum(n) FROM t", "decimal_mark");
+    options = options(null, null, ",");
+    assertThat(run("SELECT sum(n) FROM t")).isEqualTo("1950");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"k, ab, ab, AB", "k, 1.1, 1.1, 1.10", "version, 1.1, 1.10, 1.10", "k, 1.4, 1, 1"})
+  void aFolderOverridesNoOtherValue(String column, String folder, String first, String second)
+      throws IOException {
+    write(
+        "%s=%s/a.csv".formatted(column, folder),
+        "id,%s\n1,%s\n2,%s\n".formatted(column, first, second));
+    assertRefused("SELECT %s FROM t".formatted(column), "folder");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"01, 1", "2.5, 2.50", "true, True"})
+  void aFolderMaySpellItsValueInAnotherWay(String folder, String value) throws IOException {
+    write("k=%s/a.csv".formatted(folder), "id,k\n1,%s\n".formatted(value));
+    assertThat(run("SELECT k FROM t")).isEqualTo(folder);
+  }
+
+  @Test
+  void aFolderIsNotRounded() throws IOException {
+    writeParquet("k=1.4/a.parquet", "SELECT 1 id, 1 k");
+    assertRefused("SELECT k FROM t", "folder");
+    partitions = List.of(new Field("k", Type.INTEGER));
+    assertRefused("SELECT k FROM t", "1.4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "08:00:00, 2026-01-31 09:00:00",
+    "3/14/2026, 01.02.2026",
+    "2026-01-31, 31/01/26",
+    "1767225600.25, 1767225600.1234568"
+  })
+  void aValueAfterTheSampleIsNotChangedByItsType(String usual, String odd) throws IOException {
+    writeUnexamined("id,x\n1," + usual + "\n", "id,x\n2," + odd + "\n");
+    assertRefused("SELECT max(x) FROM t", odd);
+  }
+
+  @Test
+  void textAfterTheSampleIsNotRoundedToAFloat() throws IOException {
+    writeParquet("0000.parquet", "SELECT 1 id, 0.5::FLOAT x");
+    write("a.csv", "id,x\n" + "1,\n".repeat(2_000_000) + "2,0.1\n");
+    assertThat(run("SELECT min(x) FROM t")).isEqualTo("0.1");
+    write("a.csv", "id,x\n" + "1,\n".repeat(2_000_000) + "2,16777217\n");
+    assertRefused("SELECT max(x) FROM t", "16777217");
+  }
+
+  @Test
+  void aNaturalJoinIgnoresNoColumnThatTheSampleMissed() throws IOException {
+    writeUnexamined("id,x\n1,0\n", "id,x,note\n2,0,late\n");
+    assertRefused("SELECT count(*) FROM t NATURAL JOIN (SELECT 2 id, 'other' note)", "\"note\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Nr,Gewicht\n2,5\n", "<html>\n<body>Not found</body>\n</html>\n"})
+  void aFileThatSharesNoColumnAddsNoRows(String stranger) throws IOException {
+    write("a.csv", "id,kg\n1,2\n");
+    write("b.csv", stranger);
+    assertRefused("SELECT count(*) FROM t", "b.csv");
+    declared = List.of(new Field("id", Type.INTEGER), new Field("kg", Type.INTEGER));
+    assertRefused("SELECT count(*) FROM t", "b.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "b.csv|\"\uFEFFid\",\"n\"\\n2,5",
+        "b.csv|\uFEFF\uFEFF\"id\",n\\n2,5",
+        "b.jsonl|{\"\uFEFFid\": 2, \"n\": 5}"
+      })
+  void aByteOrderMarkIsNoPartOfAName(String name, String text) throws IOException {
+    write("a.csv", "id,n\n1,2\n");
+    write(name, text + "\n");
+    assertThat(run("SELECT sum(id) FROM t")).isEqualTo("3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Oslo,Norway,\nLyon,France,\nRome,Italy,\n", "Oslo,Late\nLyon,\nRome,\n"})
+  void aWordAboveNothingDoesNotShowAHeader(String text) throws IOException {
+    write("a.csv", text);
+    assertRefused("SELECT count(*) FROM t", "header");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a.jsonl|{\"a\": 1, \"a\": null}",
+        "a.jsonl|{\"a\": null, \"A\": 5}",
+        "a.csv|id,a,a\\n1,,5"
+      })
+  void aNullHidesNoTwinOfItsName(String name, String text) throws IOException {
+    write(name, text + "\n");
+    assertRefused("SELECT count(a) FROM t", "twice");
+  }
+
+  @Test
+  void oneColumnMayHoldOtherDelimiters() throws IOException {
+    write("a.csv", "agent\n(Mac; Intel)\n(X11; Linux)\n");
+    assertRefused("FROM t", "header=true");
+    declared = List.of(new Field("agent", Type.VARCHAR));
+    assertThat(run("FROM t")).isEqualTo("(Mac; Intel) (X11; Linux)");
+  }
+}
