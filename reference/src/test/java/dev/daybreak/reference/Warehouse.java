@@ -96,6 +96,13 @@ final class Warehouse implements AutoCloseable {
     }
   }
 
+  /** The lines of the output as CSV. */
+  List<String> csv(String sql) throws IOException {
+    Path file = scratch.resolve(UUID.randomUUID() + ".csv");
+    write(sql, file, PLAIN);
+    return Files.readAllLines(file);
+  }
+
   void write(String sql, Path output, Reference.Options options) {
     Stager stager = new AdaptiveStager(options.sizing());
     Reference.run(

@@ -179,6 +179,14 @@ class SqlCompilerTest {
     assertThat(Nodes.find(root, Node.Sort.class).getFirst().limit()).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @CsvSource({"9-$count", "a-$count", "t.a-$count", "$count-$count", "a-b$c"})
+  void findsAParameterAfterAMinus(String difference) {
+    String query = "SELECT %s AS d FROM (SELECT 9 AS a, 1 AS b$c) t";
+    assertThat(compile(query.formatted(difference)))
+        .isEqualTo(compile(query.formatted(difference.replace("-", " - "))));
+  }
+
   @Test
   void readsThePinnedClockInThePinnedZone() {
     Node.Project root = (Node.Project) compile("SELECT current_date").root();

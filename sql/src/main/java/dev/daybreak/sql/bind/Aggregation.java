@@ -20,7 +20,6 @@ import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +42,8 @@ final class Aggregation {
   /** Ranks within groups, which some aggregates pick their values by. */
   private final Windows ranks;
 
-  /**
-   * By identity: an output column that is a key is null outside its sets, but an equal literal is
-   * not.
-   */
-  private final IdentityHashMap<Expr, Expr> constantKeys = new IdentityHashMap<>();
-
-  private List<Set<Expr>> sets = List.of(Set.of());
+  private Keys written = Keys.NONE;
+  private List<Set<Expr>> sets = written.sets();
   private List<Expr> keys = List.of();
   private boolean grouped;
 
@@ -59,9 +53,10 @@ final class Aggregation {
     this.ranks = new Windows(context);
   }
 
-  void groupBy(List<Set<Expr>> groupingSets) {
-    sets = groupingSets;
-    keys = sets.stream().flatMap(Set::stream).distinct().toList();
+  void groupBy(Keys groupKeys) {
+    written = groupKeys;
+    sets = groupKeys.sets();
+    keys = groupKeys.standIns();
     grouped = true;
   }
 
@@ -69,8 +64,8 @@ final class Aggregation {
     return grouped || !calls.isEmpty() || !ties.isEmpty() || !groupings.isEmpty();
   }
 
-  boolean isKey(Expr expr) {
-    return keys.contains(expr);
+  Keys keys() {
+    return written;
   }
 
   boolean isResult(Symbol symbol) {
@@ -136,18 +131,13 @@ final class Aggregation {
     };
   }
 
-  /** The expression with the constants that are keys of grouping sets replaced by their columns. */
-  Expr replaceConstantKeys(Expr expr) {
-    return Trees.replace(expr, constantKeys);
-  }
-
   /** Groups the rows. Gives, for each key and each call of GROUPING, its value in a group. */
   Map<Expr, Expr> addTo(Relation rows) {
     ties.settle(accumulator(false)::rank)
         .forEach(
             (result, kernel) ->
                 calls.put(result, new Request(kernel.function(), kernel.args(), false)));
-    List<Symbol> keyColumns = rows.compute(keys);
+    List<Symbol> keyColumns = rows.compute(written.values());
     Input input =
         sets.size() == 1
             ? new Input(keyColumns, UnaryOperator.identity(), List.of())
@@ -176,15 +166,25 @@ final class Aggregation {
     for (int i = 0; i < keys.size(); i++) {
       if (!(keys.get(i) instanceof Literal)) {
         values.put(keys.get(i), input.keys.get(i));
-      } else if (sets.size() > 1 && !(keys.get(i) instanceof Literal.Null)) {
-        constantKeys.put(keys.get(i), input.keys.get(i));
+      }
+      // A key may be spelt in another way, as lcase for lower, so its value counts too.
+      if (!Exprs.symbols(written.values().get(i)).isEmpty()) {
+        values.putIfAbsent(written.values().get(i), input.keys.get(i));
       }
     }
     groupings.forEach(
         (result, groupingArgs) ->
             values.put(
-                result, groupingValue(groupingArgs.isEmpty() ? keys : groupingArgs, input.keys)));
+                result,
+                groupingValue(groupingArgs.isEmpty() ? keys : asKeys(groupingArgs), input.keys)));
     return values;
+  }
+
+  private List<Expr> asKeys(List<Expr> args) {
+    List<Expr> values = written.values();
+    return args.stream()
+        .map(arg -> values.contains(arg) ? keys.get(values.indexOf(arg)) : arg)
+        .toList();
   }
 
   /**

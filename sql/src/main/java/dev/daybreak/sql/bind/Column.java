@@ -15,6 +15,10 @@ record Column(String table, String name, Expr value, boolean qualifiedOnly) {
     return new Column("", name, value, false);
   }
 
+  Column with(Expr other) {
+    return new Column(table, name, other, qualifiedOnly);
+  }
+
   Column hidden() {
     return new Column(table, name, value, true);
   }

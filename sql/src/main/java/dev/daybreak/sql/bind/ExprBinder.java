@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Aggregates;
@@ -29,6 +27,7 @@ import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.SqlText;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,31 +57,37 @@ final class ExprBinder {
   final Windows windows;
   final WindowBinder windowBinder;
   final List<Ordering> rowOrder;
+  final Shapes shapes;
 
   private final Context context;
   private final SqlText text;
   private final Scope scope;
   private final Memberships tests;
-  private final Map<String, Expr> aliases = new HashMap<>();
+  private final Map<String, Alias> aliases = new HashMap<>();
+
+  /** An output column's value in a group, and inside an aggregate. */
+  private record Alias(Expr value, Expr perRow) {}
 
   /** Where each column was first named outside an aggregate. */
   private final Map<Expr, SqlIdentifier> mentions = new HashMap<>();
 
   private boolean mayUnnest;
-  private @Nullable Node unnested;
+  private @Nullable Table unnested;
   private boolean afterGrouping;
   private int columnsNamed;
+  private int ownColumnsNamed;
   private int aggregateDepth;
   private int depth;
 
   ExprBinder(Context context, Scope scope) {
-    this(context, scope, List.of());
+    this(context, scope, List.of(), new Shapes(scope));
   }
 
   /**
    * @param rowOrder for the aggregates and windows that need an order and give none
    */
-  ExprBinder(Context context, Scope scope, List<Ordering> rowOrder) {
+  ExprBinder(Context context, Scope scope, List<Ordering> rowOrder, Shapes shapes) {
+    this.shapes = shapes;
     this.rowOrder = rowOrder;
     this.context = context;
     this.text = context.text;
@@ -94,14 +99,14 @@ final class ExprBinder {
   }
 
   /** Lets later expressions use an output column by its alias, where no column has that name. */
-  void addAlias(String name, Expr value) {
-    aliases.put(Names.fold(name), value);
+  void addAlias(String name, Expr value, Expr perRow) {
+    aliases.put(Names.fold(name), new Alias(value, perRow));
   }
 
   /**
    * Binds a select list, and gives the rows that its one UNNEST makes of each row, if it has one.
    */
-  @Nullable Node allowingUnnest(Runnable bindList) {
+  @Nullable Table allowingUnnest(Runnable bindList) {
     mayUnnest = true;
     bindList.run();
     mayUnnest = false;
@@ -168,16 +173,35 @@ final class ExprBinder {
     return columnsNamed;
   }
 
-  boolean usesSubquery(Expr expr) {
-    return Exprs.symbols(expr).stream().anyMatch(context.subqueries::isResult);
-  }
-
   boolean usesWindow(Expr expr) {
     return context.subqueries.inputsOf(expr).stream().anyMatch(windows::isResult);
   }
 
   /** The result may be an interval with months. */
   Expr bindOperand(SqlNode node) {
+    return aggregation.keys().keepingNullUntyped(bindKeyOrOperand(node));
+  }
+
+  /** What stands for a column of FROM at this place, which in a group may be a key. */
+  Expr valueOf(Column column) {
+    return seesKeys()
+        ? aggregation.keys().withShape(shapes.of(column)).orElse(column.value())
+        : column.value();
+  }
+
+  private boolean seesKeys() {
+    return aggregateDepth == 0 && !aggregation.keys().isEmpty();
+  }
+
+  /** A call that repeats a key is that key, whatever aliases have the names in it. */
+  private Expr bindKeyOrOperand(SqlNode node) {
+    if (node instanceof SqlCall && seesKeys()) {
+      Optional<Expr> key = text.at(node, () -> aggregation.keys().withShape(shapes.of(node)));
+      if (key.isPresent()) {
+        context.charge(key.get());
+        return key.get();
+      }
+    }
     if (++depth > Limits.EXPRESSION_DEPTH) {
       throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_DEEP);
     }
@@ -191,7 +215,7 @@ final class ExprBinder {
                     case SqlLiteral literal -> literal(literal);
                     case SqlCase choice ->
                         Functions.choose(
-                            bindAll(Invocation.items(choice.getWhenOperands())),
+                            tests.conditions(Invocation.items(choice.getWhenOperands())),
                             Nodes.concat(
                                     Invocation.items(choice.getThenOperands()),
                                     List.of(Objects.requireNonNull(choice.getElseOperand())))
@@ -219,22 +243,24 @@ final class ExprBinder {
       throw text.error(ErrorCode.SYNTAX_ERROR, name, "A star cannot stand inside an expression.");
     }
     String folded = Names.fold(name.toString());
-    Optional<Expr> alias = Optional.ofNullable(name.isSimple() ? aliases.get(folded) : null);
+    Optional<Expr> alias =
+        Optional.ofNullable(name.isSimple() ? aliases.get(folded) : null).map(this::valueOf);
     if (alias.isPresent()
         && afterGrouping
         && aggregateDepth == 0
         && scope.columns().stream()
             .noneMatch(
                 column ->
-                    column.name().equalsIgnoreCase(folded) && aggregation.isKey(column.value()))) {
+                    column.name().equalsIgnoreCase(folded)
+                        && aggregation.keys().values().contains(column.value()))) {
       return alias.get();
     }
+    Optional<Column> own = scope.findLocal(name, text);
+    ownColumnsNamed += own.isPresent() ? 1 : 0;
     Expr value =
-        scope
-            .findLocal(name, text)
-            .map(Column::value)
+        own.map(this::valueOf)
             .or(() -> alias)
-            .or(() -> scope.find(name, text).map(Column::value))
+            .or(() -> scope.find(name, text).map(this::valueOf))
             .or(
                 () ->
                     folded.startsWith("current_") || folded.startsWith("local")
@@ -253,6 +279,10 @@ final class ExprBinder {
       columnsNamed++;
     }
     return value;
+  }
+
+  private Expr valueOf(Alias alias) {
+    return aggregateDepth == 0 ? alias.value : alias.perRow;
   }
 
   private Expr literal(SqlLiteral literal) {
@@ -324,7 +354,7 @@ final class ExprBinder {
     if (TableFunctions.unnests(invocation) && mayUnnest) {
       mayUnnest = false;
       Table items = new TableFunctions(context).bind(call, scope);
-      unnested = items.node();
+      unnested = items;
       return items.values().getFirst();
     }
     Optional<String> advice = Advice.forFunction(invocation.name());
@@ -364,7 +394,8 @@ final class ExprBinder {
           List.of(TimeFunctions.clock("today", context.now).orElseThrow(), bind(args.getFirst())));
     }
     if (name.equals("grouping") || name.equals("grouping_id")) {
-      return aggregation.grouping(args.stream().map(arg -> bindPerRow(arg, "GROUPING")).toList());
+      return aggregation.grouping(
+          args.stream().map(arg -> requirePerRow(bindKeyOrOperand(arg), arg, "GROUPING")).toList());
     }
     if (clock.isPresent()) {
       return clock.get();
@@ -393,6 +424,7 @@ final class ExprBinder {
       return aggregate(call.with("any_value", call.args().subList(0, 1)));
     }
     aggregateDepth++;
+    int named = ownColumnsNamed;
     List<Expr> args =
         call.args().stream().map(arg -> bindPerRow(arg, "another aggregate")).toList();
     List<Ordering> order =
@@ -408,22 +440,19 @@ final class ExprBinder {
     Expr filter =
         call.filter() == null ? null : Coercion.condition(bindPerRow(call.filter(), "FILTER"));
     aggregateDepth--;
-    Set<Symbol> inputs = Exprs.symbols(args);
-    if (!inputs.isEmpty()
-        && inputs.stream().noneMatch(context.subqueries::isResult)
-        && scope.columns().stream()
-            .map(Column::value)
-            .noneMatch(value -> value instanceof Symbol symbol && inputs.contains(symbol))) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED,
-          "An aggregate of an outer query's columns alone is not supported. Compute it in that query.");
+    if (ownColumnsNamed == named) {
+      requireNotOuter(
+          Stream.of(args.stream(), order.stream().map(Ordering::value), Stream.ofNullable(filter))
+              .flatMap(parts -> parts)
+              .toList());
     }
     if (call.distinct() && !order.stream().allMatch(key -> args.contains(key.value()))) {
       throw new JobException(
           ErrorCode.SYNTAX_ERROR,
           "With DISTINCT, an aggregate can be ordered by its arguments only.");
     }
-    boolean inherits = order.isEmpty() && !call.distinct() && Aggregates.seesOrder(call.name());
+    boolean inherits =
+        order.isEmpty() && !args.isEmpty() && !call.distinct() && Aggregates.seesOrder(call.name());
     return Aggregates.call(
         call.name(),
         args,
@@ -432,11 +461,29 @@ final class ExprBinder {
         aggregation.accumulator(Aggregates.isDistinct(call)));
   }
 
+  /** An aggregate that reads only an outer query's columns would aggregate that query's rows. */
+  private void requireNotOuter(List<Expr> parts) {
+    Set<Expr> inputs = new HashSet<>();
+    parts.forEach(part -> inputs.addAll(context.subqueries.inputsOf(part)));
+    if (!inputs.isEmpty()
+        && scope.columns().stream().map(Column::value).noneMatch(inputs::contains)) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "An aggregate of an outer query's columns alone is not supported. Compute it in that query.");
+    }
+  }
+
   Table subquery(SqlNode query) {
+    Keys keys = aggregation.keys();
     List<Column> named =
         aliases.entrySet().stream()
-            .map(alias -> Column.of(alias.getKey(), alias.getValue()))
+            .map(
+                alias ->
+                    Column.of(alias.getKey(), keys.keepingNullUntyped(valueOf(alias.getValue()))))
             .toList();
-    return new QueryBinder(context).bind(query, scope.withAliases(named));
+    Scope around =
+        seesKeys() ? scope.withValues(column -> keys.keepingNullUntyped(valueOf(column))) : scope;
+    return context.subqueries.inside(
+        () -> new QueryBinder(context).bind(query, around.withAliases(named)));
   }
 }

@@ -10,6 +10,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Comparisons;
@@ -92,6 +93,8 @@ final class FromBinder {
     }
     Table done = null;
     Table item = item(first, scope);
+    // How many of the item's columns are of tables before a comma, which a lateral item drew in.
+    int drawnIn = 0;
     for (SqlJoin join : joins) {
       boolean comma = join.getJoinType() == JoinType.COMMA;
       // A subquery may use the columns before it, with or without LATERAL.
@@ -105,10 +108,18 @@ final class FromBinder {
       if (comma && !lateral) {
         done = before;
         item = right;
+        drawnIn = 0;
       } else {
         Table left = lateral ? before : item;
+        drawnIn =
+            comma ? left.columns().size() : drawnIn + left.columns().size() - item.columns().size();
+        int apart = drawnIn;
         done = lateral ? null : done;
-        item = text.at(join, () -> join(left, right, lateral, join, scope));
+        Table joined = text.at(join, () -> join(left, apart, right, lateral, join, scope));
+        item =
+            lateral || join.getJoinType() == JoinType.CROSS
+                ? inOrderOfItems(joined, left, right)
+                : joined;
       }
     }
     return cross(done, item);
@@ -117,9 +128,21 @@ final class FromBinder {
   private static Table cross(@Nullable Table left, Table right) {
     return left == null
         ? right
-        : new Table(
-            Trees.join(JoinKind.INNER, left.node(), right.node(), List.of()),
-            Nodes.concat(left.columns(), right.columns()));
+        : inOrderOfItems(
+            new Table(
+                Trees.join(JoinKind.INNER, left.node(), right.node(), List.of()),
+                Nodes.concat(left.columns(), right.columns())),
+            left,
+            right);
+  }
+
+  /** Where each left row gets the items of a list, or other ordered rows, they keep that order. */
+  private static Table inOrderOfItems(Table joined, Table left, Table right) {
+    List<SortKey> order = Nodes.concat(left.order(), right.orderBeside(left.node()));
+    return !right.order().isEmpty()
+            && order.stream().map(SortKey::symbol).allMatch(joined.node().outputs()::contains)
+        ? new Table(joined.node(), joined.columns(), order)
+        : joined;
   }
 
   private Table item(SqlNode item, Scope scope) {
@@ -177,7 +200,12 @@ final class FromBinder {
             .toList());
   }
 
-  private Table join(Table left, Table right, boolean lateral, SqlJoin join, Scope scope) {
+  /**
+   * @param apart how many of the left side's first columns stand before a comma, and so outside
+   *     this join
+   */
+  private Table join(
+      Table left, int apart, Table right, boolean lateral, SqlJoin join, Scope scope) {
     JoinKind kind =
         switch (join.getJoinType()) {
           case INNER, CROSS, COMMA -> JoinKind.INNER;
@@ -192,15 +220,25 @@ final class FromBinder {
     if (lateral && !kind.mayCopyRight()) {
       throw text.unsupported(join, "LATERAL in a RIGHT or FULL join");
     }
-
+    if (apart > 0 && !kind.mayCopyRight()) {
+      throw text.unsupported(
+          join, "A RIGHT or FULL join after a LATERAL item that follows a comma (use CROSS JOIN)");
+    }
+    if (join.isNatural() && join.getCondition() != null) {
+      throw text.error(ErrorCode.SYNTAX_ERROR, join, "A NATURAL JOIN takes no ON or USING.");
+    }
     if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
-      return using(
-          kind,
-          left,
-          right,
-          join.isNatural()
-              ? commonNames(left, right, join)
-              : Invocation.items(join.getCondition()));
+      Table own = new Table(left.node(), left.columns().subList(apart, left.columns().size()));
+      Table joined =
+          using(
+              kind,
+              own,
+              right,
+              join.isNatural()
+                  ? commonNames(own, right, join)
+                  : Invocation.items(join.getCondition()));
+      return new Table(
+          joined.node(), Nodes.concat(left.columns().subList(0, apart), joined.columns()));
     }
     List<Column> columns = Nodes.concat(left.columns(), right.columns());
     SqlNode on = join.getCondition();
@@ -214,6 +252,10 @@ final class FromBinder {
     }
     ExprBinder exprs = new ExprBinder(context, scope.nested(columns));
     List<SqlNode> written = on == null ? List.of() : Invocation.chain(on, SqlKind.AND);
+    boolean asOf = written.stream().anyMatch(Dialect::isAsOf);
+    if (asOf && lateral) {
+      throw text.unsupported(join, "An ASOF join whose right side reads the left");
+    }
     List<Expr> conditions =
         written.stream()
             .filter(part -> !Dialect.isAsOf(part))
@@ -225,7 +267,7 @@ final class FromBinder {
             .filter(condition -> !condition.equals(Exprs.TRUE))
             .toList();
     return new Table(
-        written.stream().anyMatch(Dialect::isAsOf)
+        asOf
             ? new AsOfJoin(context).join(kind, left.node(), right.node(), conditions)
             : joinOn(kind, left.node(), right.node(), conditions),
         kind.emitsRight() ? columns : left.columns());

@@ -1,35 +1,36 @@
 package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.sql.bind.Keys.Key;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 
 /** Writes out a GROUP BY clause as the list of its sets of keys. */
 final class GroupingSets {
-  private final java.util.function.Function<SqlNode, Expr> bindKey;
+  private final Function<SqlNode, Key> bindKey;
 
-  GroupingSets(java.util.function.Function<SqlNode, Expr> bindKey) {
+  GroupingSets(Function<SqlNode, Key> bindKey) {
     this.bindKey = bindKey;
   }
 
-  List<Set<Expr>> of(List<SqlNode> items) {
-    List<Set<Expr>> sets = List.of(Set.of());
+  List<Set<Key>> of(List<SqlNode> items) {
+    List<Set<Key>> sets = List.of(Set.of());
     for (SqlNode item : items) {
       sets = product(sets, setsOf(item));
     }
     return sets;
   }
 
-  private List<Set<Expr>> setsOf(SqlNode item) {
+  private List<Set<Key>> setsOf(SqlNode item) {
     List<SqlNode> parts = Invocation.items(item);
     return switch (item.getKind()) {
       case GROUPING_SETS -> parts.stream().flatMap(part -> setsOf(part).stream()).toList();
@@ -38,7 +39,7 @@ final class GroupingSets {
               .mapToObj(count -> of(parts.subList(0, count)).getFirst())
               .toList();
       case CUBE -> {
-        List<Set<Expr>> sets = List.of(Set.of());
+        List<Set<Key>> sets = List.of(Set.of());
         for (SqlNode part : parts) {
           sets = product(sets, List.of(setsOf(part).getFirst(), Set.of()));
         }
@@ -50,14 +51,14 @@ final class GroupingSets {
     };
   }
 
-  private static List<Set<Expr>> product(List<Set<Expr>> left, List<Set<Expr>> right) {
+  private static List<Set<Key>> product(List<Set<Key>> left, List<Set<Key>> right) {
     if ((long) left.size() * right.size() > Limits.GROUPING_SETS) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
           "There are more than %d grouping sets.".formatted(Limits.GROUPING_SETS));
     }
     return left.stream()
-        .flatMap(a -> right.stream().<Set<Expr>>map(b -> new LinkedHashSet<>(Nodes.concat(a, b))))
+        .flatMap(a -> right.stream().<Set<Key>>map(b -> new LinkedHashSet<>(Nodes.concat(a, b))))
         .toList();
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -80,6 +81,25 @@ final class Memberships {
             .toList());
   }
 
+  /** The conditions of a CASE. Calcite writes {@code CASE 'a' WHEN x} as {@code WHEN 'a' = x}. */
+  List<Expr> conditions(List<SqlNode> whens) {
+    List<SqlNode> first = Invocation.items(whens.getFirst());
+    if (!whens.stream()
+        .allMatch(
+            when ->
+                when.getKind() == SqlKind.EQUALS
+                    && Invocation.items(when).getFirst() instanceof SqlCharStringLiteral text
+                    && text.getParserPosition().equals(first.getFirst().getParserPosition()))) {
+      return exprs.bindAll(whens);
+    }
+    Expr value = exprs.bind(first.getFirst());
+    List<Expr> items =
+        whens.stream().map(when -> exprs.bindOperand(Invocation.items(when).getLast())).toList();
+    return Comparisons.typedAlike(value, items).stream()
+        .map(item -> Comparisons.equal(value, item))
+        .toList();
+  }
+
   List<Expr> row(SqlNode node) {
     return exprs.bindAll(node.getKind() == SqlKind.ROW ? Invocation.items(node) : List.of(node));
   }
@@ -95,7 +115,7 @@ final class Memberships {
         ? context.subqueries.any(function, value, exprs.subquery(call.operand(1)))
         : Exprs.connect(
             Function.OR,
-            exprs.bindAll(items).stream()
+            Comparisons.typedAlike(value, exprs.bindAll(items)).stream()
                 .map(item -> Comparisons.compare(function, value, item))
                 .toList());
   }

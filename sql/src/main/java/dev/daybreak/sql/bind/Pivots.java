@@ -13,9 +13,7 @@ import dev.daybreak.sql.syntax.ColumnNames;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -99,22 +97,23 @@ final class Pivots {
     if (unpivot.measureList.size() != 1 || unpivot.axisList.size() != 1) {
       throw context.text.unsupported(unpivot, "UNPIVOT into several columns of values");
     }
-    Map<Column, String> turned = new LinkedHashMap<>();
+    List<Column> turned = new ArrayList<>();
+    List<String> labels = new ArrayList<>();
     for (SqlNode entry : Invocation.items(unpivot.inList)) {
       Column column =
           FromBinder.column(source, (SqlIdentifier) valuesOf(entry, 1).getFirst(), context.text);
-      turned.put(column, entry.getKind() == SqlKind.AS ? nameOf(entry, List.of()) : column.name());
+      turned.add(column);
+      labels.add(entry.getKind() == SqlKind.AS ? nameOf(entry, List.of()) : column.name());
     }
     List<Column> kept =
         source.columns().stream()
-            .filter(column -> !column.qualifiedOnly() && !turned.containsKey(column))
+            .filter(column -> !column.qualifiedOnly() && !turned.contains(column))
             .toList();
     Relation rows = new Relation(context, source.node());
-    List<Symbol> values =
-        rows.compute(Coercion.unify(turned.keySet().stream().map(Column::value).toList()));
+    List<Symbol> values = rows.compute(Coercion.unify(turned.stream().map(Column::value).toList()));
     List<List<Expr>> projections =
         Streams.zip(
-                turned.values().stream(),
+                labels.stream(),
                 values.stream(),
                 (name, value) ->
                     Nodes.concat(

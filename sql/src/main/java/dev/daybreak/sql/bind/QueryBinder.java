@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Select;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
@@ -55,6 +57,7 @@ public final class QueryBinder {
           Relation rows = new Relation(context, table.node());
           List<Symbol> columns = rows.compute(table.values());
           Trees.charge(rows.node(), context);
+          requireClosed(rows.node());
           return new Select(
               WithQuery.inlineSingleUses(rows.node()),
               columns,
@@ -62,6 +65,17 @@ public final class QueryBinder {
               hasOrderBy(query) ? table.order() : List.of(),
               context.ids.next());
         });
+  }
+
+  /** The planner would take a value that no operator gives for one that it may drop. */
+  private static void requireClosed(Node root) {
+    Set<Symbol> free = Trees.freeSymbols(root);
+    if (!free.isEmpty()) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "The value \"%s\" cannot be computed where this query uses it. Compute it in a subquery."
+              .formatted(free.iterator().next().name()));
+    }
   }
 
   /** Whether the order is the query's own, and not that of a subquery. */
@@ -103,7 +117,7 @@ public final class QueryBinder {
   }
 
   private Table from(SqlSelect select, Scope scope) {
-    return select.getFrom() == null
+    return select.getFrom() == null || Dialect.isNoTable(select.getFrom())
         ? new Table(FromBinder.ONE_ROW, List.of())
         : new FromBinder(context).bind(select.getFrom(), scope);
   }

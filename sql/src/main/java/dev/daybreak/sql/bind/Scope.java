@@ -1,12 +1,14 @@
 package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.SqlText;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -27,6 +29,14 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
     return new Scope(from, withQueries, this);
   }
 
+  /** With other values for the columns of the innermost FROM. */
+  Scope withValues(Function<Column, Expr> value) {
+    return new Scope(
+        columns.stream().map(column -> column.with(value.apply(column))).toList(),
+        withQueries,
+        outer);
+  }
+
   /** With names that count only where the innermost FROM has no such column. */
   Scope withAliases(List<Column> aliases) {
     return new Scope(columns, withQueries, new Scope(aliases, withQueries, outer));
@@ -40,7 +50,7 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
 
   /** The column of the innermost FROM that the name means. */
   Optional<Column> findLocal(SqlIdentifier name, SqlText text) {
-    List<Column> found = columns.stream().filter(column -> matches(column, name.names)).toList();
+    List<Column> found = matching(name);
     if (found.size() > 1) {
       throw text.error(
           ErrorCode.UNKNOWN_NAME,
@@ -50,6 +60,11 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
                   name, found.stream().map(Scope::qualified).collect(Collectors.joining(" or "))));
     }
     return found.stream().findFirst();
+  }
+
+  /** The columns of the innermost FROM that the name may mean. */
+  List<Column> matching(SqlIdentifier name) {
+    return columns.stream().filter(column -> matches(column, name.names)).toList();
   }
 
   /** The column that the name means, in the nearest query that has one. */

@@ -11,6 +11,7 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.bind.Keys.Key;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Literals;
@@ -50,8 +51,9 @@ final class SelectBinder {
   private final List<Ordering> fromOrder;
 
   private final Relation rows;
-  private final ExprBinder exprs;
-  private final SelectList outputs;
+  private final Scope scope;
+  private ExprBinder exprs;
+  private SelectList outputs;
 
   SelectBinder(Context context, Table source, Scope outer) {
     this.context = context;
@@ -64,13 +66,14 @@ final class SelectBinder {
       fromOrder.add(new Ordering(copy, key.descending(), key.nullsFirst()));
     }
     this.rows = new Relation(context, Nodes.extend(source.node(), copies));
-    this.exprs = new ExprBinder(context, outer.nested(from), fromOrder);
-    this.outputs = new SelectList(context.text, from, exprs);
+    this.scope = outer.nested(from);
+    this.exprs = new ExprBinder(context, scope, fromOrder, new Shapes(scope));
+    this.outputs = new SelectList(context.text, from, exprs, null);
   }
 
   /** The source's rows as they are, under an ORDER BY. */
   Table bindOrder(SqlOrderBy tail, List<Column> synonyms) {
-    synonyms.forEach(column -> exprs.addAlias(column.name(), column.value()));
+    synonyms.forEach(column -> exprs.addAlias(column.name(), column.value(), column.value()));
     outputs.add(SqlIdentifier.star(tail.getParserPosition()));
     List<Ordering> order = outputs.order(Invocation.items(tail.orderList));
     order.forEach(key -> exprs.requirePerRow(key.value(), tail.orderList, "this ORDER BY"));
@@ -78,17 +81,9 @@ final class SelectBinder {
   }
 
   Table bind(SqlSelect select, @Nullable SqlOrderBy tail) {
-    Invocation.items(select.getWindowList())
-        .forEach(window -> exprs.windowBinder.declare((SqlWindow) window));
-    List<SqlNode> items = Invocation.items(select.getSelectList());
-    List<SqlNode> distinctOn = Dialect.distinctOnKeys(items.getFirst());
-    Node unnested =
-        exprs.allowingUnnest(
-            () -> items.subList(distinctOn.isEmpty() ? 0 : 1, items.size()).forEach(outputs::add));
-    if (outputs.columns().isEmpty()) {
-      throw context.text.error(
-          ErrorCode.SYNTAX_ERROR, select, "EXCLUDE leaves this SELECT no columns.");
-    }
+    List<SqlNode> distinctOn =
+        Dialect.distinctOnKeys(Invocation.items(select.getSelectList()).getFirst());
+    Table unnested = bindList(select, !distinctOn.isEmpty());
     SqlNode where = select.getWhere();
     if (where != null) {
       rows.filter(exprs.requirePerRow(exprs.bindCondition(where), where, "WHERE"));
@@ -96,12 +91,18 @@ final class SelectBinder {
     SqlNode having = select.getHaving();
     List<SqlNode> written = Invocation.items(select.getGroup());
     List<SqlNode> groupBy = written.stream().filter(key -> !Dialect.isHasRows(key)).toList();
-    List<Set<Expr>> sets = groupingSets(groupBy);
+    List<Set<Key>> sets = groupingSets(groupBy);
     // An ALL that finds no key groups nothing, in DuckDB.
     boolean groups =
         select.getGroup() != null && !(isEveryColumn(groupBy) && sets.getFirst().isEmpty());
-    if (groups || having != null) {
-      exprs.aggregation.groupBy(sets);
+    if (sets.size() > 1) {
+      // Only now are the keys known that the list may read, which are not their values.
+      exprs = new ExprBinder(context, scope, fromOrder, exprs.shapes);
+      exprs.aggregation.groupBy(Keys.of(sets, context));
+      outputs = new SelectList(context.text, from, exprs, outputs);
+      bindList(select, !distinctOn.isEmpty());
+    } else if (groups || having != null) {
+      exprs.aggregation.groupBy(Keys.of(sets, context));
     }
     exprs.endGrouping();
     Expr groupFilter =
@@ -126,12 +127,16 @@ final class SelectBinder {
       if (exprs.aggregation.isNeeded()
           || !exprs.windows.isEmpty()
           || !distinctOn.isEmpty()
-          || !Collections.disjoint(Trees.freeSymbols(rows.node()), unnested.outputs())) {
+          || !Collections.disjoint(Trees.freeSymbols(rows.node()), unnested.node().outputs())) {
         throw context.text.unsupported(
             select,
             "UNNEST beside a grouping, a window or a filter on its items (put it in a subquery)");
       }
-      rows.join(JoinKind.INNER, unnested, List.of());
+      unnested
+          .orderBeside(rows.node())
+          .forEach(
+              key -> fromOrder.add(new Ordering(key.symbol(), key.descending(), key.nullsFirst())));
+      rows.join(JoinKind.INNER, unnested.node(), List.of());
     }
     UnaryOperator<Expr> perGroup =
         exprs.aggregation.isNeeded() ? group(select) : UnaryOperator.identity();
@@ -151,26 +156,48 @@ final class SelectBinder {
     return finish(order, perGroup, select.isDistinct(), tail);
   }
 
+  /** Binds the output columns, and gives the items of their UNNEST, if they have one. */
+  private @Nullable Table bindList(SqlSelect select, boolean hasDistinctOn) {
+    Invocation.items(select.getWindowList())
+        .forEach(window -> exprs.windowBinder.declare((SqlWindow) window));
+    List<SqlNode> items = Invocation.items(select.getSelectList());
+    Table unnested =
+        exprs.allowingUnnest(
+            () -> items.subList(hasDistinctOn ? 1 : 0, items.size()).forEach(outputs::add));
+    if (outputs.columns().isEmpty()) {
+      throw context.text.error(
+          ErrorCode.SYNTAX_ERROR, select, "EXCLUDE leaves this SELECT no columns.");
+    }
+    return unnested;
+  }
+
   private static boolean isEveryColumn(List<SqlNode> items) {
     return items.size() == 1 && Dialect.isEveryColumn(items.getFirst());
   }
 
-  private List<Set<Expr>> groupingSets(List<SqlNode> items) {
+  private List<Set<Key>> groupingSets(List<SqlNode> items) {
     if (isEveryColumn(items)) {
       return List.of(
-          outputs.columns().stream()
-              .map(Column::value)
-              .filter(
-                  value ->
-                      Literals.isUntypedNull(value)
-                          ? outputs.hasNullOfColumns()
-                          : !exprs.usesAggregate(value)
-                              && !exprs.usesWindow(value)
-                              && !context.subqueries.inputsOf(value).isEmpty())
+          IntStream.range(0, outputs.columns().size())
+              .mapToObj(outputs::key)
+              .filter(key -> isKeyOfAll(key.value()))
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
-    return new GroupingSets(key -> exprs.requirePerRow(outputs.key(key), key, "GROUP BY"))
+    return new GroupingSets(
+            item -> {
+              Key key = outputs.key(item);
+              exprs.requirePerRow(key.value(), item, "GROUP BY");
+              return key;
+            })
         .of(items);
+  }
+
+  private boolean isKeyOfAll(Expr output) {
+    return Literals.isUntypedNull(output)
+        ? outputs.hasNullOfColumns()
+        : !exprs.usesAggregate(output)
+            && !exprs.usesWindow(output)
+            && !context.subqueries.inputsOf(output).isEmpty();
   }
 
   /** Groups the rows, and gives what turns an expression over rows into one over groups. */
@@ -181,8 +208,7 @@ final class SelectBinder {
     rows.node().outputs().forEach(ungrouped::remove);
     context.subqueries.settle(rows.node().outputs());
     return expr -> {
-      Expr replaced =
-          exprs.aggregation.replaceConstantKeys(context.subqueries.replace(expr, values));
+      Expr replaced = context.subqueries.replace(expr, values);
       for (Symbol symbol : context.subqueries.inputsOf(replaced)) {
         if (ungrouped.contains(symbol)) {
           Optional<SqlIdentifier> mention = exprs.mentionOf(symbol);

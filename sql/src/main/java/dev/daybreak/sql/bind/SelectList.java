@@ -2,6 +2,7 @@ package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.sql.bind.Keys.Key;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.ColumnNames;
@@ -12,9 +13,12 @@ import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.SqlText;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -23,7 +27,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlStarExclude;
 import org.apache.calcite.sql.SqlStarReplace;
-import org.apache.calcite.util.Litmus;
+import org.jspecify.annotations.Nullable;
 
 /** The output columns of one SELECT, with stars written out. */
 final class SelectList {
@@ -31,10 +35,19 @@ final class SelectList {
   private final List<Column> from;
   private final ExprBinder exprs;
   private final List<Column> columns = new ArrayList<>();
-  private final Map<SqlNode, Expr> written = new LinkedHashMap<>();
+  private final List<Integer> shapes = new ArrayList<>();
+  private final BitSet aliased = new BitSet();
+
+  /** The keys of GROUP BY that are no output columns, by shape. */
+  private final Map<Integer, Key> otherKeys = new HashMap<>();
+
+  /** The same list over single rows, if this one is over the groups of several grouping sets. */
+  private final @Nullable SelectList overRows;
+
   private boolean hasNullOfColumns;
 
-  SelectList(SqlText text, List<Column> from, ExprBinder exprs) {
+  SelectList(SqlText text, List<Column> from, ExprBinder exprs, @Nullable SelectList overRows) {
+    this.overRows = overRows;
     this.text = text;
     this.from = from;
     this.exprs = exprs;
@@ -62,42 +75,34 @@ final class SelectList {
   private void bind(SqlNode item) {
     List<SqlNode> parts = Invocation.items(item);
     switch (item) {
-      case SqlIdentifier star when star.isStar() -> columns.addAll(expand(star));
+      case SqlIdentifier star when star.isStar() -> expand(star).forEach(this::pass);
       case SqlStarExclude _ -> {
         List<Column> kept = new ArrayList<>(expand((SqlIdentifier) parts.getFirst()));
         Invocation.items(parts.get(1)).forEach(name -> kept.remove(indexIn(kept, name)));
-        columns.addAll(kept);
+        kept.forEach(this::pass);
       }
-      case SqlStarReplace _ -> {
-        List<Column> changed = new ArrayList<>(expand((SqlIdentifier) parts.getFirst()));
-        for (SqlNode replacement : Invocation.items(parts.get(1))) {
-          List<SqlNode> pair = Invocation.items(replacement);
-          changed.set(
-              indexIn(changed, pair.get(1)),
-              Column.of(pair.get(1).toString(), exprs.bind(pair.getFirst())));
-        }
-        columns.addAll(changed);
-      }
+      case SqlStarReplace _ ->
+          replace(expand((SqlIdentifier) parts.getFirst()), Invocation.items(parts.get(1)));
       case SqlCall alias when alias.getKind() == SqlKind.AS -> {
-        Column column =
-            Column.of(((SqlIdentifier) parts.get(1)).getSimple(), exprs.bind(parts.getFirst()));
-        exprs.addAlias(column.name(), column.value());
-        written.put(parts.getFirst(), column.value());
-        columns.add(column);
+        String name = ((SqlIdentifier) parts.get(1)).getSimple();
+        aliased.set(columns.size());
+        Expr value = put(Column.of(name, exprs.bind(parts.getFirst())), parts.getFirst());
+        exprs.addAlias(name, value, perRow(value));
+        exprs.shapes.addAlias(name, shapes.getLast());
       }
       default -> {
         Expr value = exprs.bind(item);
-        written.put(item, value);
         String name = ColumnNames.of(item);
         // A column keeps the case that its table gives it.
-        columns.add(
+        put(
             Column.of(
                 from.stream()
                     .map(Column::name)
                     .filter(name::equalsIgnoreCase)
                     .findFirst()
                     .orElse(name),
-                value));
+                value),
+            item);
       }
     }
     if (columns.size() > Limits.COLUMNS) {
@@ -108,22 +113,73 @@ final class SelectList {
     }
   }
 
-  /** Binds a key of GROUP BY. One that repeats an output column's subquery means that very one. */
-  Expr key(SqlNode node) {
-    Expr value = byPosition(node);
-    return !exprs.usesSubquery(value)
-        ? value
-        : written.entrySet().stream()
-            .filter(item -> item.getKey().equalsDeep(node, Litmus.IGNORE))
-            .map(Map.Entry::getValue)
-            .findFirst()
-            .orElse(value);
+  private void replace(List<Column> all, List<SqlNode> replacements) {
+    Map<Integer, List<SqlNode>> pairs = new HashMap<>();
+    for (SqlNode replacement : replacements) {
+      List<SqlNode> pair = Invocation.items(replacement);
+      if (pairs.put(indexIn(all, pair.get(1)), pair) != null) {
+        throw text.error(ErrorCode.SYNTAX_ERROR, pair.get(1), "This column is replaced twice.");
+      }
+    }
+    for (int i = 0; i < all.size(); i++) {
+      List<SqlNode> pair = pairs.get(i);
+      if (pair == null) {
+        pass(all.get(i));
+      } else {
+        put(Column.of(pair.get(1).toString(), exprs.bind(pair.getFirst())), pair.getFirst());
+      }
+    }
   }
 
-  /** Binds a key of GROUP BY or ORDER BY, where a number stands for an output column. */
-  Expr byPosition(SqlNode node) {
+  private void pass(Column column) {
+    put(column.with(exprs.valueOf(column)), exprs.shapes.of(column));
+  }
+
+  private Expr put(Column column, SqlNode written) {
+    return put(column, exprs.shapes.of(written));
+  }
+
+  /** Adds a column, and gives its value, or the key that it is. */
+  private Expr put(Column column, int shape) {
+    Keys keys = exprs.aggregation.keys();
+    Expr value = keys.ofOutput(columns.size()).orElse(column.value());
+    columns.add(column.with(keys.keepingNullUntyped(value)));
+    shapes.add(shape);
+    return value;
+  }
+
+  /** The value of the last column inside an aggregate. */
+  private Expr perRow(Expr value) {
+    return overRows == null || exprs.usesAggregate(value) || exprs.usesWindow(value)
+        ? value
+        : overRows.columns.get(columns.size() - 1).value();
+  }
+
+  /** Binds a key of GROUP BY. One that repeats an output column is that column. */
+  Key key(SqlNode node) {
+    int output = position(node);
+    if (output >= 0) {
+      return key(output);
+    }
+    int shape = text.at(node, () -> exprs.shapes.of(node));
+    output =
+        named(node)
+            .filter(each -> shapes.get(each) == shape)
+            .findFirst()
+            .orElse(shapes.indexOf(shape));
+    return output >= 0
+        ? key(output)
+        : otherKeys.computeIfAbsent(shape, _ -> new Key(shape, -1, exprs.bind(node)));
+  }
+
+  Key key(int output) {
+    return new Key(shapes.get(output), output, columns.get(output).value());
+  }
+
+  /** The place of the output column that a number stands for, or -1 for any other node. */
+  private int position(SqlNode node) {
     if (!(node instanceof SqlNumericLiteral number) || !number.isInteger()) {
-      return exprs.bind(node);
+      return -1;
     }
     double position = number.getValueAs(BigDecimal.class).doubleValue();
     if (position < 1 || position > columns.size()) {
@@ -132,7 +188,15 @@ final class SelectList {
           node,
           "The columns are numbered from 1 to %d.".formatted(columns.size()));
     }
-    return columns.get((int) position - 1).value();
+    return (int) position - 1;
+  }
+
+  /** The places of the output columns that a bare name may mean. */
+  private IntStream named(SqlNode node) {
+    return node instanceof SqlIdentifier name && name.isSimple()
+        ? IntStream.range(0, columns.size())
+            .filter(i -> columns.get(i).name().equalsIgnoreCase(name.getSimple()))
+        : IntStream.empty();
   }
 
   /** The keys of an ORDER BY, in which a bare name means an output column if it can. */
@@ -155,19 +219,23 @@ final class SelectList {
   }
 
   private Expr byName(SqlNode node) {
-    // Of two columns with one name, DuckDB takes the later.
-    for (Column column : columns.reversed()) {
-      if (node instanceof SqlIdentifier name
-          && name.isSimple()
-          && column.name().equalsIgnoreCase(name.toString())) {
-        return column.value();
-      }
+    // An alias wins over a column, and as in DuckDB over an earlier alias.
+    OptionalInt alias = named(node).filter(aliased::get).max();
+    List<Integer> meant = (alias.isPresent() ? alias.stream() : named(node)).boxed().toList();
+    if (meant.stream().map(i -> columns.get(i).value()).distinct().count() > 1
+        && meant.stream().map(shapes::get).distinct().count() > 1) {
+      throw text.error(
+          ErrorCode.UNKNOWN_NAME,
+          node,
+          "\"%s\" is ambiguous, since several output columns have that name. Write its table's name before it, or give its position."
+              .formatted(node));
     }
     if (node instanceof SqlCharStringLiteral) {
       throw text.error(
           ErrorCode.SYNTAX_ERROR, node, "A string orders nothing. A name takes double quotes.");
     }
-    return byPosition(node);
+    int output = meant.isEmpty() ? position(node) : meant.getFirst();
+    return output < 0 ? exprs.bind(node) : columns.get(output).value();
   }
 
   private List<Column> expand(SqlIdentifier star) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +38,25 @@ final class Subqueries {
   private final Context context;
 
   /** For each column of a one-row tree, that tree. */
-  private final Map<Symbol, Node> results = new HashMap<>();
+  private Map<Symbol, Node> results = new HashMap<>();
 
   /** For the result of each EXISTS, the rows that it tests. */
-  private final Map<Symbol, Node> tested = new HashMap<>();
+  private Map<Symbol, Node> tested = new HashMap<>();
 
   Subqueries(Context context) {
     this.context = context;
+  }
+
+  /** Binds an inner query, to which the results so far are columns of an outer one. */
+  Table inside(Supplier<Table> query) {
+    Map<Symbol, Node> outerResults = results;
+    Map<Symbol, Node> outerTested = tested;
+    results = new HashMap<>();
+    tested = new HashMap<>();
+    Table table = query.get();
+    results = outerResults;
+    tested = outerTested;
+    return table;
   }
 
   boolean isResult(Symbol symbol) {

@@ -3,13 +3,14 @@ package dev.daybreak.sql.bind;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import java.util.List;
 
 /**
  * Rows with named columns: the result of a query, or an item of FROM.
  *
- * @param order the query's ORDER BY, or else that of the subquery whose rows it passes on
+ * @param order the query's ORDER BY, or else that of the subquery or list whose rows it passes on
  * @param synonyms the names that the other sides of a set operation give its columns
  */
 record Table(Node node, List<Column> columns, List<SortKey> order, List<Column> synonyms) {
@@ -24,6 +25,19 @@ record Table(Node node, List<Column> columns, List<SortKey> order, List<Column> 
   static Table of(Node node, List<String> names) {
     return new Table(
         node, Streams.zip(names.stream(), node.outputs().stream(), Column::of).toList());
+  }
+
+  /**
+   * Its order once it is joined to each of the rows. The values that it reads of a row come first,
+   * so that the items of one list stay together.
+   */
+  List<SortKey> orderBeside(Node rows) {
+    return Nodes.concat(
+        Trees.freeSymbols(node).stream()
+            .filter(rows.outputs()::contains)
+            .map(symbol -> new SortKey(symbol, false, false))
+            .toList(),
+        order);
   }
 
   List<Expr> values() {

@@ -8,6 +8,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Arguments;
@@ -19,10 +20,12 @@ import dev.daybreak.sql.scalar.Parts;
 import dev.daybreak.sql.scalar.Series;
 import dev.daybreak.sql.syntax.Advice;
 import dev.daybreak.sql.syntax.Invocation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 
 /** The tables that a call makes: a series of numbers or times, or the items of a list. */
@@ -51,7 +54,8 @@ final class TableFunctions {
           items.node(),
           List.of(
               Column.of(
-                  call.name().equals("explode") ? "col" : "unnest", items.values().getFirst())));
+                  call.name().equals("explode") ? "col" : "unnest", items.values().getFirst())),
+          items.order());
     }
     if (!SERIES.contains(call.name())) {
       throw new JobException(
@@ -61,17 +65,24 @@ final class TableFunctions {
                   "The table function %s is not supported. To read files, give --table NAME=URL, and write the name here."
                       .formatted(call.name())));
     }
-    return Table.of(series(call, exprs), List.of(call.name()));
+    return series(call, exprs);
   }
 
-  private Node series(Invocation call, ExprBinder exprs) {
+  private Table series(Invocation call, ExprBinder exprs) {
     Series series =
         Series.of(
-            new Arguments(call.name(), call.args().stream().map(exprs::bindOperand).toList()));
+            new Arguments(
+                call.name(),
+                call.args().stream()
+                    .map(arg -> exprs.requirePerRow(exprs.bindOperand(arg), arg, "a series"))
+                    .toList()));
     Relation rows = new Relation(context, FromBinder.ONE_ROW);
     List<Symbol> value = rows.compute(List.of(series.valueAt(countTo(series.mostValues(), rows))));
     rows.filter(series.includes(value.getFirst()));
-    return Nodes.select(rows.node(), value);
+    return new Table(
+        Nodes.select(rows.node(), value),
+        List.of(Column.of(call.name(), value.getFirst())),
+        List.of(new SortKey(value.getFirst(), series.falls(), false)));
   }
 
   static boolean unnests(Invocation call) {
@@ -84,7 +95,16 @@ final class TableFunctions {
     SqlNode list = user.args().getFirst();
     List<SqlNode> items = Lists.written(list);
     if (items != null && !items.isEmpty()) {
-      return new QueryBinder(context).values(items.stream().map(List::of).toList(), scope);
+      List<List<SqlNode>> rows = new ArrayList<>();
+      for (SqlNode item : items) {
+        rows.add(
+            List.of(
+                item,
+                SqlLiteral.createExactNumeric(
+                    Integer.toString(rows.size()), item.getParserPosition())));
+      }
+      Table table = new QueryBinder(context).values(rows, scope);
+      return inOrder(table.node(), table.values().getFirst());
     }
     if (list instanceof SqlCall call && SERIES.contains(Invocation.of(call).name())) {
       return bind(call, scope);
@@ -98,13 +118,22 @@ final class TableFunctions {
                         ErrorCode.NOT_SUPPORTED,
                         "Only a written list, a series or string_split can be unnested."));
     Relation rows = new Relation(context, FromBinder.ONE_ROW);
-    Expr position = Arithmetic.add(countTo(parts.count(), rows), Build.bigint(1));
-    List<Symbol> part = rows.compute(List.of(parts.within(position)));
-    return Table.of(Nodes.select(rows.node(), part), List.of("part"));
+    Symbol number = countTo(exprs.requirePerRow(parts.count(), list, "UNNEST"), rows);
+    Symbol part =
+        rows.compute(List.of(parts.within(Arithmetic.add(number, Build.bigint(1))))).getFirst();
+    return inOrder(Nodes.select(rows.node(), List.of(part, number)), part);
+  }
+
+  /** The items of rows whose last column is their position. */
+  private static Table inOrder(Node rows, Expr item) {
+    return new Table(
+        rows,
+        List.of(Column.of("item", item)),
+        List.of(new SortKey(rows.outputs().getLast(), false, false)));
   }
 
   /** Makes so many rows, and gives each one's number from 0. */
-  private Expr countTo(Expr wanted, Relation rows) {
+  private Symbol countTo(Expr wanted, Relation rows) {
     boolean constant = Exprs.symbols(wanted).isEmpty();
     long most = constant ? MAX_CONSTANT_ROWS : MAX_COMPUTED_ROWS;
     String limit = "This series or list may have %d values at most.".formatted(most);

@@ -71,9 +71,10 @@ final class WindowBinder {
 
   /** Takes in one definition of the WINDOW clause. */
   void declare(SqlWindow window) {
-    named.put(
-        Names.fold(Objects.requireNonNull(window.getDeclName()).getSimple()),
-        text.at(window, () -> spec(window)));
+    SqlIdentifier name = Objects.requireNonNull(window.getDeclName());
+    if (named.put(Names.fold(name.getSimple()), text.at(window, () -> spec(window))) != null) {
+      throw text.error(ErrorCode.SYNTAX_ERROR, name, "There is already a window of that name.");
+    }
   }
 
   Expr bind(Invocation call, SqlNode window) {
@@ -138,7 +139,7 @@ final class WindowBinder {
           ErrorCode.NOT_SUPPORTED, "IGNORE NULLS is not supported in this call.");
     }
     List<Ordering> order =
-        call.order().isEmpty() && Aggregates.seesOrder(call.name())
+        call.order().isEmpty() && !args.isEmpty() && Aggregates.seesOrder(call.name())
             ? spec.order()
             : order(call.order());
     return Aggregates.call(call.name(), args, order, filter, new Frames(spec, call));
@@ -164,14 +165,14 @@ final class WindowBinder {
       }
       case LAG, LEAD -> {
         args.expect(1, 3);
+        Expr given = args.size() > 2 ? typedBeside(args.get(0), args.get(2)) : Literals.NULL;
         Expr value =
-            args.size() > 2 && wouldChange(args.get(0).type(), args.get(2))
-                ? Coercion.unify(List.of(args.get(0), args.get(2))).getFirst()
+            args.size() > 2 && wouldChange(args.get(0).type(), given)
+                ? Coercion.unify(List.of(args.get(0), given)).getFirst()
                 : args.get(0);
         Type type = value.type();
         long offset = args.size() > 1 ? args.constantWhole(1) : 1;
-        Expr otherwise =
-            Constants.fold(Unrounded.to(type, args.size() > 2 ? args.get(2) : Literals.NULL));
+        Expr otherwise = Constants.fold(Unrounded.to(type, given));
         WindowFunction direction =
             (function == WindowFunction.LAG) == (offset >= 0)
                 ? WindowFunction.LAG
@@ -195,6 +196,13 @@ final class WindowBinder {
             Windows.Request.of(function), unframed, share ? Type.DOUBLE : Type.BIGINT);
       }
     };
+  }
+
+  /** A default that is written as text keeps its fraction, or its time of day. */
+  private static Expr typedBeside(Expr value, Expr otherwise) {
+    return otherwise instanceof Literal.Text && (value.type().exact() || value.type().moment())
+        ? Coercion.unify(List.of(value, otherwise)).getLast()
+        : otherwise;
   }
 
   /** Whether a default would be rounded in the value's type, or divided as its intervals are. */
@@ -245,6 +253,13 @@ final class WindowBinder {
             key -> key.getKind() == SqlKind.ROW ? Invocation.items(key).stream() : Stream.of(key))
         .forEach(key -> partition.add(exprs.bindWindowInput(key)));
     order.addAll(order(Invocation.items(window.getOrderList())));
+    if (window.getLowerBound() == null && window.getUpperBound() != null) {
+      // Calcite takes a lone FOLLOWING for the end, but it is the start.
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR,
+          window,
+          "This frame starts after it ends. Write BETWEEN CURRENT ROW AND this bound.");
+    }
     if (window.getLowerBound() == null) {
       return new Windows.Spec(partition, order, Windows.UP_TO_PEERS);
     }

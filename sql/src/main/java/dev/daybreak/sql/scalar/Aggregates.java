@@ -29,7 +29,21 @@ public final class Aggregates {
   private static final Set<String> ALWAYS_DISTINCT =
       Set.of("approx_count_distinct", "approx_distinct");
   private static final Set<String> SEE_ORDER =
-      Set.of("string_agg", "group_concat", "listagg", "first", "last", "any_value", "arbitrary");
+      Set.of(
+          "string_agg",
+          "group_concat",
+          "listagg",
+          "first",
+          "last",
+          "any_value",
+          "arbitrary",
+          "arg_min",
+          "argmin",
+          "min_by",
+          "arg_max",
+          "argmax",
+          "max_by",
+          "mode");
   private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
 
   interface Definition {

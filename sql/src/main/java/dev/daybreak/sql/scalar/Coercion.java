@@ -8,6 +8,7 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.util.List;
@@ -195,8 +196,13 @@ public final class Coercion {
    * @param orText whether types that have nothing in common meet as strings, as in a UNION
    */
   public static Type common(List<Expr> values, boolean orText) {
+    // Of the string literals before the first other value, only the last would have a say.
+    List<Expr> texts =
+        values.stream()
+            .takeWhile(value -> value instanceof Literal.Text || Literals.isUntypedNull(value))
+            .toList();
     Expr widest = Literals.NULL;
-    for (Expr value : values) {
+    for (Expr value : Nodes.concat(values, texts)) {
       Expr left = widest;
       if (Literals.isUntypedNull(left)
           || (left instanceof Literal.Text && value instanceof Literal.Text)) {

@@ -104,8 +104,34 @@ public final class Comparisons {
     return Exprs.connect(Function.OR, tests);
   }
 
+  /**
+   * The items that one value is compared with. A string literal, such as a parameter, would meet
+   * another as text, so it takes the type of the other items first.
+   */
+  public static List<Expr> typedAlike(Expr value, List<Expr> items) {
+    List<Expr> typed =
+        items.stream()
+            .filter(item -> !item.type().bytes() && !Literals.isUntypedNull(item))
+            .map(Intervals::comparable)
+            .toList();
+    if (!(value instanceof Literal.Text) || typed.isEmpty()) {
+      return items;
+    }
+    Expr others = new Literal.Null(Coercion.common(typed, true));
+    return items.stream()
+        .map(
+            item ->
+                item instanceof Literal.Text
+                    ? Coercion.to(Coercion.adapted(item, others), item)
+                    : item)
+        .toList();
+  }
+
   /** All three are compared in one type. */
-  static Expr between(Expr value, Expr low, Expr high) {
+  static Expr between(Expr value, Expr from, Expr to) {
+    List<Expr> ends = typedAlike(value, List.of(from, to));
+    Expr low = ends.getFirst();
+    Expr high = ends.getLast();
     boolean floating = Stream.of(value, low, high).anyMatch(arg -> arg.type().floating());
     List<Expr> args = List.of(value, low, high);
     if (floating) {

@@ -214,12 +214,16 @@ final class ForeignFunctions {
 
   /** A value, then pairs of what it may be and what that gives, and perhaps a last resort. */
   private static Expr decode(Arguments args) {
-    List<Expr> conditions = new ArrayList<>();
+    List<Expr> items = new ArrayList<>();
     List<Expr> results = new ArrayList<>();
     for (int i = 1; i + 1 < args.size(); i += 2) {
-      conditions.add(Comparisons.compare(Function.NOT_DISTINCT, args.get(0), args.get(i)));
+      items.add(args.get(i));
       results.add(args.get(i + 1));
     }
+    List<Expr> conditions =
+        Comparisons.typedAlike(args.get(0), items).stream()
+            .map(item -> Comparisons.compare(Function.NOT_DISTINCT, args.get(0), item))
+            .toList();
     results.add(args.size() % 2 == 0 ? args.all().getLast() : Literals.NULL);
     return Functions.choose(conditions, results);
   }

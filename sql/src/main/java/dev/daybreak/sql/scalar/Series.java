@@ -86,8 +86,12 @@ public record Series(Expr start, Expr stop, Expr step, boolean closed, Type type
     return Coercion.to(type, Arithmetic.add(start, Arithmetic.multiply(step, position)));
   }
 
+  public boolean falls() {
+    return stepLength() < 0;
+  }
+
   public Expr includes(Expr value) {
-    return Functions.call((stepLength() > 0 ? "<" : ">") + (closed ? "=" : ""), value, stop);
+    return Functions.call((falls() ? ">" : "<") + (closed ? "=" : ""), value, stop);
   }
 
   private long stepLength() {

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Set;
 import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
 import org.apache.calcite.sql.parser.babel.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Reads tokens in order, and looks around. An offset counts from the next token to read. */
 final class Cursor implements SqlBabelParserImplConstants {
   private final List<Token> tokens;
   private int next;
+  private @Nullable Places places;
 
   Cursor(List<Token> tokens) {
     this.tokens = tokens;
@@ -50,6 +52,30 @@ final class Cursor implements SqlBabelParserImplConstants {
 
   int kind(int offset) {
     return peek(offset).kind;
+  }
+
+  Places.Place place(int offset) {
+    if (places == null) {
+      places = new Places(tokens);
+    }
+    return places.of(peek(offset));
+  }
+
+  /** Whether an operand may end in this token, if it is no word of a clause. */
+  boolean endsOperand(int offset) {
+    Token token = peek(offset);
+    return token.kind == RPAREN
+        || token.kind == RBRACKET
+        || (token.kind != EOF
+            && !Keywords.shapesQuery(token.kind)
+            && token.kind != BY
+            && (Character.isLetterOrDigit(token.image.charAt(0))
+                || "_'\"$".indexOf(token.image.charAt(0)) >= 0));
+  }
+
+  /** As {@link #endsOperand}, with the keywords that end a value. */
+  boolean endsValue(int offset) {
+    return endsOperand(offset) || Set.of(END, NULL, TRUE, FALSE).contains(kind(offset));
   }
 
   boolean isWord(int offset, String word) {

@@ -89,6 +89,11 @@ public final class Dialect implements SqlBabelParserImplConstants {
     return isMarker(condition, Shorthands.AS_OF);
   }
 
+  /** Whether this is the FROM of a SELECT that was written without one. */
+  public static boolean isNoTable(SqlNode from) {
+    return isMarker(from, Shorthands.NO_TABLE);
+  }
+
   /** Whether this is the key that asks for no group if there are no rows. */
   public static boolean isHasRows(SqlNode key) {
     return isMarker(key, Shorthands.HAS_ROWS);
@@ -155,8 +160,21 @@ public final class Dialect implements SqlBabelParserImplConstants {
       }
       case SEMI, ANTI -> {
         // Without LEFT, Calcite would take the word for an alias, and the join for an inner one.
-        if (following == JOIN && in.kind(-2) != LEFT) {
+        if (Keywords.isKeyword(in) && in.kind(-2) != LEFT) {
           emit(token, LEFT);
+        }
+        keep(token);
+      }
+      case ASOF -> {
+        if (in.kind(-2) == NATURAL) {
+          throw unsupported(token, "NATURAL in an ASOF join (write ON)");
+        }
+        keep(token);
+      }
+      case EXCEPT, INTERSECT -> {
+        int by = following == ALL || following == DISTINCT ? 1 : 0;
+        if (in.kind(by) == BY && in.isWord(by + 1, "name")) {
+          throw unsupported(token, token.image + " BY NAME");
         }
         keep(token);
       }
@@ -187,7 +205,9 @@ public final class Dialect implements SqlBabelParserImplConstants {
       emit(token, RLIKE);
     } else if (token.kind == SET_MINUS && in.kind(0) == SELECT) {
       emit(token, EXCEPT);
-    } else if ((in.isWord(-1, "isnull") || in.isWord(-1, "notnull")) && in.kind(0) != LPAREN) {
+    } else if ((in.isWord(-1, "isnull") || in.isWord(-1, "notnull"))
+        && in.endsValue(-2)
+        && in.place(-1) != Places.Place.TABLES) {
       emit(token, IS);
       if (in.isWord(-1, "notnull")) {
         emit(token, NOT);
@@ -199,7 +219,12 @@ public final class Dialect implements SqlBabelParserImplConstants {
       throw text.error(
           ErrorCode.SYNTAX_ERROR, Lexer.position(token), "This is neither a number nor a name.");
     } else {
-      keepUnless(in.isWord(-1, "materialized") && in.kind(0) == LPAREN, token);
+      keepUnless(
+          in.isWord(-1, "materialized")
+              && (in.kind(-2) == AS || in.kind(-2) == NOT)
+              && in.kind(0) == LPAREN
+              && Set.of(SELECT, WITH, VALUES, LPAREN).contains(in.kind(1)),
+          token);
     }
   }
 
@@ -332,13 +357,24 @@ public final class Dialect implements SqlBabelParserImplConstants {
     }
     emit(token, LBRACKET, CAST, LPAREN, NULL, AS);
     type();
+    if (in.isWord(-1, "interval") && isUnit(0)) {
+      // The word would be an alias, and the amount would count seconds.
+      throw text.error(
+          ErrorCode.SYNTAX_ERROR,
+          Lexer.position(in.peek(0)),
+          "A cast to INTERVAL takes no unit. Write INTERVAL (amount) and then the unit.");
+    }
     emit(token, RPAREN, RBRACKET);
   }
 
   private void interval(Token token) {
     int amount = in.kind(0) == MINUS ? 1 : 0;
-    if (!Set.of(QUOTED_STRING, UNSIGNED_INTEGER_LITERAL, LPAREN).contains(in.kind(amount))
-        && !isParameter(in.peek(amount))) {
+    boolean hasAmount =
+        Set.of(QUOTED_STRING, UNSIGNED_INTEGER_LITERAL, LPAREN).contains(in.kind(amount))
+            || isParameter(in.peek(amount));
+    // Without a unit, a minus subtracts from a column of this name.
+    if (!hasAmount
+        || (amount == 1 && !isUnit(in.kind(1) == LPAREN ? in.seek(2, Set.of()) + 1 : 2))) {
       keep(token);
       return;
     }
@@ -349,7 +385,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
     for (int i = 0; i <= amount; i++) {
       rewriteNext();
     }
-    if (INTERVAL_UNIT.matcher(in.peek(0).image).matches()) {
+    if (isUnit(0)) {
       Token unit = in.take();
       emit(unit, COMMA);
       emit(unit, QUOTED_STRING, "'" + unit.image + "'");
@@ -361,6 +397,10 @@ public final class Dialect implements SqlBabelParserImplConstants {
           "This is no unit of an INTERVAL. Write one in full, from YEAR to MICROSECOND.");
     }
     emit(token, RPAREN, RPAREN);
+  }
+
+  private boolean isUnit(int offset) {
+    return INTERVAL_UNIT.matcher(in.peek(offset).image).matches();
   }
 
   /**

@@ -234,7 +234,12 @@ public record Invocation(
   }
 
   private Invocation filteredBy(SqlNode condition) {
-    return new Invocation(name, args, distinct, ignoreNulls, order, condition, window);
+    // PIVOT adds a filter to a call that may have its own.
+    SqlNode both =
+        filter == null
+            ? condition
+            : SqlStdOperatorTable.AND.createCall(condition.getParserPosition(), condition, filter);
+    return new Invocation(name, args, distinct, ignoreNulls, order, both, window);
   }
 
   public Invocation orderedBy(List<SqlNode> keys) {

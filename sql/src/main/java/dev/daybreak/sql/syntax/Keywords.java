@@ -104,7 +104,7 @@ final class Keywords implements SqlBabelParserImplConstants {
     }
     return switch (kind) {
       case LEFT, RIGHT -> after != LPAREN;
-      case SEMI, ANTI -> after == JOIN;
+      case SEMI, ANTI -> after == JOIN && before != FROM && before != JOIN && before != COMMA;
       case PARTITION -> after == BY;
       case BY -> before == GROUP || before == ORDER || before == PARTITION;
       case GROUPING -> after == SETS;
@@ -125,8 +125,8 @@ final class Keywords implements SqlBabelParserImplConstants {
   }
 
   private static boolean startsFrame(Cursor in) {
-    return in.kind(-2) != BY
-        && in.kind(-2) != COMMA
+    return in.place(-1) == Places.Place.WINDOW
+        && (in.endsValue(-2) || Set.of(LPAREN, ASC, DESC).contains(in.kind(-2)))
         && FRAME_WORDS.contains(in.kind(in.seek(0, FRAME_WORDS)));
   }
 }

@@ -23,12 +23,14 @@ final class Lexer implements SqlBabelParserImplConstants {
   private static final String NUMBER =
       "(?:%1$s(?:\\.(?:%1$s)?+)?+|\\.%1$s)(?:[eE][-+]?+%1$s)?+".formatted(DIGITS);
   private static final String DOLLAR_QUOTE = "\\$(?:[A-Za-z_]\\w*+)?+\\$";
+  private static final String ESCAPED = "[eE]'(?:[^'\\\\]++|\\\\.|'')*+'";
 
   /** Quoted text and comments, which are kept, and what Calcite would misread outside them. */
   private static final Pattern MISREAD =
       Pattern.compile(
-          "\\b[eE]'(?:[^'\\\\]++|\\\\.)*+'|'[^']*+'|\"[^\"]*+\"|--[^\r\n]*+|/\\*|`[^`\"]*+`|//|==|\\x{FEFF}"
-              + "|(?<![\\p{L}\\w$])(?:%s|%s)".formatted(NUMBER, DOLLAR_QUOTE),
+          "'[^']*+'|\"[^\"]*+\"|--[^\r\n]*+|/\\*|`[^`\"]*+`|//|==|\\x{FEFF}"
+              + "|(?<![\\p{L}\\w$])(?:%s|%s|%s)|\\$(?=[\\p{L}\\w])"
+                  .formatted(NUMBER, DOLLAR_QUOTE, ESCAPED),
           Pattern.DOTALL);
 
   private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
@@ -44,9 +46,9 @@ final class Lexer implements SqlBabelParserImplConstants {
           "The query has %d characters, and the limit is %d."
               .formatted(text.sql().length(), Limits.CHARACTERS));
     }
-    Deque<String> dollarQuoted = new ArrayDeque<>();
+    Deque<String> strings = new ArrayDeque<>();
     SimpleCharStream characters =
-        new SimpleCharStream(new StringReader(respell(text.sql(), dollarQuoted) + "\n")) {
+        new SimpleCharStream(new StringReader(respell(text.sql(), strings) + "\n")) {
           {
             setTabSize(1);
           }
@@ -64,15 +66,37 @@ final class Lexer implements SqlBabelParserImplConstants {
           Advice.forUnreadable(
               text.characterAt(characters.getBeginLine(), characters.getBeginColumn())));
     }
-    for (Token token : tokens) {
-      if (token.kind == QUOTED_STRING
-          && !dollarQuoted.isEmpty()
-          && text.characterAt(token.beginLine, token.beginColumn) == '$') {
-        token.image = quoted(dollarQuoted.remove());
-      }
+    List<String> lines = text.sql().lines().toList();
+    for (Token token : tokens.subList(0, tokens.size() - 1)) {
+      restore(token, lines.get(token.beginLine - 1), strings, text);
     }
     checkNesting(tokens, text);
     return tokens;
+  }
+
+  /** Gives a token what {@link #respell} kept from Calcite. */
+  private static void restore(Token token, String line, Deque<String> strings, SqlText text) {
+    char first = line.charAt(token.beginColumn - 1);
+    if (token.kind == QUOTED_STRING && first != '\'') {
+      String value = strings.remove();
+      token.image =
+          quoted(
+              first == '$'
+                  ? value
+                  : Escapes.decode(value)
+                      .orElseThrow(
+                          () ->
+                              text.error(
+                                  ErrorCode.SYNTAX_ERROR,
+                                  position(token),
+                                  "An escape here is not a whole Unicode character.")));
+    } else if (token.image.contains("_") && CharMatcher.anyOf("'\"").matchesNoneOf(token.image)) {
+      String written = line.substring(token.beginColumn - 1, token.endColumn);
+      if (written.contains("$")) {
+        token.kind = IDENTIFIER;
+        token.image = written;
+      }
+    }
   }
 
   /** A string literal with this value. */
@@ -102,14 +126,14 @@ final class Lexer implements SqlBabelParserImplConstants {
 
   /**
    * Every replacement keeps its length, so that positions hold for the original text. A string in
-   * dollar quotes becomes a blank one, and its value is put aside.
+   * dollar quotes or with escapes becomes a blank one, and its text is put aside.
    */
-  private static String respell(String sql, Deque<String> dollarQuoted) {
+  private static String respell(String sql, Deque<String> strings) {
     StringBuilder out = new StringBuilder(sql);
     Matcher found = MISREAD.matcher(sql);
     for (int end = 0; found.find(end); ) {
       String start = sql.substring(found.start(), found.end());
-      boolean dollars = start.startsWith("$");
+      boolean dollars = start.startsWith("$") && start.length() > 1;
       end =
           start.equals("/*")
               ? endOfComment(sql, found.end())
@@ -119,9 +143,10 @@ final class Lexer implements SqlBabelParserImplConstants {
         out.setCharAt(found.start(), '#');
         break;
       }
-      if (dollars) {
-        dollarQuoted.add(sql.substring(found.end(), end));
-        end += start.length();
+      if (dollars || start.startsWith("e") || start.startsWith("E")) {
+        strings.add(
+            dollars ? sql.substring(found.end(), end) : start.substring(2, start.length() - 1));
+        end += dollars ? start.length() : 0;
         out.replace(found.start(), end, quoted(blank(sql.substring(found.start() + 1, end - 1))));
       } else {
         out.replace(found.start(), end, respelt(sql.substring(found.start(), end)));
@@ -144,7 +169,9 @@ final class Lexer implements SqlBabelParserImplConstants {
 
   private static String respelt(String found) {
     return switch (found.charAt(0)) {
-      case 'e', 'E', '\'', '"', '-' -> found;
+      case '\'', '"', '-' -> found;
+      // Calcite would read a-$b as the name of a collation.
+      case '$' -> "_";
       case '`' -> found.replace('`', '"');
       case '=' -> "= ";
       // To Calcite, two slashes start a comment, and some comments are hints.

@@ -85,8 +85,11 @@ public final class Operators implements SqlBabelParserImplConstants {
     } else if (isLoose(token.image)) {
       mark(token, PLUS, token.image);
     } else if (in.isWord(-1, "div")
-        && endsOperand(-2)
-        && (in.kind(0) == LPAREN || endsOperand(0))) {
+        && in.place(-1) != Places.Place.TABLES
+        && in.endsValue(-2)
+        && !endsDistinctOn(-2)
+        && in.kind(0) != RPAREN
+        && (in.kind(0) == LPAREN || in.kind(0) == CASE || in.endsOperand(0))) {
       mark(token, PERCENT_REMAINDER, "div");
     } else if ((token.kind == ANY || token.kind == ALL)
         && (in.kind(-2) == LIKE || in.kind(-2) == ILIKE)) {
@@ -158,14 +161,11 @@ public final class Operators implements SqlBabelParserImplConstants {
   }
 
   private boolean endsOperand(int offset) {
-    Token token = in.peek(offset);
-    return token.kind == RPAREN
-        || token.kind == RBRACKET
-        || (token.kind != EOF
-            && !Keywords.shapesQuery(token.kind)
-            && token.kind != BY
-            && (Character.isLetterOrDigit(token.image.charAt(0))
-                || "_'\"$".indexOf(token.image.charAt(0)) >= 0));
+    return in.endsOperand(offset) && !endsDistinctOn(offset);
+  }
+
+  private boolean endsDistinctOn(int offset) {
+    return in.kind(offset) == RPAREN && in.place(offset) == Places.Place.DISTINCT_KEYS;
   }
 
   private boolean touchesNext() {

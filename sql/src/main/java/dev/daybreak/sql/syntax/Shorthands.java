@@ -24,6 +24,9 @@ final class Shorthands implements SqlBabelParserImplConstants {
   /** Stands as a query of its own between the sides of a UNION BY NAME. */
   static final String BY_NAME = "#by name";
 
+  /** Stands as the FROM of a SELECT that has a WHERE without one. */
+  static final String NO_TABLE = "#no table";
+
   /** Stands as the first condition of an ASOF join. */
   static final String AS_OF = "#asof";
 
@@ -63,7 +66,9 @@ final class Shorthands implements SqlBabelParserImplConstants {
         awaitsSelect = false;
         continue;
       }
-      if (kind == BY && in.isWord(1, "name") && (before == UNION || before == ALL)) {
+      if (kind == BY
+          && in.isWord(1, "name")
+          && (before == UNION || (before == ALL && in.kind(-2) == UNION))) {
         byName();
         continue;
       }
@@ -76,12 +81,13 @@ final class Shorthands implements SqlBabelParserImplConstants {
         continue;
       }
       Token token = in.take();
-      if (kind == ASOF && Set.of(JOIN, LEFT, INNER).contains(in.kind(0))) {
+      if (kind == ASOF && before != NATURAL && Set.of(JOIN, LEFT, INNER).contains(in.kind(0))) {
         awaitsOn = true;
         continue;
       }
       if (kind == WHERE && awaitsFrom) {
-        add(token, FROM, LPAREN, VALUES, TRUE, RPAREN);
+        add(token, FROM);
+        out.add(Lexer.token(token, IDENTIFIER, NO_TABLE));
       }
       if (kind == WITH && firstKey >= 0 && (in.kind(0) == ROLLUP || in.kind(0) == CUBE)) {
         out.addAll(firstKey, List.of(in.take(), Lexer.token(token, LPAREN)));

@@ -100,7 +100,9 @@ public final class TableNames {
 
   /** The names in the FROM of a SELECT. */
   private static Stream<SqlIdentifier> tablesOf(SqlNode node) {
-    return node instanceof SqlSelect select && select.getFrom() != null
+    return node instanceof SqlSelect select
+            && select.getFrom() != null
+            && !Dialect.isNoTable(select.getFrom())
         ? tablesIn(select.getFrom())
         : Stream.empty();
   }
