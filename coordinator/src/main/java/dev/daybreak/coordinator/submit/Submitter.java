@@ -25,6 +25,7 @@ import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.Outputs;
 import dev.daybreak.storage.store.StoreException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -177,6 +178,9 @@ public final class Submitter {
         request.after().isEmpty()
             ? Async.start(() -> planning.compile(submission, now, sender.grants()))
             : null;
+    if (!table) {
+      Outputs.requireRoomFor(store, output);
+    }
     String replaces = table ? null : store.head(output).map(ObjectInfo::etag).orElse(null);
     require(
         replaces != null || !store.lacksBucket(IcebergUrl.place(output)),

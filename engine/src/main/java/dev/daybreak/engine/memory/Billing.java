@@ -3,6 +3,7 @@ package dev.daybreak.engine.memory;
 import dev.daybreak.plan.Use;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,6 +42,11 @@ public final class Billing {
           work.run();
           return true;
         });
+  }
+
+  /** Whoever this thread works for. Those of one stage are equal. */
+  public static Optional<Consumer<Use>> payer() {
+    return PAYER.isBound() ? Optional.of(PAYER.get()) : Optional.empty();
   }
 
   public static void charge(Use use) {

@@ -4,13 +4,12 @@ import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.engine.memory.Slot;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Use;
+import dev.daybreak.storage.store.Caller;
 import dev.daybreak.storage.store.StoreException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,34 +32,14 @@ public final class BackgroundReads {
   /** The time at which the next read of a series counts as having been asked for. */
   private static final ScopedValue<AtomicLong> SERIES = ScopedValue.newInstance();
 
-  private record Queued(long askedNanos, Runnable work) implements Runnable, Comparable<Queued> {
-    @Override
-    public void run() {
-      work.run();
-    }
-
-    @Override
-    public int compareTo(Queued other) {
-      return Long.signum(askedNanos - other.askedNanos);
-    }
-  }
-
   /** Its threads end when they are idle, so it needs no closing. */
   public static final Executor EXECUTOR = Billing.through(start());
 
   private BackgroundReads() {}
 
   private static Executor start() {
-    var pool =
-        new ThreadPoolExecutor(
-            THREADS,
-            THREADS,
-            30,
-            TimeUnit.SECONDS,
-            new PriorityBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("store-read-", 0).factory());
-    pool.allowCoreThreadTimeOut(true);
-    return work -> pool.execute(new Queued(askedNanos(), work));
+    var threads = new ReadThreads(THREADS);
+    return work -> threads.execute(Caller.current(), askedNanos(), work);
   }
 
   private static long askedNanos() {

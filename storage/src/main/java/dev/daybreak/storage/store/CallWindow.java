@@ -1,9 +1,15 @@
 package dev.daybreak.storage.store;
 
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 
 /**
@@ -14,19 +20,43 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
  * again, and none ever ends. A slow call that a later one has passed shows no such queue, only a
  * slow server among others, and costs one place. A prompt refusal says nothing of other prefixes.
  * Nor does the time that even the narrowest window takes, which is that of a slow or distant store.
+ *
+ * <p>Invariant: a {@link Caller} whose calls go unanswered holds up others for one timeout at most.
+ * An overdue call takes a place from its own caller alone. Once one has timed out, that caller
+ * sends one call at a time, outside the window, until one is answered.
  */
 final class CallWindow {
   static final int LEAST = 1;
   static final int FIRST = 2;
+  private static final long FAILED = Long.MAX_VALUE;
   private static final long USUAL_BYTES = 16 << 20;
 
+  private static final int MOST_SILENT_CALLERS = 10_000;
+  private static final int LOOKS_PER_TIMEOUT = 20;
+
+  /** A call in flight. It is a probe if its caller was silent. */
+  private record Call(Caller caller, long startNanos, @Nullable Silence probed) {}
+
+  private static final class Silence {
+    boolean probing;
+    int failedProbes;
+  }
+
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Map<Caller, Silence> silent =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MOST_SILENT_CALLERS)
+          .expireAfterAccess(Duration.ofHours(1))
+          .<Caller, Silence>build()
+          .asMap();
+  private final long overdueNanos;
   private final int most;
   private final long quickNanos;
   private final long slowNanos;
   private final ReentrantLock lock = new ReentrantLock(true);
   private final java.util.concurrent.locks.Condition room = lock.newCondition();
   private int size = FIRST;
-  private int inFlight;
   private long entered;
   private long lastQuick;
   private long leastNanos;
@@ -34,6 +64,7 @@ final class CallWindow {
   /** Keeps calls well short of the time after which they are given up. */
   CallWindow(int most, Duration stallTimeout) {
     this.most = most;
+    overdueNanos = stallTimeout.toNanos();
     quickNanos = stallTimeout.toNanos() / 5;
     slowNanos = stallTimeout.toNanos() * 2 / 5;
   }
@@ -42,7 +73,7 @@ final class CallWindow {
   <T> T run(long bytes, S3Calls.Attempt<T> attempt) throws IOException {
     long call = enter();
     long start = System.nanoTime();
-    long tookNanos = Long.MAX_VALUE;
+    long tookNanos = FAILED;
     try {
       T result = attempt.run();
       tookNanos = queued((System.nanoTime() - start) / Math.max(1, bytes / USUAL_BYTES));
@@ -69,13 +100,24 @@ final class CallWindow {
 
   /** Waits for a place, and returns the call's number. */
   long enter() throws InterruptedIOException {
+    Caller caller = Caller.current();
     lock.lock();
     try {
-      while (inFlight >= size) {
-        room.await();
+      Silence silence;
+      while ((silence = silent.get(caller)) == null ? isFullFor(caller) : silence.probing) {
+        int failed = silence == null ? 0 : silence.failedProbes;
+        var _ = room.awaitNanos(overdueNanos / LOOKS_PER_TIMEOUT);
+        if (silence != null && silence.failedProbes > failed) {
+          // Otherwise each read of a job that has long ended would wait out a timeout of its own.
+          throw new StoreException(
+              StoreException.Kind.TRY_AGAIN, "The store leaves this job's calls unanswered.");
+        }
       }
-      inFlight++;
-      return ++entered;
+      if (silence != null) {
+        silence.probing = true;
+      }
+      calls.put(++entered, new Call(caller, System.nanoTime(), silence));
+      return entered;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Interrupted while waiting for the store");
@@ -84,21 +126,56 @@ final class CallWindow {
     }
   }
 
-  void leave(long call, long tookNanos) {
+  private boolean isFullFor(Caller caller) {
+    long now = System.nanoTime();
+    return calls.size() >= size
+        && calls.values().stream()
+                .filter(call -> call.caller.equals(caller) || holdsUpOthers(call, now))
+                .count()
+            >= size;
+  }
+
+  private boolean holdsUpOthers(Call call, long now) {
+    return call.probed == null && now - call.startNanos < overdueNanos;
+  }
+
+  void leave(long number, long tookNanos) {
     lock.lock();
     try {
-      lastQuick = tookNanos < quickNanos ? Math.max(lastQuick, call) : lastQuick;
-      if (tookNanos > slowNanos) {
-        size = Math.max(LEAST, call < lastQuick ? size - 1 : size / 2);
-      } else if (tookNanos < quickNanos && 2 * inFlight > size) {
-        // A window that is not in use has shown nothing about a wider one.
-        size = Math.min(most, size + 1);
+      long now = System.nanoTime();
+      boolean someAreStuck = !calls.values().stream().allMatch(call -> holdsUpOthers(call, now));
+      Call call = requireNonNull(calls.remove(number));
+      boolean timedOut = tookNanos == FAILED && now - call.startNanos > slowNanos;
+      if (timedOut) {
+        silent.putIfAbsent(call.caller, new Silence());
+      } else {
+        silent.remove(call.caller);
       }
-      inFlight--;
-      room.signal();
-      room.signal();
+      if (call.probed == null) {
+        resize(number, tookNanos);
+      } else {
+        call.probed.probing = false;
+        call.probed.failedProbes += timedOut ? 1 : 0;
+      }
+      if (someAreStuck || timedOut) {
+        // The first who wait may be those who cannot go.
+        room.signalAll();
+      } else {
+        room.signal();
+        room.signal();
+      }
     } finally {
       lock.unlock();
+    }
+  }
+
+  private void resize(long call, long tookNanos) {
+    lastQuick = tookNanos < quickNanos ? Math.max(lastQuick, call) : lastQuick;
+    if (tookNanos > slowNanos) {
+      size = Math.max(LEAST, call < lastQuick ? size - 1 : size / 2);
+    } else if (tookNanos < quickNanos && 2 * (calls.size() + 1) > size) {
+      // A window that is not in use has shown nothing about a wider one.
+      size = Math.min(most, size + 1);
     }
   }
 

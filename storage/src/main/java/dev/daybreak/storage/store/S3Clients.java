@@ -168,7 +168,8 @@ final class S3Clients implements AutoCloseable {
     SdkHttpClient http =
         PartRequest.resettable(
             Apache5HttpClient.builder()
-                .maxConnections(MAX_CONNECTIONS)
+                // Calls that hang keep their connections, but not their places in a window.
+                .maxConnections(4 * MAX_CONNECTIONS)
                 .expectContinueEnabled(false)
                 .connectionTimeout(stallTimeout)
                 .socketTimeout(route.silence())

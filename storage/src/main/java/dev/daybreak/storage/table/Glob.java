@@ -37,6 +37,7 @@ final class Glob {
   }
 
   private final String text;
+  private final boolean foldersOnly;
   private final long maxSteps;
   private final List<Place> places = new ArrayList<>();
   private int at;
@@ -49,6 +50,7 @@ final class Glob {
       end--;
     }
     text = glob.substring(0, end);
+    foldersOnly = end < glob.length() && !("/" + text).endsWith("/**");
     this.maxSteps = maxSteps;
     readSequence(0);
     add();
@@ -80,7 +82,7 @@ final class Glob {
       skip(now);
       reached = c == '/' && !now.isEmpty() ? i : reached;
     }
-    return new Match(now.get(last), reached);
+    return new Match(now.get(last) && !foldersOnly, reached);
   }
 
   private void skip(BitSet set) {
@@ -126,6 +128,7 @@ final class Glob {
   }
 
   private void readStars() {
+    boolean beginsName = at == 1 || "/{,".indexOf(text.charAt(at - 2)) >= 0;
     boolean crosses = accept('*');
     Place before = add();
     before.skips.add(places.size());
@@ -133,7 +136,7 @@ final class Glob {
     stars.takes = crosses ? _ -> true : IN_NAME;
     stars.repeats = true;
     stars.skips.add(places.size());
-    if (crosses && accept('/')) {
+    if (crosses && beginsName && accept('/')) {
       add().takes = c -> c == '/';
       // As in a shell, it may stand for no folder at all.
       before.skips.add(places.size());

@@ -10,6 +10,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
+import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ record Listing(String root, List<PinnedFile> files) {
             ? list(store, folder, beforeLongListing)
             : unlessRefused(url, () -> list(store, folder, beforeLongListing), List.of());
     List<ObjectInfo> named = all;
+    List<String> lost = new ArrayList<>();
     Set<String> searched = new LinkedHashSet<>();
     Optional<ObjectInfo> single = all.isEmpty() ? Versions.pin(store, url) : Optional.empty();
     if (single.isPresent()) {
@@ -76,7 +78,7 @@ record Listing(String root, List<PinnedFile> files) {
       root = pastLiteralFolders(store, url, glob);
       var matcher = new Glob(url.substring(root.length()), Glob.MAX_STEPS);
       all = list(store, root, beforeLongListing);
-      named = matching(matcher, root, all, searched);
+      named = matching(matcher, root, all, searched, lost);
     }
     int from = root.length();
     named = named.stream().filter(file -> !isHidden(file.url(), from)).toList();
@@ -84,6 +86,12 @@ record Listing(String root, List<PinnedFile> files) {
     named.forEach(file -> checkFound(allowed, file.url(), granted));
     // Whether a glob is refused must not tell what a closed folder holds.
     searched.forEach(place -> checkFound(allowed, place, granted));
+    if (!lost.isEmpty()) {
+      throw new JobException(
+          ErrorCode.ACCESS_DENIED,
+          "Cannot read %s: it is a link that leads nowhere. Mount its disk, or remove it."
+              .formatted(lost.getFirst()));
+    }
     logs.refuseFilesOfTables(named.stream().map(ObjectInfo::url).toList(), all);
     refuseEmptyParts(named, all, spec.format());
     return new Listing(
@@ -115,9 +123,9 @@ record Listing(String root, List<PinnedFile> files) {
     return next == null ? folder : pastLiteralFolders(store, url, next);
   }
 
-  /** Also gathers the folders that the glob reaches and in which it names nothing. */
+  /** Also gathers the folders that it reaches and in which it names nothing, and those lost. */
   private static List<ObjectInfo> matching(
-      Glob glob, String root, List<ObjectInfo> all, Set<String> searched) {
+      Glob glob, String root, List<ObjectInfo> all, Set<String> searched, List<String> lost) {
     List<ObjectInfo> named = new ArrayList<>();
     Set<String> fruitful = new HashSet<>();
     for (ObjectInfo file : all) {
@@ -126,12 +134,28 @@ record Listing(String root, List<PinnedFile> files) {
       if (match.named() && !isHidden(file.url(), root.length())) {
         named.add(file);
         fruitful.add(reached);
-      } else if (match.reached() > 0) {
+        continue;
+      }
+      if (match.reached() > 0) {
         searched.add(visiblePartOf(reached, root.length()));
+      }
+      if (ObjectStores.isLocal(root) && hidesFolder(glob, root, file.url())) {
+        lost.add(file.url());
       }
     }
     searched.removeAll(fruitful);
     return named;
+  }
+
+  /**
+   * A link that leads nowhere is listed as a file, but may stand for a folder on an absent disk.
+   */
+  private static boolean hidesFolder(Glob glob, String root, String file) {
+    String folder = file + "/";
+    return root.length() + glob.match(folder.substring(root.length())).reached() == folder.length()
+        && !isHidden(folder, root.length())
+        && Files.isSymbolicLink(Path.of(file))
+        && !Files.exists(Path.of(file));
   }
 
   private static String visiblePartOf(String folder, int from) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -134,6 +135,25 @@ class LocalOutputFaultsTest {
     assertThat(failureOf(() -> store.createUpload(url, "job"))).isEqualTo(Kind.REFUSED);
     String tooLong = folder + "/new/" + "x".repeat(256);
     assertThat(failureOf(() -> store.createUpload(tooLong, "job"))).isEqualTo(Kind.REFUSED);
+  }
+
+  @Test
+  void aFolderThatCannotBeLookedAtIsNotEmpty() throws IOException {
+    Path loop = Files.createSymbolicLink(folder.resolve("loop"), Path.of("loop"));
+    assertThatThrownBy(() -> store.list(loop.toString(), 1)).isInstanceOf(StoreException.class);
+  }
+
+  @Test
+  void aChangeThatIsNotPermittedIsARefusal() {
+    String id = store.createUpload(url, "job");
+    List<String> parts = parts(id);
+    var sticky =
+        new LocalStore(
+            file -> {
+              throw new FileSystemException(file.toString(), null, "Operation not permitted");
+            });
+    assertThat(failureOf(() -> sticky.completeUpload(url, id, parts, Condition.IF_ABSENT)))
+        .isEqualTo(Kind.REFUSED);
   }
 
   /** An interrupt stands for any fault of the machine: it fails the sync of a new folder. */

@@ -9,6 +9,9 @@ import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Which files a URL in a bucket names. */
 class ListingTest {
@@ -70,6 +74,28 @@ class ListingTest {
   }
 
   @Test
+  void aSlashInAGlobAsksForAFolder() {
+    put("t/x1/a.csv", "t/xa.csv");
+    assertThat(files("t/x**/a.csv")).containsExactly("t/x1/a.csv");
+    assertThat(files("t/*/")).containsExactly("t/x1/a.csv");
+    assertThat(files("t/**/*a.csv")).hasSize(2);
+  }
+
+  @Test
+  void aGlobDoesNotPassOverALinkThatLeadsNowhere(@TempDir Path table) throws IOException {
+    Files.writeString(Files.createDirectory(table.resolve("day=2")).resolve("a.csv"), "n\n1\n");
+    Files.createSymbolicLink(table.resolve("day=1"), table.resolve("away/day=1"));
+    try (var local = ObjectStores.fromEnvironment()) {
+      var tables = new Tables(local);
+      for (String glob : List.of("/*/*.csv", "/**/*.csv", "/day=*/*")) {
+        assertThatThrownBy(() -> tables.pin(TableSpec.of(table + glob)))
+            .hasMessageContainingAll("day=1", "leads nowhere");
+      }
+      assertThat(tables.pin(TableSpec.of(table + "/*2/*.csv")).files()).hasSize(1);
+    }
+  }
+
+  @Test
   void anEmptyPartOfCompressedParquetIsAnError() {
     store.put(LAKE + "t/b.parquet.gzip", new byte[0], Condition.ALWAYS);
     assertThatThrownBy(() -> files("t")).hasMessageContaining("no bytes");
@@ -101,8 +127,9 @@ class ListingTest {
       random.ints(random.nextInt(5), 0, pieces.size()).forEach(i -> glob.append(pieces.get(i)));
       random.ints(random.nextInt(6), 0, 5).forEach(i -> path.append("ab/*-".charAt(i)));
       Path file = Path.of(path.toString());
-      String java = glob.toString().replaceFirst("/+$", "").replace("**/", "{**/,}") + "{,/**}";
-      if (glob.indexOf("***") < 0) {
+      String java = glob + "{,/**}";
+      // Java's have no rule for a last slash, nor for stars that may stand for no folder.
+      if (glob.indexOf("**/") < 0 && !glob.toString().endsWith("/")) {
         assertThat(new Glob(glob.toString(), Glob.MAX_STEPS).match(file.toString()).named())
             .as("%s on %s", glob, file)
             .isEqualTo(file.getFileSystem().getPathMatcher("glob:" + java).matches(file));

@@ -13,6 +13,13 @@ import java.util.function.Consumer;
 public final class Ledger {
   private record Key(StageId stage, boolean forReader) {}
 
+  private record Payer(Ledger ledger, Key key) implements Consumer<Use> {
+    @Override
+    public void accept(Use use) {
+      ledger.untold.merge(key, use, Use::plus);
+    }
+  }
+
   private final Map<Key, Use> untold = new ConcurrentHashMap<>();
 
   /** Pays for a stage's tasks, and for keeping its runs. */
@@ -37,6 +44,6 @@ public final class Ledger {
   }
 
   private Consumer<Use> payer(Key key) {
-    return use -> untold.merge(key, use, Use::plus);
+    return new Payer(this, key);
   }
 }
