@@ -52,6 +52,9 @@ sealed interface Fact {
   /** A node ended though no fault ended it, or did not rejoin once all was healed. */
   record NodeFailed(String node, String how) implements Fact {}
 
+  /** A named table was confirmed to be at one place, and was then found at an earlier one. */
+  record Undone(String confirmed, String found) implements Fact {}
+
   record Injected(String fault, String detail) implements Fact {}
 
   /** For whoever reads the history. The checker ignores it. */

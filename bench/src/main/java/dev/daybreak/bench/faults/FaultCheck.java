@@ -153,9 +153,14 @@ public final class FaultCheck implements Callable<Integer> {
         var nights =
             new Nights(
                 client, bucket, tables, queries, history, weather, machines::workerFiles, seed);
-        int exitCode = judge(nights, history);
-        System.out.println("Spoiled store requests: " + proxy.spoiled());
-        return exitCode;
+        ClusterFile pool = UserFiles.readJson(cluster.clusterFile(), ClusterFile.class);
+        try (var late = new LateCommands(pool, client, bucket, history, seed)) {
+          nights.include(late);
+          int exitCode = judge(nights, history);
+          System.out.println("Spoiled store requests: " + proxy.spoiled());
+          System.out.println("Late copies of commands: " + late.copies());
+          return exitCode;
+        }
       }
     }
   }

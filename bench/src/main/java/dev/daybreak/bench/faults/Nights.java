@@ -32,7 +32,7 @@ final class Nights {
   private static final Duration SETTLE_POLL = Duration.ofMillis(500);
 
   /** What one client does again and again, each time under a new key. */
-  private interface Routine {
+  interface Routine {
     void runOne(String key) throws IOException, InterruptedException;
   }
 
@@ -46,6 +46,7 @@ final class Nights {
   private final Recorder recorder;
   private final Random seeds;
   private final Random tableSeeds;
+  private final List<Routine> others = new ArrayList<>();
   private int night;
 
   /** {@code workerFiles} gives the files on workers' disks, if they can be seen from here. */
@@ -70,6 +71,11 @@ final class Nights {
     this.tableSeeds = new Random(~seed);
   }
 
+  /** Adds a client to every night. */
+  void include(Routine routine) {
+    others.add(routine);
+  }
+
   /** Keeps clients busy under faults for about this long, and then looks at what is left. */
   void runOne(int clients, int tableClients, Duration length)
       throws IOException, InterruptedException, ExecutionException {
@@ -86,6 +92,7 @@ final class Nights {
       var random = new Random(tableSeeds.nextLong());
       routines.add(key -> tableJobs.runOne(key, random));
     }
+    routines.addAll(others);
     work(routines, length);
     weather.heal();
     List<String> outputs = customers.stream().flatMap(one -> one.outputs().stream()).toList();

@@ -88,6 +88,8 @@ final class Promises {
           report(Rule.WRONG_OUTPUT, folder, "a snapshot lacks one of its files");
       case Fact.NodeFailed(String node, String how) ->
           report(Rule.NODE_FAILED, node, how + " at " + event.to());
+      case Fact.Undone(String confirmed, String instead) ->
+ report(Rule.UNDONE_COMMAND, confirmed, "found " + instead + " at " + event.to());
       case Fact.Injected _, Fact.Note _ -> {}
     }
   }

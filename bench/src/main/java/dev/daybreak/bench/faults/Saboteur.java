@@ -1,5 +1,6 @@
 package dev.daybreak.bench.faults;
 
+import java.util.SplittableRandom;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -82,6 +83,10 @@ final class Saboteur implements Weather {
   private final StoreProxy store;
   private final History history;
   private final Random seeds;
+
+  /** These come on top of a round's other faults. */
+  private final Random deceptions;
+
   private boolean crashedTonight;
 
   Saboteur(Machines machines, StoreProxy store, History history, long seed)
@@ -90,6 +95,7 @@ final class Saboteur implements Weather {
     this.store = store;
     this.history = history;
     this.seeds = new Random(seed);
+    this.deceptions = new Random(new SplittableRandom(seed).nextLong());
     for (Node node : machines.all()) {
       machines.copyDisk(node);
     }
@@ -103,11 +109,14 @@ final class Saboteur implements Weather {
     for (int left = 1 + random.nextInt(MOST_AT_ONCE); left > 0; left--) {
       Thread.sleep(random.nextInt(MOST_GAP_MS));
       switch (random.nextInt(24)) {
-        case 0, 1, 2, 3, 4, 5, 6, 7 -> spoilStore(random);
+        case 0, 1, 2, 3, 4, 5, 6, 7 -> spoilStore(Mishap.FAILURES, random);
         case 8 -> killWorkersAgainAndAgain(random);
         case 9, 10 -> crashWorker(random);
         default -> harm(pick(List.of(Harm.values()), random), pick(VICTIMS, random), random);
       }
+    }
+    if (deceptions.nextBoolean()) {
+      spoilStore(Mishap.DECEPTIONS, deceptions);
     }
     Thread.sleep(
         random.nextInt(LONG_HOLD_ONE_IN) == 0 ? LONG_HOLD_MS : random.nextInt(MOST_HOLD_MS));
@@ -143,8 +152,8 @@ final class Saboteur implements Weather {
     history.add(new Fact.Note("healed"));
   }
 
-  private void spoilStore(Random random) {
-    Mishap mishap = pick(List.of(Mishap.values()), random);
+  private void spoilStore(List<Mishap> mishaps, Random random) {
+    Mishap mishap = pick(mishaps, random);
     double share = pick(SPOILED_SHARES, random);
     store.spoil(mishap, share);
     history.add(new Fact.Injected("STORE " + mishap, "share " + share));

@@ -1,5 +1,7 @@
 package dev.daybreak.bench.faults;
 
+import java.util.EnumSet;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -46,7 +48,23 @@ public final class StoreProxy implements AutoCloseable {
     /** This and every later request about its upload fails, until the store is healed. */
     DAMAGED_UPLOAD,
     /** A write is reported as failed, and takes effect some seconds later. */
-    WRITE_AFTER_ERROR
+    WRITE_AFTER_ERROR,
+    /** The answer is a 200 that ends after its head, and nothing takes effect. */
+    EMPTY_SUCCESS,
+    /** The reply states no length, and ends anywhere in its body. */
+    CUT_REPLY,
+    /** A write takes effect, and the reply says to slow down. */
+    THROTTLED_AFTER_WRITE,
+    GATEWAY_404,
+    GATEWAY_REDIRECT,
+    /** A call that publishes or commits is answered, and arrives again some seconds later. */
+    LATE_COPY;
+
+    /** Those that show as failures. */
+    static final List<Mishap> FAILURES = List.copyOf(EnumSet.range(THROTTLED, WRITE_AFTER_ERROR));
+
+    /** Those that can pass for the store's answer. */
+    static final List<Mishap> DECEPTIONS = List.copyOf(EnumSet.range(EMPTY_SUCCESS, LATE_COPY));
   }
 
   /** Decides what becomes of each request, on a thread that it may hold up. */
@@ -178,6 +196,18 @@ public final class StoreProxy implements AutoCloseable {
   private void answer(StoreRequest request, OutputStream client)
       throws IOException, InterruptedException {
     String head = request.head();
+    if (befalls(Mishap.GATEWAY_404)) {
+      client.write(request.reply(404, "404 page not found", "Content-Type: text/plain"));
+      return;
+    }
+    if (befalls(Mishap.GATEWAY_REDIRECT)) {
+      client.write(request.reply(302, "", "Location: " + endpoint() + "/maintenance"));
+      return;
+    }
+    if (befalls(Mishap.EMPTY_SUCCESS)) {
+      client.write("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n".getBytes(ISO_8859_1));
+      return;
+    }
     if (befalls(Mishap.THROTTLED)) {
       client.write(request.error(503, "SlowDown"));
       return;
@@ -202,6 +232,22 @@ public final class StoreProxy implements AutoCloseable {
     } else {
       pass(request, client, writes);
     }
+    if (publishes(request) && befalls(Mishap.LATE_COPY)) {
+      client.close();
+      Thread.sleep(STALL);
+      var _ = request.pass();
+    }
+  }
+
+  /** A copy of any other write makes a thing that its sender, who was answered, cannot know of. */
+  private static boolean publishes(StoreRequest request) {
+    return request.method().equals("POST")
+        ? !request.opensUpload()
+        : request.body().length > 0 && request.header("If-None-Match").isPresent();
+  }
+
+  private synchronized int anyOf(int choices) {
+    return random.nextInt(choices);
   }
 
   private void pass(StoreRequest request, OutputStream client, boolean writes) throws IOException {
@@ -212,6 +258,14 @@ public final class StoreProxy implements AutoCloseable {
       } else if (writes && befalls(Mishap.ERROR_AFTER_WRITE)) {
         reply.transferTo(OutputStream.nullOutputStream());
         client.write(internalError(request));
+      } else if (writes && befalls(Mishap.THROTTLED_AFTER_WRITE)) {
+        reply.transferTo(OutputStream.nullOutputStream());
+        client.write(request.error(503, "SlowDown"));
+      } else if (!request.method().equals("HEAD") && befalls(Mishap.CUT_REPLY)) {
+        String head = readHead(reply).replaceAll("(?im)^content-length:.*\r\n", "");
+        client.write(head.getBytes(ISO_8859_1));
+        byte[] content = reply.readAllBytes();
+        client.write(content, 0, anyOf(2) * anyOf(content.length + 1));
       } else if (befalls(Mishap.SHORT_BODY)) {
         client.write(readHead(reply).getBytes(ISO_8859_1));
         byte[] content = reply.readAllBytes();

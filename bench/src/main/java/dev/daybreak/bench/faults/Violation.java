@@ -17,6 +17,8 @@ record Violation(Rule rule, String subject, String evidence) {
     MISSING_OUTPUT,
     /** An output was published twice, or went back. */
     CHANGING_OUTPUT,
+    /** A confirmed command was lost, or a late copy of an earlier one took its place. */
+    UNDONE_COMMAND,
     LEFT_BEHIND,
     NODE_FAILED
   }

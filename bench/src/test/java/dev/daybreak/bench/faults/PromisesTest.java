@@ -144,6 +144,12 @@ class PromisesTest {
         .containsOnly(LEFT_BEHIND, NODE_FAILED);
   }
 
+  @Test
+  void aConfirmedCommandStays() {
+    assertThat(broken(WON, RIGHT, new Fact.Undone("today", "yesterday")))
+        .containsOnly(Rule.UNDONE_COMMAND);
+  }
+
   private static List<Rule> broken(Fact... facts) {
     List<Event> history = inTurn(facts);
     history.addFirst(new Event(Instant.EPOCH, Instant.EPOCH, PLANNED));
