@@ -221,7 +221,9 @@ class PublishingTest {
     careless.follow(
         request ->
             request.completesUpload() && request.header(header).isPresent()
-                ? request.reply(200, "<CompleteMultipartUploadResult/>")
+                ? request.reply(
+                    200,
+                    "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>")
                 : request.pass());
     return careless;
   }

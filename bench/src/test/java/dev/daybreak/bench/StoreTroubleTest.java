@@ -200,7 +200,9 @@ class StoreTroubleTest {
     Path sql = Files.writeString(folder.resolve("one.sql"), "SELECT 1 AS one");
     new RealCluster(folder.resolve("none"), environment)
         .run("reference", sql, "--output", "s3://home/hosted.csv");
-    assertThat(asked).isNotEmpty().allMatch(target -> target.startsWith("/hosted.csv"));
+    assertThat(asked)
+        .contains("/hosted.csv")
+        .allMatch(target -> target.startsWith("/hosted.csv") || target.startsWith("/?list-type="));
   }
 
   @Test

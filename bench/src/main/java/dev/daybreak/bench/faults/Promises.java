@@ -89,7 +89,7 @@ final class Promises {
       case Fact.NodeFailed(String node, String how) ->
           report(Rule.NODE_FAILED, node, how + " at " + event.to());
       case Fact.Undone(String confirmed, String instead) ->
- report(Rule.UNDONE_COMMAND, confirmed, "found " + instead + " at " + event.to());
+          report(Rule.UNDONE_COMMAND, confirmed, "found " + instead + " at " + event.to());
       case Fact.Injected _, Fact.Note _ -> {}
     }
   }

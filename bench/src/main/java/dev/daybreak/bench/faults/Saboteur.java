@@ -1,6 +1,5 @@
 package dev.daybreak.bench.faults;
 
-import java.util.SplittableRandom;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -15,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 
 /**
  * Injects faults in rounds: one to three that overlap, a wait, and then all are healed. The seed
