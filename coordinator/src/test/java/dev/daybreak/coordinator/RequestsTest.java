@@ -208,16 +208,17 @@ class RequestsTest {
     System.arraycopy(watch, 0, body, 0, watch.length);
     List<Socket> waiting = new ArrayList<>();
     try {
-      for (long left = Runtime.getRuntime().maxMemory() / 32; left > 0; left -= body.length) {
-        waiting.add(headOf("POST " + Api.WATCH, token.secret(), body.length));
-      }
       var whole = HttpRequest.BodyPublishers.ofByteArray(body);
-      TestCluster.await(
-          () ->
-              begin("POST", Api.WATCH, token.secret(), team, whole)
-                  .join()
-                  .body()
-                  .contains("LIMIT_EXCEEDED"));
+      long budget = Runtime.getRuntime().maxMemory() / 32 / body.length;
+      // A probe that comes first takes the room of one that waits, so more are added.
+      do {
+        assertThat(waiting).hasSizeLessThan((int) budget + 1000);
+        waiting.add(headOf("POST " + Api.WATCH, token.secret(), body.length));
+      } while (waiting.size() < budget
+          || !begin("POST", Api.WATCH, token.secret(), team, whole)
+              .join()
+              .body()
+              .contains("LIMIT_EXCEEDED"));
       operator.revokeToken(token.id());
       List<String> replies = new ArrayList<>();
       for (Socket socket : waiting) {

@@ -3,6 +3,7 @@ package dev.daybreak.scheduler;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.ToLeader;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the scheduler's host tells it. Events about a job that it does not have are ignored. */
@@ -12,14 +13,27 @@ public sealed interface Event {
 
   /**
    * A job is live. A new leader adds every live job, with its logged stages, before any event about
-   * a worker: runs of other jobs and stages are deleted.
+   * a worker, or else names it in {@link JobsLoading}: runs of other jobs and stages are deleted.
    *
    * @param deadlineMicros on the clock that is passed to {@link Scheduler#step}
    * @param inherited whether an earlier leader may have run some of it, so that it must wait until
    *     the workers have said what they hold
+   * @param counted the stages whose bytes an earlier leader has counted as written
    */
-  record JobAdded(String job, String team, @Nullable Long deadlineMicros, boolean inherited)
-      implements Event {}
+  record JobAdded(
+      String job,
+      String team,
+      @Nullable Long deadlineMicros,
+      boolean inherited,
+      Set<Integer> counted)
+      implements Event {
+    public JobAdded(String job, String team, @Nullable Long deadlineMicros, boolean inherited) {
+      this(job, team, deadlineMicros, inherited, Set.of());
+    }
+  }
+
+  /** These inherited jobs, and no others, have yet to be added. Their runs are kept until then. */
+  record JobsLoading(Set<String> jobs) implements Event {}
 
   /**
    * Stages have been logged, each after those that it reads.
@@ -55,8 +69,8 @@ public sealed interface Event {
     }
   }
 
-  /** Gives a live job a deadline, or a new one. */
-  record DeadlineSet(String job, long deadlineMicros) implements Event {}
+  /** Gives a live job a new deadline, or none. */
+  record DeadlineSet(String job, @Nullable Long deadlineMicros) implements Event {}
 
   /** The job's end is logged, however it ended. Everything of it is stopped and deleted. */
   record JobEnded(String job) implements Event {}

@@ -132,6 +132,7 @@ public final class Scheduler {
         handle(events.get(i));
       }
     }
+    adoption.claimKept();
     boolean ticks = state.now >= nextTick;
     if (ticks) {
       nextTick = state.now + Tuning.TICK_MICROS;
@@ -195,8 +196,9 @@ public final class Scheduler {
         state.jobs.add(added);
         adoption.added(added);
       }
+      case Event.JobsLoading(Set<String> jobs) -> adoption.expect(jobs);
       case Event.StagesAdded added -> withJob(added.job(), job -> addStages(job, added));
-      case Event.DeadlineSet(String id, long deadline) ->
+      case Event.DeadlineSet(String id, Long deadline) ->
           withJob(id, job -> job.deadlineMicros = deadline);
       case Event.JobEnded(String id) -> withJob(id, this::end);
       case Event.TeamWeighted(String team, double weight) -> state.jobs.team(team).weight = weight;

@@ -261,4 +261,20 @@ class SharedStagesTest {
         job,
         Rig.stage(2, SPLITS, i -> List.of(new Slice(0, 1, i, i + 1, i, i + 1, false, 1L << 30))));
   }
+
+  @Test
+  void theRunsWaitForAPlanThatTheNewLeaderHasYetToRead() {
+    submit("a", 0);
+    rig.finishAll();
+    rig.replaceLeader(new Event.JobsLoading(Set.of("a")));
+    rig.disks.keySet().forEach(worker -> rig.tell(new Event.WorkerConnected(worker)));
+    rig.pass(10_000_000);
+    rig.tell(
+        new Event.JobAdded("a", "team", null, true),
+        shared("a", 0),
+        new Event.JobsLoading(Set.of()));
+    rig.finishAll();
+    assertThat(rig.finished).hasSize(2 * SPLITS);
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(2);
+  }
 }

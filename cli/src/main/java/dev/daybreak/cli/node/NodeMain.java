@@ -7,6 +7,8 @@ import dev.daybreak.coordinator.Coordinator;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.worker.Worker;
 import dev.daybreak.worker.WorkerConfig;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -26,6 +28,7 @@ public final class NodeMain {
   }
 
   public static void main(String[] args) {
+    System.setErr(LogStream.to(new FileOutputStream(FileDescriptor.err), System.err.charset()));
     // Ratis's gRPC logs here, and not through SLF4J. Libraries speak only when something is wrong.
     Logger.getLogger("").setLevel(Level.WARNING);
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::uncaught);

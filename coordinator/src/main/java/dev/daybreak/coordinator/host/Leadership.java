@@ -36,7 +36,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +46,12 @@ public final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final long TICK_MILLIS = 20;
   private static final Duration ANSWER_WITHIN = Duration.ofSeconds(10);
+
+  private static final long QUESTIONS_SLICE_NANOS = 10_000_000;
+  private static final Duration STEP_WITHIN = Duration.ofSeconds(20);
+
+  /** The team on whose behalf a thread asks questions, if any. */
+  public static final ScopedValue<String> ASKER = ScopedValue.newInstance();
 
   /** What a leader works with, whatever the term. */
   record Tools(
@@ -70,9 +75,11 @@ public final class Leadership {
   private final StrayPlans strayPlans;
   private final Watchdog appending = new Watchdog();
   private final Watchdog renewing = new Watchdog();
+  private final Watchdog stepping = new Watchdog();
   private final Lease lease;
+  private final Questions<Reports> questions = new Questions<>();
 
-  /** Holds inputs, and questions to answer after them. */
+  /** Holds inputs, and anything else only to wake the loop. */
   private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
 
   private final CompletableFuture<Long> firstTestimony = new CompletableFuture<>();
@@ -82,12 +89,9 @@ public final class Leadership {
   private final Set<Runnable> onStop = ConcurrentHashMap.newKeySet();
   private final Map<CountDownLatch, Set<String>> endWatchers = new ConcurrentHashMap<>();
 
-  /** By id, the uploads that were opened in this term and are not in the log yet. */
-  private final Map<String, BlockingCall.Open> unlogged = new ConcurrentHashMap<>();
+  private final UnloggedUploads unlogged = new UnloggedUploads();
 
   private final AtomicLong busyNanos = new AtomicLong();
-
-  private record Question(Consumer<Reports> answer) {}
 
   private interface Task {
     void run() throws InterruptedException;
@@ -157,11 +161,15 @@ public final class Leadership {
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     List<Object> taken = new ArrayList<>();
     while (stop.get() == null) {
-      Optional.ofNullable(inbox.poll(TICK_MILLIS, TimeUnit.MILLISECONDS)).ifPresent(taken::add);
+      long patience = questions.isEmpty() ? TICK_MILLIS : 0;
+      Optional.ofNullable(inbox.poll(patience, TimeUnit.MILLISECONDS)).ifPresent(taken::add);
+      stepping.expectWithin(STEP_WITHIN);
       long began = System.nanoTime();
       inbox.drainTo(taken);
       core.step(now(), only(Input.class, taken)).forEach(this::perform);
-      only(Question.class, taken).forEach(question -> question.answer().accept(core.reports()));
+      long until = System.nanoTime() + QUESTIONS_SLICE_NANOS;
+      questions.answer(core.reports(), () -> System.nanoTime() - until < 0);
+      stepping.done();
       taken.clear();
       busyNanos.addAndGet(System.nanoTime() - began);
     }
@@ -225,17 +233,10 @@ public final class Leadership {
 
   private void append(Batch batch) {
     Moment began = now();
-    if (!replicate(batch, appending)) {
+    if (!unlogged.offer(batch) || !replicate(batch, appending)) {
       return;
     }
     lease.committed(began);
-    for (Change change : batch.changes()) {
-      if (change instanceof Change.UploadOpened opened) {
-        unlogged.remove(opened.uploadId());
-      } else if (change instanceof Change.Cleaned cleaned) {
-        unlogged.values().removeIf(open -> open.job().equals(cleaned.job()));
-      }
-    }
     writer.logGrew();
     inbox.add(new Input.Appended());
   }
@@ -243,23 +244,16 @@ public final class Leadership {
   private void run(BlockingCall call) {
     BlockingCall.Result result = tools.calls().run(call);
     if (call instanceof BlockingCall.Open open
-        && result instanceof BlockingCall.Opened(String uploadId)) {
-      unlogged.put(uploadId, open);
-      if (stop.get() != null) {
-        abortUnlogged();
-      }
+        && result instanceof BlockingCall.Opened(String uploadId)
+        && unlogged.opened(uploadId, open)) {
+      abortUnlogged();
     }
     inbox.add(new Input.CallDone(call, result));
   }
 
   // The next leader may have ended and swept the job already, if this one was paused.
   private void abortUnlogged() {
-    for (String uploadId : List.copyOf(unlogged.keySet())) {
-      BlockingCall.Open open = unlogged.remove(uploadId);
-      if (open != null) {
-        var _ = tools.calls().run(BlockingCall.Clean.of(open, uploadId));
-      }
-    }
+    unlogged.giveUp().forEach(tools.calls()::run);
   }
 
   void resign(String reason) {
@@ -288,6 +282,10 @@ public final class Leadership {
 
   boolean isAppendOverdue() {
     return appending.isOverdue(Duration.ZERO) || renewing.isOverdue(Duration.ZERO);
+  }
+
+  boolean isLoopStill() {
+    return stepping.isOverdue(Duration.ZERO);
   }
 
   boolean isTestimonyOverdue() {
@@ -354,16 +352,8 @@ public final class Leadership {
 
   /** Reads the leader's state on its own thread, so the question must be quick. */
   public <T> T ask(Function<Reports, T> question) {
-    var answer = new CompletableFuture<T>();
-    inbox.add(
-        new Question(
-            reports -> {
-              try {
-                answer.complete(question.apply(reports));
-              } catch (RuntimeException e) {
-                answer.completeExceptionally(e);
-              }
-            }));
+    CompletableFuture<T> answer = questions.add(ASKER.orElse(""), question);
+    inbox.add(answer);
     return await(answer.orTimeout(ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS));
   }
 

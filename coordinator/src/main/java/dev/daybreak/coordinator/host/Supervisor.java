@@ -211,6 +211,8 @@ public final class Supervisor implements AutoCloseable {
       stopLeading("it cannot use the state store");
     } else if (current != null && current.isAppendOverdue()) {
       stopLeading("its log has stalled");
+    } else if (current != null && current.isLoopStill()) {
+      stopLeading("its loop stands still");
     }
     if (epoch > lastEpochLed) {
       lastEpochLed = epoch;

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.ApiError;
+import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.NotLeading;
 import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.submit.PathGuard;
@@ -42,6 +43,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final int BACKLOG = 4096;
   private static final int GZIP_FROM_BYTES = 16 << 10;
+  private static final int COUNTED_FROM_BYTES = 32 << 10;
 
   static {
     // The JDK's server is set up by properties alone. Without the first, replies wait 40 ms.
@@ -108,10 +110,10 @@ public final class ApiServer implements AutoCloseable {
       } catch (RuntimeException | StackOverflowError e) {
         LOG.error("A request failed", Traces.withoutMessages(e));
         reply = failure(new JobException(ErrorCode.INTERNAL_ERROR, "A fault in Daybreak: " + e));
-      } finally {
-        bodies.release(exchange);
       }
       send(exchange, reply);
+    } finally {
+      bodies.release(exchange);
     }
   }
 
@@ -129,9 +131,15 @@ public final class ApiServer implements AutoCloseable {
       if (variables != null && route.method().equals(method)) {
         Authentication.Pass pass = authentication.authorize(exchange, route);
         variables.putAll(queryOf(exchange, route));
+        var request = new Request(exchange, authentication, pass, bodies, variables);
+        String team = requireNonNullElse(pass.identity().team(), "");
         Object reply =
-            route.handler().apply(new Request(exchange, authentication, pass, bodies, variables));
-        return reply instanceof Route.Raw raw ? raw : Route.Raw.json(200, reply);
+            ScopedValue.where(Leadership.ASKER, team).call(() -> route.handler().apply(request));
+        Route.Raw raw = reply instanceof Route.Raw made ? made : Route.Raw.json(200, reply);
+        if (raw.body().length >= COUNTED_FROM_BYTES && route.access() != Route.Access.ANYONE) {
+          bodies.hold(exchange, team, raw.body().length);
+        }
+        return raw;
       }
     }
     Route.Raw page = method.equals("GET") ? Pages.find(path) : null;

@@ -5,7 +5,10 @@ import dev.daybreak.api.Api;
 import dev.daybreak.coordinator.leader.Allowance;
 import java.io.IOException;
 
-/** Keeps the bodies of the requests that are being served within a part of the heap. */
+/**
+ * Keeps the bodies of the requests that are being served, and of their replies, within a part of
+ * the heap.
+ */
 final class Bodies {
   /** There is no room for a body now. Another copy of the request may be under way. */
   static final class NoRoom extends RuntimeException {

@@ -33,6 +33,8 @@ final class Forecasts {
   /** Reckoning takes time for each job, so with many an answer is kept for a while. */
   private static final int JOBS_A_MILLISECOND = 100;
 
+  private static final int LINKS_AS_ONE_JOB = 20;
+
   /**
    * When a job will end.
    *
@@ -65,6 +67,7 @@ final class Forecasts {
 
   private final Map<String, End> unplanned = new HashMap<>();
   private @Nullable Long reckonedMicros;
+  private long reckonedLinks;
 
   Forecasts(JobLog log, Map<String, JobRun> runs, Pool pool) {
     this.log = log;
@@ -121,13 +124,15 @@ final class Forecasts {
   /** Call it after each of the leader's steps. */
   void age(Moment now) {
     if (reckonedMicros != null
-        && now.micros() - reckonedMicros >= runs.size() / JOBS_A_MILLISECOND * 1000L) {
+        && now.micros() - reckonedMicros
+            >= (runs.size() + reckonedLinks / LINKS_AS_ONE_JOB) / JOBS_A_MILLISECOND * 1000L) {
       reckonedMicros = null;
     }
   }
 
   private void reckon(Moment now) {
     reckonedMicros = now.micros();
+    reckonedLinks = 0;
     unplanned.clear();
     int slots = pool.shape() instanceof PoolShape shape ? shape.slots() : 0;
     Map<String, End> ends = new HashMap<>();
@@ -148,6 +153,7 @@ final class Forecasts {
         teamsFree.merge(job.team(), end, End::andAfter);
         continue;
       }
+      reckonedLinks += job.submission().after().size();
       List<End> upstream =
           job.submission().after().stream().flatMap(id -> Stream.ofNullable(ends.get(id))).toList();
       End ready =

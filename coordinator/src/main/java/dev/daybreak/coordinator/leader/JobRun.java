@@ -7,6 +7,7 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
+import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Ending;
@@ -88,7 +89,7 @@ final class JobRun implements Commit.Context {
   private final Commit commit;
   private final Cleanup cleanup;
   private final JobFigures figures;
-  private final Usage usage = new Usage();
+  private final Usage usage;
   private Phase phase;
   private boolean admitted;
   private @Nullable Staging staging;
@@ -102,9 +103,12 @@ final class JobRun implements Commit.Context {
   /** The log's version when this leader last changed the upload, or took the submission. */
   private long uploadVersion;
 
+  /** The log's version when it was first decided to commit; the greatest until then. */
+  private long committingVersion;
+
   private int failures;
   private @Nullable String trouble;
-  private @Nullable Instant deadline;
+  private Deadlines.Earliest deadlines = Deadlines.Earliest.NONE;
 
   /** A failure that has to wait until it is known that the output was not published. */
   private BlockingCall.@Nullable Failed failure;
@@ -121,8 +125,12 @@ final class JobRun implements Commit.Context {
     this.id = job.id();
     this.leader = leader;
     this.phase = job.ending() == null ? Phase.WAITING : Phase.ENDED;
-    this.deadline = job.submission().deadline();
+    this.usage = new Usage(leader.log().ledger().secondsRun(id));
+    if (job.startedAt() != null) {
+      usage.runsFrom(leader.now());
+    }
     this.uploadVersion = job.version();
+    this.committingVersion = job.upload().committing() ? job.version() : Long.MAX_VALUE;
     this.figures = new JobFigures(id, leader.log().ledger());
     this.cleanup = new Cleanup(job.upload(), inherited, leader.now().micros());
     this.commit = new Commit(id, job.output(), job.upload(), this);
@@ -232,6 +240,7 @@ final class JobRun implements Commit.Context {
       requireNonNull(staging).add(requireNonNull(proposedStep));
       proposedStep = null;
       stepping = false;
+      usage.runsFrom(leader.now());
     } else if (change instanceof Change.Pinned && !accepted && phase == Phase.PINNING) {
       // A grant was revoked meanwhile, so it pins again under those that are left.
       phase = Phase.WAITING;
@@ -242,6 +251,8 @@ final class JobRun implements Commit.Context {
       uploadVersion = logged().version();
       if (change instanceof Change.UploadOpened) {
         cleanup.openLogged();
+      } else if (change instanceof Change.CommitDecided && committingVersion == Long.MAX_VALUE) {
+        committingVersion = uploadVersion;
       }
     }
   }
@@ -302,8 +313,9 @@ final class JobRun implements Commit.Context {
   private void start(LoggedJob job, BlockingCall.Loaded loaded) {
     phase = Phase.RUNNING;
     staging = new Staging(id, requireNonNull(job.query()), loaded);
-    Long due = deadline == null ? null : leader.now().microsAt(deadline);
-    leader.schedule(new Event.JobAdded(id, job.team(), due, !loaded.steps().isEmpty()));
+    leader.schedule(
+        new Event.JobAdded(
+            id, job.team(), dueMicros(), !loaded.steps().isEmpty(), staging.inherited().keySet()));
   }
 
   private void callFailed(LoggedJob job, BlockingCall call, BlockingCall.Failed failed) {
@@ -365,23 +377,21 @@ final class JobRun implements Commit.Context {
   boolean enforceLimits() {
     LoggedJob job = logged();
     JobLimits limits = leader.log().settings().limitsOf(job.team());
-    Instant started = job.startedAt();
-    if (limits.equals(JobLimits.NONE)
-        || started == null
-        || staging == null
-        || job.state() != JobState.RUNNING) {
+    if (limits.equals(JobLimits.NONE) || staging == null || job.state() != JobState.RUNNING) {
       return false;
     }
+    Staging plan = staging;
+    List<StageProfile> inherited =
+        plan.inherited().values().stream().filter(stage -> !plan.isOutdated(stage.id())).toList();
     JobView view = leader.view(this);
     String excess =
         view == null
             ? null
             : usage.excess(
                 limits,
-                started,
                 view,
                 figures.slotS(staging, view, false, leader.now()),
-                staging.inherited().values(),
+                inherited,
                 leader.now());
     if (excess != null) {
       fail(ErrorCode.LIMIT_EXCEEDED, excess);
@@ -417,16 +427,15 @@ final class JobRun implements Commit.Context {
     plan.goAlone();
   }
 
-  /** Takes on a dependent job's deadline if that is earlier, and says whether it was. */
-  boolean inherit(Instant other) {
-    if (deadline != null && !other.isBefore(deadline)) {
-      return false;
-    }
-    deadline = other;
+  void dueBy(Deadlines.Earliest earliest) {
+    deadlines = earliest;
     if (staging != null) {
-      leader.schedule(new Event.DeadlineSet(id, leader.now().microsAt(other)));
+      leader.schedule(new Event.DeadlineSet(id, dueMicros()));
     }
-    return true;
+  }
+
+  private @Nullable Long dueMicros() {
+    return deadlines.ofAll() instanceof Instant due ? leader.now().microsAt(due) : null;
   }
 
   @Override
@@ -488,8 +497,13 @@ final class JobRun implements Commit.Context {
     return endStood;
   }
 
-  boolean isLoading() {
-    return phase == Phase.LOADING;
+  /** Whether the decision to commit can be told to clients. An old disk could undo it before. */
+  boolean commitStands() {
+    return committingVersion <= leader.witnessed();
+  }
+
+  double secondsRun() {
+    return usage.secondsRun(leader.now());
   }
 
   boolean isAdmitted() {
@@ -501,7 +515,7 @@ final class JobRun implements Commit.Context {
   }
 
   @Nullable Instant deadline() {
-    return deadline;
+    return deadlines.ofTeam();
   }
 
   @Nullable String trouble() {

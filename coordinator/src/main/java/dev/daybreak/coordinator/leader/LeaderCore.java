@@ -37,6 +37,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderCore {
   private static final long LIMITS_EVERY_MICROS = 250_000;
   private static final long TRIM_EVERY_MICROS = 250_000;
+
+  /** How long all jobs wait for inherited plans, so that their running tasks are kept. */
+  static final long PLANS_PATIENCE_MICROS = 5_000_000;
 
   private record Retry(long atMicros, long order, BlockingCall call) {}
 
@@ -75,6 +79,11 @@ public final class LeaderCore {
   private final Queue<Retry> retries =
       new PriorityQueue<>(
           Comparator.comparingLong(Retry::atMicros).thenComparingLong(Retry::order));
+
+  /** The inherited jobs of which workers may hold runs, and whose plans are not loaded yet. */
+  private final Set<JobRun> loading = new HashSet<>();
+
+  private final long openAtMicros;
   private long retriesMade;
   private List<Effect> effects = new ArrayList<>();
   private Moment now;
@@ -126,6 +135,11 @@ public final class LeaderCore {
     log.settings().weights().forEach((team, w) -> pool.tell(new Event.TeamWeighted(team, w)));
     log.settings().draining().forEach(worker -> pool.tell(new Event.Drain(worker, true)));
     log.jobs().values().stream().filter(job -> !job.cleaned()).forEach(job -> adopt(job, true));
+    runs.values().stream()
+        .filter(run -> run.logged().ending() == null && !run.logged().steps().isEmpty())
+        .forEach(loading::add);
+    tellLoading();
+    openAtMicros = now.micros() + PLANS_PATIENCE_MICROS;
     recorder = new Recorder(log, pool, runs, now);
     forecasts = new Forecasts(log, runs, pool);
   }
@@ -137,8 +151,10 @@ public final class LeaderCore {
     keepTime();
     do {
       driveAll();
-      // The scheduler deletes runs that it has no stage for, so it first hears of every job.
-      if (pool.isOpen() || runs.values().stream().noneMatch(JobRun::isLoading)) {
+      if (loading.removeIf(run -> run.staging() != null || finished.contains(run))) {
+        tellLoading();
+      }
+      if (pool.isOpen() || loading.isEmpty() || now.micros() >= openAtMicros) {
         pool.step(now).forEach(this::obey);
       }
       if (!awaitingPool.isEmpty() && pool.shape() != null) {
@@ -165,6 +181,10 @@ public final class LeaderCore {
     List<Effect> done = effects;
     effects = new ArrayList<>();
     return done;
+  }
+
+  private void tellLoading() {
+    pool.tell(new Event.JobsLoading(loading.stream().map(JobRun::id).collect(Collectors.toSet())));
   }
 
   /** The state as clients may see it, until the next step. */
@@ -299,6 +319,7 @@ public final class LeaderCore {
   }
 
   private void driveAll() {
+    admission.settle();
     while (!toDrive.isEmpty()) {
       JobRun run = toDrive.removeFirst();
       run.drive();
@@ -309,6 +330,9 @@ public final class LeaderCore {
         run.dropPlan();
         effects.add(new Effect.Finished(run.id()));
         note(run, ending.state() + (ending.code() == null ? "." : " with " + ending.code() + "."));
+      }
+      if (toDrive.isEmpty()) {
+        admission.settle();
       }
     }
   }

@@ -23,6 +23,7 @@ final class Recorder {
   static final int MAX_STAGES_AT_ONCE = 256;
   private static final int MAX_JOBS_AT_ONCE = 256;
   private static final long EVERY_MICROS = 1_000_000;
+  private static final double RAN_EVERY_S = 2;
 
   private final JobLog log;
   private final Pool pool;
@@ -83,11 +84,11 @@ final class Recorder {
     return changes;
   }
 
-  private List<Entry.Stage> changedStages(Moment now) {
+  private List<Entry> changedStages(Moment now) {
     if (turns.isEmpty()) {
       runs.values().stream().filter(run -> run.staging() != null).forEach(turns::add);
     }
-    List<Entry.Stage> changed = new ArrayList<>();
+    List<Entry> changed = new ArrayList<>();
     for (int jobs = 0;
         jobs < MAX_JOBS_AT_ONCE && changed.size() < MAX_STAGES_AT_ONCE && !turns.isEmpty();
         jobs++) {
@@ -97,6 +98,10 @@ final class Recorder {
         run.figures().stages(run.staging(), pool.job(run.id()), false, now).values().stream()
             .filter(stage -> differs(stage, logged.get(stage.id())))
             .forEach(changed::add);
+        if (log.settings().limitsOf(run.logged().team()).timeS() != null
+            && run.secondsRun() - log.ledger().secondsRun(run.id()) >= RAN_EVERY_S) {
+          changed.add(new Entry.Ran(run.id(), run.secondsRun()));
+        }
       }
     }
     return changed;

@@ -45,6 +45,9 @@ public final class Reports {
   private final Forecasts forecasts;
   private final Moment now;
 
+  /** By id. One of a job with many stages is costly, and many may ask for it. */
+  private final Map<String, JobStatus> statuses = new HashMap<>();
+
   Reports(
       JobLog log,
       Map<String, JobRun> runs,
@@ -67,14 +70,13 @@ public final class Reports {
     return log;
   }
 
-  /** The job's state, leaving out an end that an old disk could still undo. */
+  /** The job's state, leaving out a commit or an end that an old disk could still undo. */
   public JobState state(LoggedJob job) {
     JobRun run = runs.get(job.id());
-    boolean unsettled = job.ending() != null && run != null && !run.endStands();
-    if (!unsettled) {
+    if (run == null || run.endStands() || (job.ending() == null && !job.upload().committing())) {
       return job.state();
     }
-    return job.upload().committing() ? JobState.COMMITTING : JobState.RUNNING;
+    return run.commitStands() ? JobState.COMMITTING : JobState.RUNNING;
   }
 
   /** Whether there is no more to wait for: the job has ended, or there is none. */
@@ -84,6 +86,10 @@ public final class Reports {
   }
 
   public JobStatus status(LoggedJob job) {
+    return statuses.computeIfAbsent(job.id(), _ -> workOutStatus(job));
+  }
+
+  private JobStatus workOutStatus(LoggedJob job) {
     JobState state = state(job);
     Ending ending = job.ending();
     if (ending != null && state.ended()) {
@@ -154,6 +160,9 @@ public final class Reports {
     }
     if (plans.keepsWaiting(run)) {
       return "Queued: the leader has no room for its plan until other jobs end.";
+    }
+    if (run.staging() == null && !run.logged().steps().isEmpty() && run.logged().ending() == null) {
+      return "The new leader is reading its plan.";
     }
     if (pool.shape() == null) {
       return "Waiting for workers to join.";

@@ -6,15 +6,29 @@ import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.scheduler.JobView;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** What one job has used, to hold against its team's limits. */
 final class Usage {
+  private final double earlierS;
+  private @Nullable Long sinceMicros;
   private long outputBytes;
+
+  /** Takes the time for which it ran under earlier leaders. */
+  Usage(double earlierS) {
+    this.earlierS = earlierS;
+  }
+
+  /** Its first stage is logged, by now if not before. */
+  void runsFrom(Moment now) {
+    sinceMicros = requireNonNullElse(sinceMicros, now.micros());
+  }
+
+  double secondsRun(Moment now) {
+    return earlierS + (sinceMicros == null ? 0 : Pool.seconds(now.micros() - sinceMicros));
+  }
 
   void uploaded(long bytes) {
     outputBytes = bytes;
@@ -23,24 +37,22 @@ final class Usage {
   /**
    * Says which limit the job has passed, if any.
    *
-   * @param inherited the stages that earlier leaders saw finish
+   * @param inherited the stages that earlier leaders saw finish, whose bytes the view leaves out
    */
   @Nullable String excess(
-      JobLimits limits,
-      Instant started,
-      JobView view,
-      SlotSeconds slotS,
-      Collection<StageProfile> inherited,
-      Moment now) {
-    double timeS = Duration.between(started, now.wall()).toMillis() / 1e3;
-    if (limits.timeS() != null && timeS > limits.timeS()) {
+      JobLimits limits, JobView view, SlotSeconds slotS, List<StageProfile> inherited, Moment now) {
+    if (limits.timeS() != null && secondsRun(now) > limits.timeS()) {
       return passed("%s s of time", limits.timeS());
     }
     if (limits.slotS() != null && slotS.used() > limits.slotS()) {
       return passed("%s s of slot time", limits.slotS());
     }
+    // A shared stage's bytes are no one job's.
     long earlier =
-        inherited.stream().mapToLong(stage -> requireNonNullElse(stage.bytes(), 0L)).sum();
+        inherited.stream()
+            .filter(stage -> stage.shared() == null)
+            .mapToLong(stage -> requireNonNullElse(stage.bytes(), 0L))
+            .sum();
     if (limits.writtenBytes() != null
         && earlier + view.writtenBytes() + outputBytes > limits.writtenBytes()) {
       return passed("%,d bytes written", limits.writtenBytes());

@@ -27,6 +27,9 @@ public sealed interface Entry {
       boolean stopped)
       implements Entry {}
 
+  /** For how long an unfinished job has run, by its leaders' monotonic clocks. */
+  record Ran(String job, double seconds) implements Entry {}
+
   /** What a stage has taken under all leaders so far, with its running tasks' time up to then. */
   record Stage(
       String job,

@@ -12,7 +12,8 @@ import java.util.function.Predicate;
 
 /**
  * What leaders have seen, for the next one to show: events, workers and the figures of unfinished
- * jobs' stages. No decision rests on it. An entry is logged, and witnessed, only when it changes.
+ * jobs' stages. Only teams' limits rest on it. An entry is logged, and witnessed, only when it
+ * changes.
  */
 public final class Ledger {
   public static final int MAX_EVENTS = 200;
@@ -22,6 +23,8 @@ public final class Ledger {
   public record Line(long version, Entry entry) {}
 
   private record StageKey(String job, int stage) {}
+
+  private record RanKey(String job) {}
 
   /** By what each is about, the least recently written first. */
   private final SequencedMap<Object, Line> lines = new LinkedHashMap<>();
@@ -55,7 +58,11 @@ public final class Ledger {
         lines.putLast(new StageKey(stage.job(), stage.id()), line);
         stages.computeIfAbsent(stage.job(), _ -> new TreeMap<>()).put(stage.id(), stage);
       }
-      case Entry.Stage _ -> {}
+      case Entry.Ran ran when isUnfinished.test(ran.job()) -> {
+        lines.putLast(new RanKey(ran.job()), line);
+        stages.computeIfAbsent(ran.job(), _ -> new TreeMap<>());
+      }
+      case Entry.Stage _, Entry.Ran _ -> {}
     }
   }
 
@@ -66,6 +73,7 @@ public final class Ledger {
 
   void drop(String job) {
     stagesOf(job).keySet().forEach(stage -> lines.remove(new StageKey(job, stage)));
+    lines.remove(new RanKey(job));
     stages.remove(job);
   }
 
@@ -83,6 +91,10 @@ public final class Ledger {
 
   public List<Entry.Worker> workers() {
     return List.copyOf(workers.values());
+  }
+
+  public double secondsRun(String job) {
+    return lines.get(new RanKey(job)) instanceof Line(_, Entry.Ran ran) ? ran.seconds() : 0;
   }
 
   /** By id. */

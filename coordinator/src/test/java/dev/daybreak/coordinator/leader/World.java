@@ -21,6 +21,7 @@ import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.storage.store.ObjectStore;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Runs leaders on one thread, one effect at a time, against a real store and a fake worker. */
@@ -57,6 +59,11 @@ final class World {
   /** For the leaders that are elected from now on. */
   long planBytes = PlanMemory.DEFAULT_BYTES;
 
+  /** Calls that it matches stay under way until it no longer does. */
+  Predicate<BlockingCall> hangs = _ -> false;
+
+  private final List<Effect.Run> hung = new ArrayList<>();
+  Duration clockError = Duration.ZERO;
   long heapBytes = 4L << 30;
 
   World(ObjectStore leaderStore, ObjectStore workerStore, Path state) {
@@ -138,6 +145,7 @@ final class World {
             .map(effect -> ((Effect.Run) effect).call())
             .toList();
     pending.clear();
+    hung.clear();
     committed = oldDisks ? JobLog.of(witnessed) : committed;
     elect();
     return left;
@@ -230,6 +238,8 @@ final class World {
   void move() {
     switch (pending.poll()) {
       case null -> {
+        pending.addAll(hung.stream().filter(run -> !hangs.test(run.call())).toList());
+        hung.removeIf(run -> !hangs.test(run.call()));
         // Late sweeps go on for minutes after the last job has ended.
         micros += committed.unfinished() == 0 ? 20 * TICK_MICROS : TICK_MICROS;
         tell();
@@ -246,6 +256,7 @@ final class World {
         witnessed = committed.since(0);
         tell(new Input.Witnessed(witnessed.position().version()));
       }
+      case Effect.Run run when hangs.test(run.call()) -> hung.add(run);
       case Effect.Run(BlockingCall call) -> tell(new Input.CallDone(call, calls.run(call)));
       case Effect.Answer(long request, Verdict verdict) -> answers.put(request, verdict);
       default -> {}
@@ -299,6 +310,6 @@ final class World {
   }
 
   private Moment now() {
-    return new Moment(micros, START.plusMillis(micros / 1000));
+    return new Moment(micros, START.plusMillis(micros / 1000).plus(clockError));
   }
 }

@@ -241,6 +241,13 @@ class StoredTest {
   }
 
   @Test
+  void aSavedTimeRunStillMeansTheSame() throws IOException {
+    var batch = new Batch(7, List.of(new Change.Entered(List.of(new Entry.Ran("j", 2.5)))));
+    Path saved = SAMPLES.resolveSibling("stored-v2").resolve("batch-ran");
+    assertThat(Stored.decode(Files.readAllBytes(saved), Batch.class)).isEqualTo(batch);
+  }
+
+  @Test
   void aRecordWithAVeryLongNameIsReadBack() {
     var table = new TableDefinition("/t", null, Map.of("é".repeat(26_000), "INT"), Map.of());
     var batch = new Batch(1, List.of(new Change.TableSet("a", "t", table)));

@@ -39,6 +39,10 @@ public final class Job {
   final long sequence;
   public final Team team;
   public @Nullable Long deadlineMicros;
+
+  /** Those whose bytes an earlier leader has counted as written. */
+  public final Set<Integer> countedStages;
+
   public final boolean inherited;
   public final NavigableMap<Integer, StageState> stages =
       Collections.unmodifiableNavigableMap(mutableStages);
@@ -90,6 +94,7 @@ public final class Job {
     this.sequence = sequence;
     this.team = team;
     this.deadlineMicros = added.deadlineMicros();
+    this.countedStages = Set.copyOf(added.counted());
     this.inherited = added.inherited();
     this.estimate = new Estimate(poolPace);
   }

@@ -41,6 +41,11 @@ public final class SharedStages {
     return new StageId(PREFIX + digest, ID, digest);
   }
 
+  /** Whether workers know some shared stage as this job. */
+  public static boolean isOwner(String job) {
+    return job.startsWith(PREFIX);
+  }
+
   /** Gives the job its number for the stage, and returns the stage if it is a new one. */
   public Optional<StageState> borrow(Job job, Event.LoggedStage logged) {
     Stage plan = logged.stage();

@@ -9,9 +9,14 @@ import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Attempts;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.Runs;
+import dev.daybreak.scheduler.lineage.SharedStages;
 import dev.daybreak.scheduler.lineage.StageState;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * Takes over what a registering worker holds.
@@ -24,6 +29,11 @@ public final class Adoption {
   private final State state;
   private final Runs runs;
   private final Attempts attempts;
+
+  /** What workers hold of jobs that may yet be added: by job, then by the worker's session. */
+  private final Map<String, Map<Worker, List<ToLeader.HeldRuns>>> kept = new LinkedHashMap<>();
+
+  private Set<String> loading = Set.of();
   private boolean open = true;
   private boolean inheritedAny;
   private int expectedWorkers;
@@ -37,6 +47,33 @@ public final class Adoption {
 
   public void added(Event.JobAdded job) {
     inheritedAny |= job.inherited();
+  }
+
+  public void expect(Set<String> jobs) {
+    loading = jobs;
+  }
+
+  /** Any plan that has not been read may borrow any shared stage. */
+  private boolean mayCome(String job) {
+    return loading.contains(job) || (!loading.isEmpty() && SharedStages.isOwner(job));
+  }
+
+  /**
+   * Takes over what was kept for the jobs that have come, and drops that of those that will not.
+   */
+  public void claimKept() {
+    for (String id : List.copyOf(kept.keySet())) {
+      if (state.jobs.find(id) != null || !mayCome(id)) {
+        Objects.requireNonNull(kept.remove(id))
+            .forEach(
+                (worker, held) -> {
+                  if (worker.live) {
+                    adoptJob(worker, id);
+                    held.forEach(stage -> adoptRuns(worker, stage));
+                  }
+                });
+      }
+    }
   }
 
   public boolean waiting() {
@@ -55,15 +92,7 @@ public final class Adoption {
   public void adopt(Worker worker, ToLeader.Register inventory) {
     expectedWorkers = Math.max(expectedWorkers, inventory.poolSize());
     lastRegistration = state.now;
-    for (String id : inventory.jobs()) {
-      Job job = state.jobs.find(id);
-      if (job == null) {
-        state.outbox.send(worker, new ToWorker.DropJob(id));
-      } else {
-        job.keptOn(worker);
-        state.jobs.touchLineage(job);
-      }
-    }
+    inventory.jobs().forEach(id -> adoptJob(worker, id));
     inventory.runs().forEach(held -> adoptRuns(worker, held));
     for (ToLeader.HeldTask task : inventory.tasks()) {
       StageState stage = state.jobs.find(task.run().stage());
@@ -75,7 +104,28 @@ public final class Adoption {
     }
   }
 
+  private void adoptJob(Worker worker, String id) {
+    if (state.jobs.find(id) instanceof Job job) {
+      job.keptOn(worker);
+      state.jobs.touchLineage(job);
+    } else if (mayCome(id)) {
+      var _ = keptOf(id, worker);
+    } else {
+      state.outbox.send(worker, new ToWorker.DropJob(id));
+    }
+  }
+
+  private List<ToLeader.HeldRuns> keptOf(String job, Worker worker) {
+    return kept.computeIfAbsent(job, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(worker, _ -> new ArrayList<>());
+  }
+
   private void adoptRuns(Worker worker, ToLeader.HeldRuns held) {
+    String job = held.stage().job();
+    if (state.jobs.find(job) == null && mayCome(job)) {
+      keptOf(job, worker).add(held);
+      return;
+    }
     StageState stage = state.jobs.find(held.stage());
     List<RunId> foreign = new ArrayList<>();
     for (ToLeader.HeldRun run : held.runs()) {

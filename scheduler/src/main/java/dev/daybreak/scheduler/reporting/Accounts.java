@@ -67,8 +67,10 @@ public final class Accounts {
     }
     // Until the next report, or this run would count twice.
     attempt.worker.stats.unsealedBytes.remove(stage.id.job());
-    stage.job.stats.writtenBytes +=
-        (long) ((double) report.bytes() * (cost - duplicateCost - redoneCost) / cost);
+    if (!stage.job.countedStages.contains(stage.id.stage())) {
+      stage.job.stats.writtenBytes +=
+          (long) ((double) report.bytes() * (cost - duplicateCost - redoneCost) / cost);
+    }
     stage.stats.lastTaskEndMicros = state.now;
     stage.stats.recordTask(report.slotMicros());
     learn(attempt, cost, report.slotMicros());

@@ -94,11 +94,18 @@ public final class Views {
         : null;
   }
 
+  /** A worker gives one figure for a job, so it is left out while it makes any run again. */
   private static long unsealedBytes(Job job) {
-    return job.stages.values().stream()
-        .flatMap(stage -> stage.attempts.stream())
-        .map(attempt -> attempt.worker)
-        .distinct()
+    Map<Worker, Boolean> repeats = new HashMap<>();
+    for (StageState stage : job.stages.values()) {
+      boolean counted = job.countedStages.contains(stage.id.stage());
+      for (Attempt attempt : stage.attempts) {
+        boolean again = counted || stage.splits.everDone(attempt.range.start());
+        repeats.merge(attempt.worker, again, Boolean::logicalOr);
+      }
+    }
+    repeats.values().removeIf(again -> again);
+    return repeats.keySet().stream()
         .mapToLong(worker -> worker.stats.unsealedBytes.getOrDefault(job.id, 0L))
         .sum();
   }
