@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), commits
-- **Test:** `IcebergDamageTest.aSweepThatReadsACutListDeletesNothing`
+- **Test:** `TableCommitTest.aSweepThatReadsACutListDeletesNothing`
 
 ## How it showed
 

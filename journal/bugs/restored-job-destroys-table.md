@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), operating
-- **Test:** `IcebergFolderTest.aFileThatAnEarlierRunLeftIsNeitherTakenNorReplaced`
+- **Test:** `IcebergFolderTest.aFileThatAnEarlierRunLeftIsNeitherTakenNorReplaced`, `RestoredJobTest.aJobWhoseObjectIsThereHasSucceeded`
 
 ## How it showed
 
@@ -17,3 +17,4 @@ In a bucket, data files were written with no look and no condition. The log took
 
 A worker looks before it writes, and never replaces other bytes. That costs one GET for each data file. The commit then
 finds the job's snapshot, its manifest or its files, and adds nothing. A failed job's sweep asks the table first too.
+A job that finds its own object logs the decision, and then its success, so old logs replay as they did.

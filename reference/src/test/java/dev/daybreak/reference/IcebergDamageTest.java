@@ -6,13 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import org.apache.avro.file.Codec;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.commons.compress.compressors.snappy.SnappyCompressorOutputStream;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A table's metadata is read whole and within bounds, or not at all. */
+/** Metadata that is damaged is not read in part, and metadata that is only unusual is read. */
 class IcebergDamageTest {
   private static final int MARKER_BYTES = 16;
 
@@ -81,20 +94,82 @@ class IcebergDamageTest {
   }
 
   @Test
-  void aSweepThatReadsACutListDeletesNothing() throws IOException {
-    byte[][] whole = new byte[1][];
-    Runnable cut =
-        () -> {
-          try {
-            whole[0] = Files.readAllBytes(list());
-            Files.write(list(), Arrays.copyOf(whole[0], whole[0].length - 30));
-          } catch (IOException e) {
-            throw new IllegalStateException(e);
-          }
-        };
-    t.writeInterrupted("SELECT 3 AS n", APPEND, "version-hint.text", cut);
-    Files.write(list(), whole[0]);
+  void snappyManifestsAreReadAndATableThatAsksForThemIsWritten() throws IOException {
+    Path file = manifest();
+    var packed = new ByteArrayOutputStream();
+    try (var plain = new DataFileStream<>(Files.newInputStream(file), new GenericDatumReader<>());
+        var writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      plain.getMetaKeys().stream()
+          .filter(key -> !DataFileWriter.isReservedMeta(key))
+          .forEach(key -> writer.setMeta(key, plain.getMeta(key)));
+      writer.setCodec(new Snappy().factory()).create(plain.getSchema(), packed);
+      writer.appendAllFrom(plain, true);
+    }
+    Files.write(file, packed.toByteArray());
+    assertThat(t.query("FROM t")).containsExactly("1", "2");
+    t.table().updateProperties().set(TableProperties.MANIFEST_COMPRESSION, "snappy").commit();
+    t.write("SELECT 3 AS n", APPEND);
     assertThat(t.query("FROM t")).containsExactly("1", "2", "3");
+    assertThat(t.table().properties())
+        .containsEntry(TableProperties.MANIFEST_COMPRESSION, "snappy");
+  }
+
+  /** Writes blocks as Avro's specification has them. */
+  private static final class Snappy extends Codec {
+    CodecFactory factory() {
+      return new CodecFactory() {
+        @Override
+        protected Codec createInstance() {
+          return Snappy.this;
+        }
+      };
+    }
+
+    @Override
+    public String getName() {
+      return "snappy";
+    }
+
+    @Override
+    public ByteBuffer compress(ByteBuffer plain) throws IOException {
+      var packed = new ByteArrayOutputStream();
+      try (var out = new SnappyCompressorOutputStream(packed, plain.remaining())) {
+        out.write(plain.array(), computeOffset(plain), plain.remaining());
+      }
+      var checksum = new CRC32();
+      checksum.update(plain);
+      packed.write(ByteBuffer.allocate(4).putInt((int) checksum.getValue()).array());
+      return ByteBuffer.wrap(packed.toByteArray());
+    }
+
+    @Override
+    public ByteBuffer decompress(ByteBuffer packed) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Snappy;
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
+  }
+
+  @Test
+  void aTableWhoseHistoryIsAheadOfTheClockIsWrittenAndItsTimesDoNotGoBack() throws IOException {
+    long ahead = System.currentTimeMillis() + 3_600_000;
+    Path last = t.metadata("v2.metadata.json");
+    Files.writeString(last, Files.readString(last).replaceAll("(-ms\": ?)\\d+", "$1" + ahead));
+    t.write("SELECT 3 AS n", APPEND);
+    t.write("SELECT 4 AS n", APPEND);
+    assertThat(t.query("FROM t")).containsExactly("1", "2", "3", "4");
+    assertThat(t.table().history())
+        .extracting(HistoryEntry::timestampMillis)
+        .containsExactly(ahead, ahead, ahead, ahead);
+    assertThat(((HasTableOperations) t.table()).operations().current().previousFiles()).hasSize(3);
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
@@ -90,30 +91,34 @@ final class TestTable implements AutoCloseable {
   void writeInterrupted(
       String sql, TableWrite.Mode mode, String ending, Consumer<String> meanwhile) {
     var due = new AtomicBoolean(true);
-    var interrupted =
-        (ObjectStore)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {ObjectStore.class},
-                (_, method, arguments) -> {
-                  if (method.getName().equals("put")
-                      && arguments[0].toString().endsWith(ending)
-                      && due.getAndSet(false)) {
-                    // On another thread, as the put's own is bound to the folder that it judged.
-                    CompletableFuture.runAsync(
-                            () -> meanwhile.accept(arguments[0].toString()),
-                            Thread::startVirtualThread)
-                        .join();
-                  }
-                  try {
-                    return method.invoke(store, arguments);
-                  } catch (InvocationTargetException e) {
-                    throw e.getCause();
-                  }
-                });
+    ObjectStore interrupted =
+        storeThatFirst(
+            (method, url) -> {
+              if (method.equals("put") && url.endsWith(ending) && due.getAndSet(false)) {
+                // On another thread, as the put's own is bound to the folder that it judged.
+                CompletableFuture.runAsync(() -> meanwhile.accept(url), Thread::startVirtualThread)
+                    .join();
+              }
+            });
     var how = new TableWrite(mode, List.of());
     Reference.run(sql, Map.of("t", TableSpec.of(url())), url(), how, interrupted, options());
     assertThat(due).isFalse();
+  }
+
+  /** The store, which first gives each call's name and URL to this. */
+  ObjectStore storeThatFirst(BiConsumer<String, String> before) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              before.accept(method.getName(), arguments[0].toString());
+              try {
+                return method.invoke(store, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
   }
 
   Path metadata(String name) {

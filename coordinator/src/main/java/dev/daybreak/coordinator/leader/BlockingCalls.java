@@ -19,6 +19,7 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,9 +59,7 @@ public final class BlockingCalls {
   public BlockingCall.Result run(BlockingCall call) {
     try {
       return switch (call) {
-        case BlockingCall.Pin pin ->
-            new BlockingCall.Pinned(
-                keep(pin.job(), planning.compile(pin.submission(), pin.at(), pin.grants())));
+        case BlockingCall.Pin pin -> pin(pin);
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.Open open when IcebergUrl.is(open.url()) -> tables.open(open);
@@ -116,6 +115,15 @@ public final class BlockingCalls {
               "The leader cannot use the state store. " + e.getMessage(),
               e);
     }
+  }
+
+  /** What was listed keeps its room until the plan is stored. */
+  private BlockingCall.Pinned pin(BlockingCall.Pin pin) {
+    return Room.OF_PROCESS.keeping(
+        requireNonNull(pin.submission().team()),
+        () ->
+            new BlockingCall.Pinned(
+                keep(pin.job(), planning.compile(pin.submission(), pin.at(), pin.grants()))));
   }
 
   /** Encodes a value for the log. If it is large, it is in the state store when this returns. */

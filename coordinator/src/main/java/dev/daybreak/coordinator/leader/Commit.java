@@ -63,6 +63,8 @@ final class Commit {
   /** How long after a call was given up, or its leader fell, it is taken to have had its effect. */
   static final long LATE_CALL_MICROS = 15 * 60_000_000L;
 
+  private static final String UNKNOWN_PART = "published";
+
   private static final BlockingCall.Failed TAKES_NO_PARTS =
       new BlockingCall.Failed(ErrorCode.UPLOAD_GONE, "The upload takes no more parts.");
 
@@ -153,6 +155,10 @@ final class Commit {
   }
 
   void published() {
+    if (handled != null && !handled.committing()) {
+      // The pool published this upload, and was then restored from an earlier backup.
+      context.log(new Change.CommitDecided(job, handled.attempt(), List.of(UNKNOWN_PART)));
+    }
     context.succeed();
   }
 

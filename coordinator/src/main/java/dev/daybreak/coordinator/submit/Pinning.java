@@ -8,10 +8,10 @@ import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.Versions;
 import dev.daybreak.storage.table.Tables;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pins jobs' tables within their grants. A long listing takes hundreds of megabytes, so those take
- * turns, and one team's never have them all.
+ * turns, and one team's never have them all. All count against the job's share of {@link Room}.
  */
 final class Pinning {
   static final long DEFAULT_MAX_FILES = Runtime.getRuntime().maxMemory() / 2048;
@@ -55,37 +55,41 @@ final class Pinning {
                     new Semaphore(LONG_AT_ONCE / 2, true)));
     var files = new AtomicLong();
     Map<String, CompletableFuture<PinnedTable>> pinning = new TreeMap<>();
+    Room.Share room = Room.current();
     wanted.forEach(
-        (name, table) -> pinning.put(name, Async.start(() -> pin(table, grants, own, files))));
+        (name, table) ->
+            pinning.put(name, Async.start(() -> pin(table, grants, own, files, new Held(room)))));
     Map<String, PinnedTable> pinned = new TreeMap<>();
     pinning.forEach((name, table) -> pinned.put(name, Async.join(table)));
     return pinned;
   }
 
   private PinnedTable pin(
-      TableDefinition table, @Nullable Grants grants, Turns own, AtomicLong files) {
-    Deque<Semaphore> held = new ArrayDeque<>();
+      TableDefinition table, @Nullable Grants grants, Turns own, AtomicLong files, Held held) {
     try {
-      exchange(held, own.shortListings());
+      held.exchange(own.shortListings());
       PinnedTable pinned =
-          tables.pin(
-              table.toSpec(SqlCompiler::type),
-              url -> {
-                requireRoom(files.incrementAndGet());
-                // The guard throws its own reason rather than answering no.
-                return !guard.checkListed(url, grants).isEmpty();
-              },
-              file -> requireGranted(file, grants),
-              () -> {
-                exchange(held, own.longListings(), longListings);
-                requireRoom(files.get());
-              });
+          Room.within(
+              held,
+              () ->
+                  tables.pin(
+                      table.toSpec(SqlCompiler::type),
+                      url -> {
+                        requireRoom(files.incrementAndGet());
+                        // The guard throws its own reason rather than answering no.
+                        return !guard.checkListed(url, grants).isEmpty();
+                      },
+                      file -> requireGranted(file, grants),
+                      () -> {
+                        held.exchange(own.longListings(), longListings);
+                        requireRoom(files.get());
+                      }));
       pinned.files().stream()
           .flatMap(PinnedFile::withDeleteFiles)
           .forEach(file -> requireGranted(file, grants));
       return pinned;
     } finally {
-      exchange(held);
+      held.exchange();
     }
   }
 
@@ -96,14 +100,37 @@ final class Pinning {
     }
   }
 
-  /** Gives back the turns that are held, and then waits for these. */
-  private static void exchange(Deque<Semaphore> held, Semaphore... next) {
-    while (!held.isEmpty()) {
-      held.pop().release();
+  /** One table's turns. It gives them up while it waits for room, whose holders may need them. */
+  private static final class Held implements Room.Share {
+    private final Room.Share room;
+    private List<Semaphore> turns = List.of();
+
+    Held(Room.Share room) {
+      this.room = room;
     }
-    for (Semaphore turn : next) {
-      turn.acquireUninterruptibly();
-      held.push(turn);
+
+    /** Gives back the turns that are held, and then waits for these. */
+    synchronized void exchange(Semaphore... next) {
+      turns.forEach(Semaphore::release);
+      turns = List.of(next);
+      turns.forEach(Semaphore::acquireUninterruptibly);
+    }
+
+    @Override
+    public synchronized void take(long bytes) {
+      if (!room.tryTake(bytes)) {
+        turns.forEach(Semaphore::release);
+        try {
+          room.take(bytes);
+        } finally {
+          turns.forEach(Semaphore::acquireUninterruptibly);
+        }
+      }
+    }
+
+    @Override
+    public void give(long bytes) {
+      room.give(bytes);
     }
   }
 

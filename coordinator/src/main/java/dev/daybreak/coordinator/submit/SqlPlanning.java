@@ -16,6 +16,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.planner.Explain;
 import dev.daybreak.planner.QueryTarget;
@@ -26,6 +27,7 @@ import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.table.Tables;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -58,19 +60,13 @@ public final class SqlPlanning implements Planning {
   @Override
   public Query compile(Submission job, Instant at, @Nullable Grants grants) {
     String team = requireNonNull(job.team());
+    return Room.OF_PROCESS.keeping(team, () -> compile(team, job, at, grants));
+  }
+
+  private Query compile(String team, Submission job, Instant at, @Nullable Grants grants) {
+    Room.Share room = Room.current();
     TableWrite write = TableWrite.of(job.output(), job.overwrite(), job.write());
-    var table =
-        Async.start(
-            () ->
-                Optional.ofNullable(write)
-                    .map(
-                        how ->
-                            Targets.look(
-                                store,
-                                catalog,
-                                job.output(),
-                                how,
-                                url -> guard.checkWrite(url, grants))));
+    var table = Async.start(() -> Room.within(room, () -> look(job.output(), write, grants)));
     if (job.tables().values().stream().anyMatch(input -> IcebergUrl.is(input.path()))) {
       // It may read the table that it replaces, which must then be looked at first.
       var _ = Async.join(table);
@@ -84,6 +80,13 @@ public final class SqlPlanning implements Planning {
         Stored.digest(team + " " + job.sql() + new TreeMap<>(job.parameters())),
         pinned.values(),
         () -> plan(job.sql(), pinned, target, environment));
+  }
+
+  private Optional<TargetTable> look(
+      String output, @Nullable TableWrite write, @Nullable Grants grants) {
+    return Optional.ofNullable(write)
+        .map(
+            how -> Targets.look(store, catalog, output, how, url -> guard.checkWrite(url, grants)));
   }
 
   private static Query plan(

@@ -11,6 +11,7 @@ import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
+import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -19,8 +20,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -282,6 +285,27 @@ class TableCommitTest {
     world.settle();
     assertOutcome(world, JobState.SUCCEEDED, JOB, "old");
     assertThat(versions).containsExactly(store.head(dataFile().toString()).orElseThrow().etag());
+  }
+
+  @Test
+  void aSweepThatReadsACutListDeletesNothing() {
+    World world =
+        start(
+            FaultyStore.of(
+                store,
+                (_, url, real) -> {
+                  Object result = real.get();
+                  if (url.contains("/job-snap-")
+                      && result instanceof Optional<?> found
+                      && found.orElse(null) instanceof ObjectContent list) {
+                    byte[] cut = Arrays.copyOf(list.bytes(), list.bytes().length - 30);
+                    return Optional.of(new ObjectContent(cut, list.etag()));
+                  }
+                  return result;
+                }),
+            Mode.APPEND);
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB, "old");
   }
 
   private Path dataFile() {

@@ -1,52 +1,110 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.ZstdInputStream;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.Room;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
+import java.util.zip.Inflater;
+import java.util.zip.InflaterInputStream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 
-/** Walks the blocks of a manifest or a list. Avro's reader takes a cut one for the file's end. */
-final class AvroFile {
-  private AvroFile() {}
+/**
+ * What a walk over the blocks of a manifest or a list finds. Avro's own reader takes a cut block
+ * for the file's end, and unpacks each whole.
+ */
+record AvroFile(long records, long unpackedBytes, long largestBlockBytes) {
+  static {
+    AvroSnappy.register();
+  }
 
-  /** Counts the file's records, and fails unless it ends with a whole block. */
-  static long records(String url, byte[] bytes) {
+  /** Fails unless the file ends with a whole block. */
+  static AvroFile of(String url, byte[] bytes) {
     var rest = new ByteArrayInputStream(bytes);
     BinaryDecoder in = DecoderFactory.get().directBinaryDecoder(rest, null);
     try {
       in.skipFixed(DataFileConstants.MAGIC.length);
+      String codec = DataFileConstants.NULL_CODEC;
       for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
-        skip(in, rest);
-        skip(in, rest);
+        String key = new String(sized(in, rest), UTF_8);
+        byte[] value = sized(in, rest);
+        codec = key.equals(DataFileConstants.CODEC) ? new String(value, UTF_8) : codec;
       }
       byte[] marker = markerIn(in);
-      long records = 0;
+      var file = new AvroFile(0, 0, 0);
       while (rest.available() > 0) {
-        records += in.readLong();
-        skip(in, rest);
-        if (!Arrays.equals(marker, markerIn(in))) {
+        long records = in.readLong();
+        byte[] block = sized(in, rest);
+        if (records < 0 || records > Integer.MAX_VALUE || !Arrays.equals(marker, markerIn(in))) {
           throw cutShort(url);
         }
+        long size = unpackedSize(url, codec, block);
+        file =
+            new AvroFile(
+                file.records + records,
+                file.unpackedBytes + size,
+                Math.max(file.largestBlockBytes, size));
+        Room.OF_PROCESS.requireAtMost(file.unpackedBytes);
       }
-      return records;
+      return file;
     } catch (IOException | AvroRuntimeException _) {
       throw cutShort(url);
     }
   }
 
-  private static void skip(BinaryDecoder in, ByteArrayInputStream rest) throws IOException {
-    rest.skipNBytes(in.readLong());
+  private static byte[] sized(BinaryDecoder in, ByteArrayInputStream rest) throws IOException {
+    long length = in.readLong();
+    if (length < 0 || length > rest.available()) {
+      throw new IOException("Past the end");
+    }
+    return rest.readNBytes((int) length);
   }
 
   private static byte[] markerIn(BinaryDecoder in) throws IOException {
     byte[] marker = new byte[DataFileConstants.SYNC_SIZE];
     in.readFixed(marker);
     return marker;
+  }
+
+  private static long unpackedSize(String url, String codec, byte[] block) throws IOException {
+    var packed = new ByteArrayInputStream(block);
+    return switch (codec) {
+      case DataFileConstants.NULL_CODEC -> block.length;
+      case DataFileConstants.DEFLATE_CODEC -> {
+        try (var inflater = new Inflater(true)) {
+          yield sizeOf(new InflaterInputStream(packed, inflater));
+        }
+      }
+      case DataFileConstants.ZSTANDARD_CODEC -> sizeOf(new ZstdInputStream(packed));
+      case DataFileConstants.BZIP2_CODEC -> sizeOf(new BZip2CompressorInputStream(packed));
+      case DataFileConstants.SNAPPY_CODEC -> sizeOf(AvroSnappy.unpacking(packed));
+      default ->
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED,
+              "%s is compressed in a way that is not supported. Rewrite the table's manifests with gzip, zstd or snappy."
+                  .formatted(url));
+    };
+  }
+
+  private static long sizeOf(InputStream unpacked) throws IOException {
+    try (unpacked) {
+      byte[] buffer = new byte[8192];
+      long size = 0;
+      for (int read; (read = unpacked.read(buffer)) >= 0; ) {
+        size += read;
+        Room.OF_PROCESS.requireAtMost(size);
+      }
+      return size;
+    }
   }
 
   static JobException cutShort(String url) {

@@ -3,6 +3,7 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,13 +44,17 @@ public final class Catalog {
               + " Or write an object whose name ends with .parquet or .csv, or iceberg:FOLDER.");
     }
     try {
-      Found found = find(name).orElse(null);
-      return found == null
-          ? IcebergUrl.inCatalog(name, StoreIo.withoutFileScheme(entry(name).newLocation()))
-          : IcebergUrl.inCatalog(found.name, StoreIo.withoutFileScheme(found.table.location()));
+      return Room.OF_PROCESS.briefly(name, () -> located(name));
     } catch (StoreException e) {
       throw e.asJobException();
     }
+  }
+
+  private String located(String name) {
+    Found found = find(name).orElse(null);
+    return found == null
+        ? IcebergUrl.inCatalog(name, StoreIo.withoutFileScheme(entry(name).newLocation()))
+        : IcebergUrl.inCatalog(found.name, StoreIo.withoutFileScheme(found.table.location()));
   }
 
   /** SQL ignores case and a catalog may not, but most have names in lower case only. */

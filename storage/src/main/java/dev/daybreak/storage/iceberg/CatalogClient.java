@@ -20,7 +20,6 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.rest.ErrorHandler;
-import org.apache.iceberg.rest.RESTClient;
 import org.apache.iceberg.rest.RESTRequest;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.ResourcePaths;
@@ -102,13 +101,17 @@ final class CatalogClient {
       };
 
   private final CatalogSettings settings;
-  private final RESTClient http;
+  private final CatalogHttp http;
   private final Set<String> secrets = new CopyOnWriteArraySet<>();
   private volatile @Nullable Session session;
 
   CatalogClient(CatalogSettings settings) {
     this.settings = settings;
     http = new CatalogHttp(settings.uri());
+  }
+
+  long nowMillis() {
+    return http.nowMillis();
   }
 
   /** Empty if the catalog has no such thing. */

@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +41,11 @@ final class CatalogEntry implements TableHome {
   CatalogEntry(Supplier<CatalogClient> client, String name) {
     this.client = client;
     this.name = TableIdentifier.parse(name);
+  }
+
+  @Override
+  public long nowMillis() {
+    return client.get().nowMillis();
   }
 
   @Override
@@ -99,10 +105,10 @@ final class CatalogEntry implements TableHome {
   }
 
   @Override
-  public boolean commit(@Nullable Version base, TableMetadata next) {
+  public boolean commit(@Nullable Version base, Next next) {
     UpdateTableRequest request = base == null ? creation(next) : update(base.metadata(), next);
     TableMetadata reply = client.get().commit(paths -> paths.table(name), request).tableMetadata();
-    if (reply.snapshot(next.currentSnapshot().snapshotId()) == null) {
+    if (reply.snapshot(next.metadata().currentSnapshot().snapshotId()) == null) {
       throw new StoreException(
           StoreException.Kind.DOUBTFUL,
           "The catalog's reply to a commit to %s lacks the new snapshot. Check what stands before it."
@@ -115,7 +121,7 @@ final class CatalogEntry implements TableHome {
    * The library would require only the same snapshot. A change of columns or partitioning can rule
    * a job out too, and a request that is under way must then fail.
    */
-  private static UpdateTableRequest update(TableMetadata base, TableMetadata next) {
+  private static UpdateTableRequest update(TableMetadata base, Next next) {
     List<UpdateRequirement> requirements =
         new ArrayList<>(UpdateRequirements.forUpdateTable(base, next.changes()));
     requirements.add(new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()));
@@ -124,7 +130,8 @@ final class CatalogEntry implements TableHome {
   }
 
   /** One request makes the table and its first snapshot, so a job that fails leaves no table. */
-  private UpdateTableRequest creation(TableMetadata first) {
+  private UpdateTableRequest creation(Next next) {
+    TableMetadata first = next.metadata();
     TableMetadata staged =
         stage(
             CreateTableRequest.builder()
@@ -135,7 +142,7 @@ final class CatalogEntry implements TableHome {
     updates.add(new MetadataUpdate.AssignUUID(staged.uuid()));
     updates.add(new MetadataUpdate.UpgradeFormatVersion(first.formatVersion()));
     updates.add(new MetadataUpdate.SetProperties(staged.properties()));
-    updates.addAll(first.changes());
+    updates.addAll(next.changes());
     return new UpdateTableRequest(UpdateRequirements.forCreateTable(updates), updates);
   }
 
@@ -155,7 +162,9 @@ final class CatalogEntry implements TableHome {
     while (unread.poll() instanceof Namespace namespace) {
       if (!namespace.isEmpty()
           && tablesIn(namespace).stream()
-              .anyMatch(table -> ifReadable(() -> load(table)).filter(test).isPresent())) {
+              .anyMatch(
+                  table ->
+                      ifReadable(() -> load(table).filter(test).map(_ -> table)).isPresent())) {
         return true;
       }
       Map<String, String> parent =
@@ -190,9 +199,9 @@ final class CatalogEntry implements TableHome {
   private <T> Optional<T> ifReadable(Supplier<Optional<T>> look) {
     for (int tries = 0; tries < 2; tries++) {
       try {
-        return look.get();
-      } catch (StoreException _) {
-        var _ = current();
+        return Room.OF_PROCESS.briefly(name.toString(), look);
+      } catch (StoreException | JobException _) {
+        var _ = Room.OF_PROCESS.briefly(name.toString(), this::current);
       }
     }
     return Optional.empty();

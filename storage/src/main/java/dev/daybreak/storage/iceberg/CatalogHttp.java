@@ -2,9 +2,14 @@ package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.storage.store.Room;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +19,7 @@ import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
@@ -40,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogHttp extends BaseHTTPClient {
   private static final int MAX_CONNECTIONS = 100;
+  private static final int STEP_BYTES = 1 << 20;
   private static final Set<Integer> MOVED =
       Set.of(HttpStatus.SC_MOVED_PERMANENTLY, HttpStatus.SC_MOVED_TEMPORARILY);
 
@@ -47,6 +54,7 @@ final class CatalogHttp extends BaseHTTPClient {
   private record Reply(int status, byte[] body) {}
 
   private final URI uri;
+  private volatile long aheadMillis;
   private final CloseableHttpClient http =
       HttpClients.custom()
           .setConnectionManager(
@@ -72,6 +80,11 @@ final class CatalogHttp extends BaseHTTPClient {
 
   CatalogHttp(String uri) {
     this.uri = URI.create(RESTUtil.stripTrailingSlash(uri));
+  }
+
+  /** The time by the catalog's clock, to about a second, as its last reply gave it. */
+  long nowMillis() {
+    return System.currentTimeMillis() + aheadMillis;
   }
 
   @Override
@@ -116,6 +129,7 @@ final class CatalogHttp extends BaseHTTPClient {
         onError.accept(((ErrorHandler) onError).parseResponse(reply.status, body));
         throw new IOException("status " + reply.status);
       }
+      Room.current().take(JsonSize.of(new ByteArrayInputStream(reply.body)));
       return request.mapper().readValue(reply.body, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -130,12 +144,30 @@ final class CatalogHttp extends BaseHTTPClient {
     }
     return http.execute(
         sent,
-        reply ->
-            new Reply(
-                reply.getCode(),
-                reply.getEntity() == null
-                    ? new byte[0]
-                    : reply.getEntity().getContent().readAllBytes()));
+        reply -> {
+          if (DateUtils.parseStandardDate(reply, HttpHeaders.DATE) instanceof Instant now) {
+            aheadMillis = now.toEpochMilli() - System.currentTimeMillis();
+          }
+          if (reply.getEntity() == null) {
+            return new Reply(reply.getCode(), new byte[0]);
+          }
+          InputStream body = reply.getEntity().getContent();
+          return new Reply(
+              reply.getCode(),
+              reply.getCode() == HttpStatus.SC_OK ? whole(body) : body.readNBytes(STEP_BYTES));
+        });
+  }
+
+  private static byte[] whole(InputStream body) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    for (byte[] step; (step = body.readNBytes(STEP_BYTES)).length > 0; ) {
+      // Most replies are one step, and wait for no room with a connection in hand.
+      if (bytes.size() > 0) {
+        Room.current().take(2L * step.length);
+      }
+      bytes.writeBytes(step);
+    }
+    return bytes.toByteArray();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.IOException;
@@ -36,6 +38,25 @@ final class Manifests {
     return manifests;
   }
 
+  /** How many live data files the snapshot has, as far as its list or its summary says. */
+  static long dataFiles(@Nullable Snapshot snapshot, StoreIo io) {
+    long listed =
+        of(snapshot, io).stream()
+            .filter(manifest -> manifest.content() == ManifestContent.DATA)
+            .mapToLong(
+                manifest ->
+                    (long) requireNonNullElse(manifest.addedFilesCount(), 0)
+                        + requireNonNullElse(manifest.existingFilesCount(), 0))
+            .sum();
+    return snapshot == null || snapshot.summary() == null
+        ? listed
+        : Math.max(listed, stated(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP));
+  }
+
+  private static long stated(Snapshot snapshot, String total) {
+    return PropertyUtil.propertyAsLong(snapshot.summary(), total, 0);
+  }
+
   private static void requireTotal(Snapshot snapshot, List<ManifestFile> manifests, String total) {
     long listed = 0;
     for (ManifestFile manifest : manifests) {
@@ -44,7 +65,7 @@ final class Manifests {
       }
       listed += (long) manifest.addedFilesCount() + manifest.existingFilesCount();
     }
-    long stated = PropertyUtil.propertyAsLong(snapshot.summary(), total, 0);
+    long stated = stated(snapshot, total);
     if (listed < stated) {
       throw new JobException(
           ErrorCode.BAD_DATA,

@@ -75,11 +75,14 @@ final class NextVersion {
   }
 
   /** Fails if other writers have left the table in a state that the job must not commit to. */
-  TableMetadata after(TableHome.@Nullable Version current) {
+  TableHome.Next after(TableHome.@Nullable Version current, long nowMillis) {
     if (current != null) {
       requireFit(Targets.describe(current, root, output.mode(), io));
     }
-    TableMetadata base = current == null ? emptyTable() : current.metadata();
+    var standIn =
+        new StandIn(
+            current == null ? emptyTable() : current.metadata(), current == null, nowMillis);
+    TableMetadata base = standIn.base();
     var _ = Manifests.of(base.currentSnapshot(), io);
     // Other engines may know only the scheme that the table has.
     String location = IcebergUrl.location(IcebergUrl.of(base.location()));
@@ -97,11 +100,15 @@ final class NextVersion {
       throw changed(REPLACED);
     }
     try {
-      update(draft.table(), files).set(JOB_KEY, job).commit();
+      SnapshotUpdate<?> update = update(draft.table(), files);
+      update.scanManifestsWith(io.visit().threads);
+      update.writeManifestsWith(io.visit().threads, Visit.THREADS);
+      update.set(JOB_KEY, job);
+      update.commit();
     } catch (ValidationException _) {
       throw changed(REPLACED);
     }
-    return draft.current();
+    return standIn.successor(draft.current());
   }
 
   private void requireFit(TargetTable table) {
@@ -161,8 +168,7 @@ final class NextVersion {
         Map.of(TableProperties.FORMAT_VERSION, FORMAT_VERSION));
   }
 
-  private SnapshotUpdate<? extends SnapshotUpdate<?>> update(
-      BaseTable table, List<DataFile> files) {
+  private SnapshotUpdate<?> update(BaseTable table, List<DataFile> files) {
     if (output.mode() == TableWrite.Mode.OVERWRITE) {
       OverwriteFiles overwrite =
           table.newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue());

@@ -47,7 +47,10 @@ final class ReplacedPartitions {
 
   private boolean removesFiles(Snapshot snapshot) {
     SnapshotChanges changes =
-        SnapshotChanges.builderFor(new Draft(io, table, "").table()).snapshot(snapshot).build();
+        SnapshotChanges.builderFor(new Draft(io, table, "").table())
+            .snapshot(snapshot)
+            .executeWith(io.visit().threads)
+            .build();
     return StreamSupport.stream(changes.removedDataFiles().spliterator(), false)
         .anyMatch(this::hold);
   }

@@ -13,6 +13,7 @@ import dev.daybreak.plan.table.SnapshotEntry;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
@@ -33,17 +35,20 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionField;
-import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types;
-import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Pins the current snapshot of a table, from its manifests. It opens no data file. */
 public final class SnapshotReader {
   /** Beyond so many, only the columns that the table is partitioned by have bounds. */
   private static final int MAX_BOUNDS = 200_000;
+
+  private static final int PLAN_BYTES_OF_DELETE = 40;
+
+  /** It is encoded into a buffer that doubles. */
+  private static final long HEAP_PER_PLAN_BYTE = 4;
 
   private final StoreIo io;
   private final TableMetadata table;
@@ -69,8 +74,7 @@ public final class SnapshotReader {
       LongConsumer beforeFiles) {
     String root = IcebergUrl.place(url);
     StoreIo io = new StoreIo(store, check);
-    return StoreIo.about(
-        root,
+    Supplier<LiveFiles> reading =
         () -> {
           if (IcebergUrl.catalogName(url) instanceof String name) {
             TableMetadata table = inCatalog(catalog, name);
@@ -82,7 +86,8 @@ public final class SnapshotReader {
           TableMetadata table =
               new TableFolder(io, root).current().orElseThrow(() -> noTable(root)).metadata();
           return new SnapshotReader(io, table, url).read(root, beforeFiles);
-        });
+        };
+    return Room.OF_PROCESS.keeping(root, () -> io.visiting(root, reading));
   }
 
   private static TableMetadata inCatalog(Catalog catalog, String name) {
@@ -105,23 +110,19 @@ public final class SnapshotReader {
   }
 
   private LiveFiles read(String root, LongConsumer beforeFiles) {
-    Map<String, String> summary =
-        table.currentSnapshot() == null ? null : table.currentSnapshot().summary();
-    long count =
-        summary == null
-            ? 0
-            : PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DATA_FILES_PROP, 0);
+    long count = Manifests.dataFiles(table.currentSnapshot(), io);
     beforeFiles.accept(count);
-    var _ = Manifests.of(table.currentSnapshot(), io);
     List<Field> measured = measured(count);
     List<FileScanTask> tasks = new ArrayList<>();
     try (CloseableIterable<FileScanTask> planned =
         new Draft(io, table, "")
             .table()
             .newScan()
+            .planWith(io.visit().threads)
             .includeColumnStats(measured.stream().map(Field::name).toList())
             .planFiles()) {
       for (FileScanTask task : planned) {
+        io.visit().room.take(heapBytesOf(task));
         admit(task.file());
         task.deletes().forEach(this::admit);
         tasks.add(task);
@@ -138,6 +139,13 @@ public final class SnapshotReader {
             .map(task -> entryOf(task, measured, pinned))
             .sorted(Comparator.comparing(entry -> entry.file().url()))
             .toList());
+  }
+
+  /** A plan names each delete file again for each data file that it may apply to. */
+  private static long heapBytesOf(FileScanTask task) {
+    return task.deletes().stream()
+        .mapToLong(file -> HEAP_PER_PLAN_BYTE * (PLAN_BYTES_OF_DELETE + file.location().length()))
+        .sum();
   }
 
   private List<Field> measured(long files) {

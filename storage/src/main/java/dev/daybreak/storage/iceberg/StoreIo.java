@@ -1,5 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -7,14 +9,22 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -25,7 +35,9 @@ import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** The library's view of the store. Its files are small, so each is read or written whole. */
+/**
+ * The library's view of the store. Each file is read or written whole, and checked as it is read.
+ */
 @SuppressWarnings("serial") // The interface is Serializable for engines that ship it to workers.
 final class StoreIo implements FileIO {
   private static final Pattern FILE_SCHEME = Pattern.compile("^file:(//)?(?=/)");
@@ -35,6 +47,8 @@ final class StoreIo implements FileIO {
 
   /** A commit reads back what it wrote. */
   private final Map<String, byte[]> written = new ConcurrentHashMap<>();
+
+  private volatile @Nullable Visit visit;
 
   /** Takes a check that throws for a URL that may not be used. */
   StoreIo(ObjectStore store, Consumer<String> check) {
@@ -95,6 +109,27 @@ final class StoreIo implements FileIO {
     return store().list(urlOf(root + "/metadata") + "/", Integer.MAX_VALUE);
   }
 
+  /** Runs work that reads the table, and counts its memory against the thread's share of room. */
+  <T extends @Nullable Object> T visiting(String root, Supplier<T> work) {
+    var started = new Visit();
+    visit = started;
+    try {
+      return about(root, work);
+    } finally {
+      started.threads.shutdownNow();
+      written.clear();
+    }
+  }
+
+  /** The same, for work that keeps nothing of what it reads. */
+  <T extends @Nullable Object> T briefly(String root, Supplier<T> work) {
+    return Room.OF_PROCESS.briefly(root, () -> visiting(root, work));
+  }
+
+  Visit visit() {
+    return requireNonNull(visit, "No work is under way");
+  }
+
   /** Gives what the library throws the form that jobs report. It wraps the store's own failures. */
   static <T extends @Nullable Object> T about(String root, Supplier<T> work) {
     try {
@@ -121,14 +156,24 @@ final class StoreIo implements FileIO {
   }
 
   TableMetadata readVersion(String url) {
-    return TableMetadataParser.read(new InMemoryInputFile(url, bytesOf(urlOf(url))));
+    byte[] bytes = bytesOf(urlOf(url), Room.current()::take);
+    try (InputStream packed = new ByteArrayInputStream(bytes);
+        InputStream json =
+            TableMetadataParser.Codec.fromFileName(url) == TableMetadataParser.Codec.GZIP
+                ? new GZIPInputStream(packed)
+                : packed) {
+      Room.current().take(JsonSize.of(json));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return TableMetadataParser.read(new InMemoryInputFile(url, bytes));
   }
 
   /** Takes a list of manifests. */
   @Override
   public InputFile newInputFile(String location) {
-    byte[] bytes = bytesOf(urlOf(location));
-    var _ = AvroFile.records(location, bytes);
+    byte[] bytes = bytesOf(urlOf(location), visit()::opens);
+    visit().parses(location, AvroFile.of(location, bytes), false);
     return new InMemoryInputFile(location, bytes);
   }
 
@@ -137,24 +182,28 @@ final class StoreIo implements FileIO {
    */
   @Override
   public InputFile newInputFile(ManifestFile manifest) {
-    byte[] bytes = bytesOf(urlOf(manifest.path()));
-    long records = AvroFile.records(manifest.path(), bytes);
+    byte[] bytes = bytesOf(urlOf(manifest.path()), visit()::opens);
+    AvroFile file = AvroFile.of(manifest.path(), bytes);
     if (bytes.length < manifest.length()
         && (manifest.addedFilesCount() == null
             || manifest.existingFilesCount() == null
             || manifest.deletedFilesCount() == null
-            || records
+            || file.records()
                 < (long) manifest.addedFilesCount()
                     + manifest.existingFilesCount()
                     + manifest.deletedFilesCount())) {
       throw AvroFile.cutShort(manifest.path());
     }
+    visit().parses(manifest.path(), file, manifest.content() == ManifestContent.DATA);
     return new InMemoryInputFile(manifest.path(), bytes);
   }
 
-  private byte[] bytesOf(String url) {
-    byte[] own = written.get(url);
-    return own != null ? own : files.get(url).orElseThrow(() -> missing(url)).bytes();
+  private byte[] bytesOf(String url, LongConsumer beforeReading) {
+    if (written.get(url) instanceof byte[] own) {
+      return own;
+    }
+    beforeReading.accept(store().head(url).orElseThrow(() -> missing(url)).size());
+    return files.get(url).orElseThrow(() -> missing(url)).bytes();
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,7 +76,7 @@ public final class TableCommit {
   /** Why the last try surely had no effect, and the table that it built on. */
   private @Nullable StoreException declined;
 
-  private @Nullable TableMetadata declinedOn;
+  private String declinedOn = "";
   private int standstills;
 
   /** Takes a check that throws for a place that may not be written. */
@@ -102,7 +101,7 @@ public final class TableCommit {
     this.earlier = earlier;
     for (int races = 0; races <= MAX_RACES; races++) {
       try {
-        if (StoreIo.about(root, () -> attempt(files)) instanceof Outcome outcome) {
+        if (io.<@Nullable Outcome>briefly(root, () -> attempt(files)) instanceof Outcome outcome) {
           return outcome;
         }
       } catch (JobException e) {
@@ -149,7 +148,7 @@ public final class TableCommit {
       return rejectedOnceQuiet(cause.asJobException());
     }
     declined = null;
-    declinedOn = table;
+    declinedOn = versionOf(table);
     try {
       return commit(current, written);
     } catch (StoreException e) {
@@ -204,12 +203,7 @@ public final class TableCommit {
 
   /** Whether another try would be declined too. It pauses before one that may be. */
   private boolean isLasting(StoreException cause, @Nullable TableMetadata table) {
-    boolean moved =
-        table == null || declinedOn == null
-            ? (table == null) != (declinedOn == null)
-            : table.lastUpdatedMillis() != declinedOn.lastUpdatedMillis()
-                || !Objects.equals(table.metadataFileLocation(), declinedOn.metadataFileLocation());
-    if (moved) {
+    if (!versionOf(table).equals(declinedOn)) {
       return false;
     }
     if (cause.kind() == StoreException.Kind.REFUSED || standstills == MAX_STANDSTILLS) {
@@ -219,14 +213,20 @@ public final class TableCommit {
     return false;
   }
 
+  private static String versionOf(@Nullable TableMetadata table) {
+    return table == null ? "" : table.lastUpdatedMillis() + " " + table.metadataFileLocation();
+  }
+
   private @Nullable Outcome commit(TableHome.@Nullable Version current, WrittenFiles written) {
     if (current != null && Targets.obstacle(current, root) instanceof JobException obstacle) {
       // At a path, a try that is under way built on an earlier version, whose successor exists.
       return IcebergUrl.isInCatalog(url) ? rejectedOnceQuiet(obstacle) : new Rejected(obstacle);
     }
-    TableMetadata next;
+    TableHome.Next next;
     try {
-      next = StoreIo.about(root, () -> new NextVersion(io, url, job, written).after(current));
+      next =
+          StoreIo.about(
+              root, () -> new NextVersion(io, url, job, written).after(current, home.nowMillis()));
     } catch (JobException e) {
       // These follow from the rows, columns and partitioning, which every try requires.
       if (e.code() != ErrorCode.OUTPUT_EXISTS && e.code() != ErrorCode.NOT_SUPPORTED) {

@@ -8,6 +8,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,6 +62,11 @@ final class TableFolder implements TableHome {
     this.root = root;
     folder = root + "/metadata/";
     hint = new VersionHint(io, folder);
+  }
+
+  @Override
+  public long nowMillis() {
+    return System.currentTimeMillis();
   }
 
   @Override
@@ -172,8 +178,11 @@ final class TableFolder implements TableHome {
   private boolean mayBecome(String temporary, int number) {
     List<TableMetadata.MetadataLogEntry> log;
     try {
-      log = read(temporary).previousFiles();
+      log = Room.OF_PROCESS.briefly(root, () -> read(temporary).previousFiles());
     } catch (JobException e) {
+      if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
       // If it is gone, it may just have been renamed. If it is half written, its writer has yet to
       // look whether the number is free.
       return e.code() == ErrorCode.INPUT_CHANGED;
@@ -187,10 +196,10 @@ final class TableFolder implements TableHome {
 
   /** That the name was free proves nothing: a clean-up may have freed it, or a drop. */
   @Override
-  public boolean commit(@Nullable Version base, TableMetadata metadata) {
+  public boolean commit(@Nullable Version base, Next next) {
     // A hint that may not be written must not fall further behind, unseen.
     hint.raiseTo(base == null ? 0 : base.number());
-    put(base == null ? 1 : base.number() + 1, metadata);
+    put(base == null ? 1 : base.number() + 1, next.metadata());
     return false;
   }
 

@@ -1,7 +1,9 @@
 package dev.daybreak.storage.iceberg;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,12 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    * @param writable whether a commit to this home would be seen by the table's other users
    */
   record Version(TableMetadata metadata, int number, boolean writable) {}
+
+  /** A version that is to be committed, and how it differs from its base. */
+  record Next(TableMetadata metadata, List<MetadataUpdate> changes) {}
+
+  /** The time by the clock that a commit must agree with. */
+  long nowMillis();
 
   /** Empty if there is no table. */
   Optional<Version> current();
@@ -29,7 +37,7 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    * @param base null if there must be no table
    * @return whether the reply proves it current. If not, only another look can tell
    */
-  boolean commit(@Nullable Version base, TableMetadata next);
+  boolean commit(@Nullable Version base, Next next);
 
   /** Makes the version of the last look known to readers that would not find it by themselves. */
   void announce(Version committed);

@@ -51,7 +51,7 @@ public final class TableSweep {
 
   /** For a job that has committed: deletes the manifests of its lost tries. */
   public void tidy() {
-    StoreIo.about(root, () -> unused(manifests())).forEach(io::deleteFile);
+    io.briefly(root, () -> unused(manifests())).forEach(io::deleteFile);
     dropTemporaryNames();
   }
 
@@ -88,7 +88,7 @@ public final class TableSweep {
   /** A leader that woke late may have committed, or the pool before a backup was restored. */
   private boolean mayBeInUse(boolean mayHaveSent) {
     try {
-      return StoreIo.about(
+      return io.briefly(
           root,
           () ->
               table() instanceof TableMetadata table

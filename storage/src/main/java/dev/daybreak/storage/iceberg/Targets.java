@@ -11,7 +11,6 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -54,19 +53,16 @@ public final class Targets {
           "Cannot write %s: name the table's top folder.".formatted(url));
     }
     try {
-      Optional<TargetTable> table =
-          StoreIo.about(
-              root,
-              () ->
-                  catalog
-                      .homeOf(url, io)
-                      .current()
-                      .map(found -> describe(found, root, requireNonNull(write.mode()), io)));
-      if (table.isEmpty()) {
-        requireNoOtherSpelling(catalog, url);
-        requireNoOtherFiles(io, root, IcebergUrl.isInCatalog(url));
-      }
-      return table.orElse(null);
+      return io.<@Nullable TargetTable>briefly(
+          root,
+          () -> {
+            if (catalog.homeOf(url, io).current().orElse(null) instanceof TableHome.Version found) {
+              return describe(found, root, requireNonNull(write.mode()), io);
+            }
+            requireNoOtherSpelling(catalog, url);
+            requireNoOtherFiles(io, root, IcebergUrl.isInCatalog(url));
+            return null;
+          });
     } catch (StoreException e) {
       throw e.asJobException();
     }

@@ -30,6 +30,9 @@ final class S3Listing {
   /** Few tables have more, and for those that do not, cutting would only add calls. */
   private static final int PAGES_BEFORE_CUTTING = 3;
 
+  private static final int OBJECT_BYTES = 300;
+  private static final long PAGE_BYTES = 1 << 20;
+
   /** Fetches the page that follows a key, or else the page that a token stands for. */
   interface Pages {
     Page next(@Nullable String afterKey, @Nullable String token);
@@ -47,7 +50,9 @@ final class S3Listing {
   private final int limit;
   private final NavigableMap<String, S3Object> found = new TreeMap<>();
   private final NavigableSet<Integer> placesThatDiffer = new TreeSet<>();
+  private final Room.Share room = Room.current();
   private int pagesRead;
+  private long roomBytes;
 
   private S3Listing(Pages pages, int limit) {
     this.pages = pages;
@@ -57,8 +62,19 @@ final class S3Listing {
   /** Up to {@code limit} objects, sorted by key, without those that only mark a folder. */
   static List<S3Object> of(Pages pages, int limit) {
     var listing = new S3Listing(pages, limit);
-    listing.readAll();
+    try {
+      listing.reserve(PAGE_BYTES);
+      listing.readAll();
+    } finally {
+      listing.room.give(listing.roomBytes);
+    }
     return listing.found.values().stream().limit(limit).toList();
+  }
+
+  /** For the SDK's objects, which go when the listing ends. */
+  private void reserve(long bytes) {
+    room.take(bytes);
+    roomBytes += bytes;
   }
 
   private void readAll() {
@@ -76,6 +92,7 @@ final class S3Listing {
 
   /** Reads what follows a page, and says whether the store kept its order. */
   private boolean readInRanges(Page first) {
+    reserve(AT_ONCE * PAGE_BYTES);
     ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE, Thread.ofVirtual().factory());
     try {
       var done = new ExecutorCompletionService<Listed>(threads);
@@ -116,6 +133,8 @@ final class S3Listing {
 
   private void take(Page page) {
     pagesRead++;
+    reserve((long) OBJECT_BYTES * page.objects().size());
+    room.take(page.objects().stream().mapToLong(object -> Room.ofName(object.key())).sum());
     for (S3Object object : page.objects()) {
       if (!object.key().endsWith("/")) {
         found.put(object.key(), object);

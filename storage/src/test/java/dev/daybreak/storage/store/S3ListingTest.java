@@ -3,6 +3,7 @@ package dev.daybreak.storage.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -50,6 +51,15 @@ class S3ListingTest {
 
   private static List<String> listed(S3Listing.Pages pages, int limit) {
     return S3Listing.of(pages, limit).stream().map(S3Object::key).toList();
+  }
+
+  @Test
+  void aListingStopsAtThePageThatItHasNoRoomFor() {
+    List<String> keys = IntStream.range(0, 3000).mapToObj(n -> "k".repeat(1000) + n).toList();
+    var room = new Room(1 << 20, 2 << 20);
+    assertThatThrownBy(() -> room.keeping("a", () -> listed(store(keys, 1000, true), 3000)))
+        .hasMessageContaining("need over 2 MiB");
+    assertThat(calls).hasValue(1);
   }
 
   @Test
