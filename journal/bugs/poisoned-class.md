@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), in the first review of 0.2.0
-- **Test:** `PassingFaultsTest.aWorkerThatHadNoDescriptorForItsFirstLocalFileReadsItLater`
+- **Test:** `PassingFaultsTest.aWorkerThatHadNoDescriptorForItsFirstLocalFileReadsItLater`, `MachineFaultTest.aClassThatStaysBrokenStopsTheWorker`
 
 ## How it showed
 Every job on a local file failed with `NoClassDefFoundError`.

@@ -1,5 +1,9 @@
 package dev.daybreak.bench;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.HashMap;
+import dev.daybreak.testkit.EmbeddedS3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.NodeStatus.Role;
@@ -15,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A fault of a worker's machine neither disables it for good, nor fails a job. */
+/** A fault of one node's machine neither disables it for good, nor fails a job. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
 class PassingFaultsTest {
   @TempDir private Path root;
@@ -74,7 +78,6 @@ class PassingFaultsTest {
   @Test
   void aWorkerThatHadNoDescriptorForItsFirstLocalFileReadsItLater() throws Exception {
     Node worker = start(Map.of());
-    cluster.run("wait", submit("SELECT 1 AS one", "first.csv", "--name=one")).orThrow();
     limitDescriptors(worker, 3);
     String job = submit("FROM t", "out.csv", zstdTable());
     awaitLog(worker, " failed");
@@ -85,6 +88,34 @@ class PassingFaultsTest {
 
     cluster.run("wait", job).orThrow();
     assertThat(root.resolve("out.csv")).hasContent("one\n1\n");
+  }
+
+  @Test
+  void aLeaderThatAloneCannotReachS3HandsOver() throws Exception {
+    try (var s3 = EmbeddedS3.start(root.resolve("s3"))) {
+      Map<String, String> cutOff = new HashMap<>(s3.environment());
+      try (var closed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        cutOff.put("AWS_ENDPOINT_URL", "http://127.0.0.1:" + closed.getLocalPort());
+      }
+      new RealCluster(root.resolve("pool"), cutOff)
+          .up("--workers", 1, "--slots", 1, "--memory", "256m");
+      cluster = new RealCluster(root.resolve("pool"), s3.environment());
+      Node leader = cluster.leader();
+      for (Role role : Role.values()) {
+        for (Node node : cluster.nodes(role)) {
+          if (!node.equals(leader)) {
+            cluster.kill(node);
+            cluster.up();
+          }
+        }
+      }
+      Path sql = Files.writeString(root.resolve("q.sql"), "SELECT 1 AS one");
+      String output = s3.createBucket("lake") + "/out.csv";
+      while (cluster.run("submit", sql, "--output", output, "--key=k", "--wait").exitCode() != 0) {
+        Thread.sleep(100);
+      }
+      assertThat(cluster.leader().name()).isNotEqualTo(leader.name());
+    }
   }
 
   @Test

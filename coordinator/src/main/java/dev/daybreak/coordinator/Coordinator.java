@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator;
 
+import dev.daybreak.storage.store.Outage;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.OperatorToken;
@@ -158,7 +159,8 @@ public final class Coordinator implements AutoCloseable {
             new Witness(store, config.state()),
             calls,
             links,
-            config.rates());
+            config.rates(),
+            store instanceof ObjectStores real ? real.outage() : new Outage());
     started = supervisor;
     closers.push(supervisor::close);
     var submitter = new Submitter(store, guard, planning, calls);

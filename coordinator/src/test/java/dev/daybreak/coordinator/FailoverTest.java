@@ -350,12 +350,15 @@ class FailoverTest {
         new Submission(
             "SELECT 1", Map.of(), large, root + "/o.csv", false, null, null, null, null, List.of());
     String id = cluster.client().submit(job).id();
-    Path stray = cluster.state().resolve("plans/unlogged/digest");
+    Path stray = cluster.state().resolve("plans/j0123456789abcdef/digest");
+    Path strangers = cluster.state().resolve("plans/2030/budget.txt");
+    cluster.store.put(strangers.toString(), new byte[1], Condition.ALWAYS);
     cluster.store.put(stray.toString(), new byte[1], Condition.ALWAYS);
     cluster.stop(cluster.leader());
     TestCluster.await(() -> !Files.exists(stray));
     assertThat(cluster.state().resolve("plans/" + id)).isNotEmptyDirectory();
     assertAllSucceed(List.of(id));
+    assertThat(strangers).exists();
   }
 
   @Test

@@ -1,5 +1,11 @@
 package dev.daybreak.coordinator;
 
+import org.apache.ratis.util.CodeInjectionForTesting;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -249,7 +255,7 @@ class JoiningTest {
     List<Member> three = List.copyOf(cluster.members);
     cluster.members.addAll(List.of(TestCluster.newMember("c3"), TestCluster.newMember("c4")));
     List<Member> five = List.copyOf(cluster.members);
-    cluster.attend(0, five);
+    var _ = cluster.attend(0, five);
     cluster.start(3);
     TestCluster.await(() -> TestCluster.noteIn(cluster.dir(0)).lists(five));
 
@@ -279,6 +285,63 @@ class JoiningTest {
     // Ratis takes the empty folder away as it starts again, and only then.
     assertThat(cluster.submit("job")).isEqualTo(job);
     assertThat(cluster.generation().number()).isOne();
+  }
+
+  @Test
+  void votesThatComeLateElectALeaderInTheEnd() {
+    String job = cluster.submit("job");
+    int leader = cluster.leader();
+    String hook = "RaftServerImpl.requestVote";
+    Set<List<Object>> synced = ConcurrentHashMap.newKeySet();
+    // A voter syncs each new term before it answers.
+    CodeInjectionForTesting.put(
+        hook,
+        (voter, candidate, args) -> {
+          if (synced.add(List.of(voter, candidate, args[0]))) {
+            new CompletableFuture<>().completeOnTimeout(true, 1500, TimeUnit.MILLISECONDS).join();
+          }
+          return true;
+        });
+    try {
+      cluster.stop(leader);
+      assertThat(cluster.submit("job")).isEqualTo(job);
+    } finally {
+      CodeInjectionForTesting.remove(hook);
+    }
+  }
+
+  @Test
+  void aCoordinatorWhoseSupervisorHasDiedAsksForANewProcess() {
+    cluster.submit("job");
+    Future<?> attending = cluster.attend(0, cluster.members);
+    cluster.outOfThreads.add(0);
+    new Witness(cluster.store, cluster.state().toString()).join(null, _ -> false);
+    assertThatThrownBy(attending::get).hasMessageContaining("is stuck");
+  }
+
+  @Test
+  void anOldDiskThatCannotListenLeavesTheOthersInPeace() throws IOException {
+    int leader = cluster.leader();
+    cluster.submit("job");
+    cluster.stop(leader);
+    wipe(leader);
+    int port = cluster.members.get(leader).raftPort();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> cluster.start(leader)).hasMessageContaining("its ports");
+    }
+    assertThat(cluster.generation().number()).isOne();
+  }
+
+  @Test
+  void aStateWithAGapEndsNoGenerationThatWorks() throws IOException {
+    int leader = cluster.leader();
+    String job = cluster.submit("job");
+    cluster.submit("later");
+    cluster.stop(leader);
+    wipe(leader);
+    Files.delete(cluster.state().resolve("witness/000000000000002"));
+    assertThatThrownBy(() -> cluster.start(leader)).hasMessageContaining("have been deleted");
+    assertThat(cluster.submit("job")).isEqualTo(job);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator;
 
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
@@ -52,6 +53,7 @@ final class TestCluster implements AutoCloseable {
   final Path root;
   final List<Member> members = new ArrayList<>();
   final Set<Integer> cutFromStore = ConcurrentHashMap.newKeySet();
+  final Set<Integer> outOfThreads = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Coordinator> running = new ConcurrentHashMap<>();
   private final NodeCredentials credentials;
   private Transport worker;
@@ -112,14 +114,16 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Does what a node's main thread does, where its file has this list. */
-  void attend(int node, List<Member> inFile) {
+  Future<?> attend(int node, List<Member> inFile) {
     Coordinator coordinator = running.get(node);
-    Thread.startVirtualThread(
+    var attending =
         new FutureTask<>(
             () -> {
               coordinator.attend(() -> inFile);
               return null;
-            }));
+            });
+    Thread.startVirtualThread(attending);
+    return attending;
   }
 
   void start(int node) {
@@ -139,6 +143,9 @@ final class TestCluster implements AutoCloseable {
         FaultyStore.of(
             store,
             (_, _, real) -> {
+              if (outOfThreads.contains(node) && Thread.currentThread().getName().equals("supervisor")) {
+                throw new OutOfMemoryError("unable to create native thread");
+              }
               if (cutFromStore.contains(node)) {
                 throw new StoreException(StoreException.Kind.TRY_AGAIN, "No route to the store.");
               }

@@ -16,6 +16,11 @@ public final class Traces {
     return code.fault() == ErrorCode.Fault.ENVIRONMENT ? code + ": " + message : code.name();
   }
 
+  /** Whether it is the machine's limit on threads that was reached, and not any on memory. */
+  public static boolean isOutOfThreads(OutOfMemoryError error) {
+    return String.valueOf(error.getMessage()).contains("native thread");
+  }
+
   /** The classes and frames of a failure and its causes. */
   public static Throwable withoutMessages(Throwable failure) {
     Throwable first = frames(failure);

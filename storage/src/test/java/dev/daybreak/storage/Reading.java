@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 /** A pinned table and a scan of it, which tests narrow down and then run. */
 public final class Reading {
   private final ObjectStore store;
-  private final PinnedTable table;
+  private PinnedTable table;
   private final List<Symbol> all;
   private List<Symbol> outputs;
   private final List<Expr> filters = new ArrayList<>();
@@ -81,6 +81,11 @@ public final class Reading {
   public Reading where(Expr... conjuncts) {
     filters.clear();
     filters.addAll(List.of(conjuncts));
+    return this;
+  }
+
+  public Reading asOfFirstVersion() {
+    table = table.with(table.schema().asOfFirstVersion());
     return this;
   }
 

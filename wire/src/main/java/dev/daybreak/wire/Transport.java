@@ -52,6 +52,7 @@ public final class Transport implements AutoCloseable {
   private static final int CONNECT_LIMIT_MILLIS = 3000;
   private static final int FIRST_RETRY_MILLIS = 50;
   private static final int LAST_RETRY_MILLIS = 800;
+  private static final int CLOSE_LIMIT_MILLIS = 10_000;
   private static final int BACKLOG = 4096;
   // The codec recurses through a plan. Untouched stack costs nothing.
   private static final long STACK_BYTES = 16 << 20;
@@ -177,7 +178,8 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     connectors.close();
-    threads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    // Netty needs a new thread to say that it is done.
+    threads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(CLOSE_LIMIT_MILLIS);
   }
 
   private void reconnect(InetSocketAddress address, Consumer<Channel> whenTrusted, int failures) {

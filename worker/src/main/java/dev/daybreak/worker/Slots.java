@@ -146,6 +146,7 @@ final class Slots implements AutoCloseable {
           case JobException known when known.code() == ErrorCode.DISK_FAILED ->
               FileStore.diskFault(known);
           case JobException known -> known.code();
+          case OutOfMemoryError error when Traces.isOutOfThreads(error) -> ErrorCode.NODE_FAILED;
           case OutOfMemoryError _ -> ErrorCode.OUT_OF_MEMORY;
           default -> ErrorCode.INTERNAL_ERROR;
         };

@@ -1,5 +1,6 @@
 package dev.daybreak.cli.node;
 
+import dev.daybreak.plan.Traces;
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.cli.Exit;
 import dev.daybreak.cli.io.Terminal;
@@ -75,6 +76,9 @@ public final class NodeMain {
         try {
           worker.awaitClosed();
         } catch (CompletionException bug) {
+          if (bug.getCause() instanceof OutOfMemoryError error && Traces.isOutOfThreads(error)) {
+            throw error; // Closing would need threads, and no task is to blame.
+          }
           worker.close();
           CrashMain.report(pool, name, "an internal error, which its log shows");
           throw bug;

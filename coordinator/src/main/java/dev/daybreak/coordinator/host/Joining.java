@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.host;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.raft.DiskNote;
 import dev.daybreak.coordinator.raft.RaftDisk;
@@ -148,6 +150,9 @@ final class Joining {
     requireNoLoss(last.generation(), last.position().version());
     // One whose disk is full or broken would end one generation after another.
     disk.requireWritable();
+    // So would one that cannot listen, as when its host's name has moved to another machine.
+    new ServerSocket(self.raftPort(), 1, InetAddress.getByName(self.host())).close();
+    witness.requireWhole(last);
   }
 
   /** A later generation starts from the witness, and this disk's log is then deleted. */

@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
 final class StrayPlans {
   private static final Logger LOG = LoggerFactory.getLogger(StrayPlans.class);
 
+  private static final String JOB_ID = "j[0-9a-f]{16}";
+
   private final BlockingCalls calls;
   private volatile List<String> listed = List.of();
 
@@ -32,6 +34,8 @@ final class StrayPlans {
   void discardThoseNotIn(JobLog log) {
     List<String> strays =
         listed.stream()
+            // The folder that was given as the state may have had other plans in it.
+            .filter(job -> job.matches(JOB_ID))
             .filter(job -> !(log.find(job) instanceof LoggedJob logged) || logged.cleaned())
             .toList();
     Thread.startVirtualThread(

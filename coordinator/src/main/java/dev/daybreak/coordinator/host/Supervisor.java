@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.host;
 
+import static java.util.Objects.requireNonNull;
+import dev.daybreak.storage.store.Outage;
 import dev.daybreak.api.Rates;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.raft.RaftDisk;
@@ -33,9 +35,6 @@ public final class Supervisor implements AutoCloseable {
   private static final long RETRY_MILLIS = 1000;
   private static final int CHECKS_BETWEEN_LOOKS = 10;
 
-  /** An election takes a second at most. Ratis gives up on one whose term it cannot write. */
-  private static final int MOST_CHECKS_AS_CANDIDATE = 50;
-
   /** Counted and not timed, so that a process which was paused is not taken for wedged. */
   private static final int MOST_SECONDS_CLOSING = 20;
 
@@ -48,9 +47,10 @@ public final class Supervisor implements AutoCloseable {
   private final Semaphore changed = new Semaphore(0);
   private final Thread thread = Thread.ofPlatform().name("supervisor").unstarted(this::supervise);
 
+  private final OutageHandOver outageHandOver;
   private final Joining joining;
+  private final ElectionWatch elections = new ElectionWatch();
   private long lastEpochLed;
-  private int checksAsCandidate;
 
   /** The last of the workers' epochs that has been looked up in the witness. */
   private long lastOutranking;
@@ -71,7 +71,9 @@ public final class Supervisor implements AutoCloseable {
       Witness witness,
       BlockingCalls calls,
       WorkerLinks links,
-      Rates rates) {
+      Rates rates,
+      Outage outage) {
+    this.outageHandOver = new OutageHandOver(outage);
     this.self = self;
     this.joining = new Joining(self, members, credentials.clusterId(), disk, witness);
     this.disk = disk;
@@ -135,7 +137,7 @@ public final class Supervisor implements AutoCloseable {
     Generation generation = joined.generation();
     boolean hadEntries = disk.hasEntriesOf(generation);
     try {
-      raft = new RaftNode(self, generation, joined.base(), disk, credentials, changed::release);
+      raft = new RaftNode(self, generation, joined.base(), disk, credentials, elections.slowness(), changed::release);
     } catch (RaftNode.Unloadable e) {
       // A fault that a new log has too would end one generation after another.
       if (!hadEntries) {
@@ -146,7 +148,7 @@ public final class Supervisor implements AutoCloseable {
       join();
       return;
     }
-    checksAsCandidate = 0;
+    elections.started(requireNonNull(raft).term());
     storeSeenNanos = System.nanoTime();
     trouble = null;
     LOG.info("Joined generation {}.", generation.number());
@@ -193,8 +195,7 @@ public final class Supervisor implements AutoCloseable {
       changed.drainPermits();
       throw new IOException("its Raft log has failed, and is started again. Check its disk.");
     }
-    checksAsCandidate = node.isCandidate() ? checksAsCandidate + 1 : 0;
-    if (checksAsCandidate > MOST_CHECKS_AS_CANDIDATE) {
+    if (elections.isStuck(node)) {
       LOG.warn("An election has not ended, so Raft is started again.");
       leave("its election has not ended");
       changed.release();
@@ -213,8 +214,12 @@ public final class Supervisor implements AutoCloseable {
       stopLeading("its log has stalled");
     } else if (current != null && current.isLoopStill()) {
       stopLeading("its loop stands still");
+    } else if (current != null && outageHandOver.isDue() && !node.liveFollowers().isEmpty()) {
+      outageHandOver.made();
+      stopLeading("S3 does not answer it");
     }
     if (epoch > lastEpochLed) {
+      outageHandOver.termBegan();
       lastEpochLed = epoch;
       var started = new Leadership(tools, node, epoch);
       storeSeenNanos = System.nanoTime();

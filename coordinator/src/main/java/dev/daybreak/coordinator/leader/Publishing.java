@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
+import dev.daybreak.storage.store.ObjectStores;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
@@ -83,7 +84,7 @@ final class Publishing {
       storeAnswers = true;
       return isOf(inquiry.job(), found)
           ? new BlockingCall.Published()
-          : judge(inquiry, call, etagOf(found));
+          : judge(inquiry, call, asLogged(inquiry, etagOf(found)));
     } catch (StoreException e) {
       return new BlockingCall.Unsettled(failed(e), call, storeAnswers);
     }
@@ -148,6 +149,12 @@ final class Publishing {
     return isOf(job, store.head(url)) || store.hasVersionOf(url, job)
         ? new BlockingCall.Published()
         : new BlockingCall.Vanished();
+  }
+
+  /** Version 0.1.0 gave the file that a job may replace another ETag than it has now. */
+  private static @Nullable String asLogged(BlockingCall.Inquire inquiry, @Nullable String etag) {
+    String replaces = inquiry.upload().replaces();
+    return replaces != null && ObjectStores.hadEtag(inquiry.url(), replaces) ? replaces : etag;
   }
 
   private static boolean isOf(String job, Optional<ObjectInfo> found) {

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
+import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
@@ -103,12 +104,19 @@ final class Staging {
 
   Staging(String job, Blob queryBlob, BlockingCall.Loaded loaded) {
     this.job = job;
-    this.query = loaded.query();
+    this.query = queryBlob.plainBytes() == 0 ? ofFirstVersion(loaded.query()) : loaded.query();
     this.plan = loaded.plan();
     this.digest = queryBlob.digest();
     loaded.steps().forEach(this::add);
     inherited = new TreeMap<>(recorded);
     hasNews = remainder == null && layout == null;
+  }
+
+  /** A job of 0.1.0 keeps its types, so its scans must take what that version's did. */
+  private static Query ofFirstVersion(Query query) {
+    Map<String, PinnedTable> tables = new TreeMap<>(query.tables());
+    tables.replaceAll((_, table) -> table.with(table.schema().asOfFirstVersion()));
+    return new Query(query.select(), tables, query.format(), query.output());
   }
 
   /** Takes in a step that has been logged. */

@@ -69,6 +69,7 @@ public final class RaftNode implements AutoCloseable {
       Snapshot base,
       RaftDisk disk,
       NodeCredentials credentials,
+      int slowness,
       Runnable onRoleChange)
       throws IOException {
     this.generation = generation;
@@ -85,7 +86,7 @@ public final class RaftNode implements AutoCloseable {
                     group, generation.members().stream().map(RaftNode::peer).toList()))
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(RatisSettings.properties(self, folder))
+            .setProperties(RatisSettings.properties(self, folder, slowness))
             .setParameters(RatisSettings.parameters(credentials.tls()))
             .build();
     try {
@@ -120,6 +121,10 @@ public final class RaftNode implements AutoCloseable {
   /** Whether this member stands for election. */
   public boolean isCandidate() {
     return division.getInfo().isCandidate();
+  }
+
+  public long term() {
+    return division.getInfo().getCurrentTerm();
   }
 
   /** The version of the job log that this member has applied. */

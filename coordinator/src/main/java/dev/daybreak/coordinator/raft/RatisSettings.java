@@ -33,16 +33,18 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftProperties properties(Member self, Path folder) {
+  /** An election's longest wait is multiplied by {@code slowness}. Heartbeats keep their pace. */
+  static RaftProperties properties(Member self, Path folder, int slowness) {
     var p = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
     GrpcConfigKeys.Server.setHost(p, self.host());
     GrpcConfigKeys.Server.setPort(p, self.raftPort());
 
     RaftServerConfigKeys.Rpc.setTimeoutMin(p, millis(500));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(p, millis(1000));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(p, millis(1000L * slowness));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(p, millis(200));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(p, millis(600));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(p, millis(600L * slowness));
+    RaftServerConfigKeys.Rpc.setRequestTimeout(p, millis(Math.max(3000, 1000L * slowness)));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, millis(1500));
     // By default a member that was away is tried only every five seconds.
     p.set(RaftServerConfigKeys.Log.Appender.RETRY_POLICY_KEY, "1ms,10, 200ms,2000000000");

@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.witness;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -64,6 +66,8 @@ public final class Witness {
   /** An empty object for each list of members that another has replaced. */
   private final String formerMembers;
 
+  private volatile boolean hasSeenOwner;
+
   public Witness(ObjectStore store, String stateUrl) {
     this.owner = stateUrl + "/owner";
     this.formerMembers = stateUrl + "/members/";
@@ -89,6 +93,7 @@ public final class Witness {
     if (found.isEmpty() && mayClaim) {
       try {
         store.put(owner, pool.getBytes(UTF_8), Condition.IF_ABSENT);
+        hasSeenOwner = true;
         return;
       } catch (StoreException e) {
         if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
@@ -112,6 +117,23 @@ public final class Witness {
           The state belongs to a pool with other credentials, as %s says. Give each pool its own \
           state, or give this node that pool's credentials."""
               .formatted(owner));
+    }
+    hasSeenOwner = true;
+  }
+
+  /** A folder that has been unmounted looks empty, and takes writes that nobody will find. */
+  private void requireMounted() {
+    if (hasSeenOwner && ObjectStores.isLocal(owner) && !Files.exists(Path.of(owner))) {
+      throw erased();
+    }
+  }
+
+  /** Fails if a testimony is missing that a generation after this one would be built from. */
+  public void requireWhole(Testimony last) {
+    Set<Long> numbers = Set.copyOf(numbersIn(testimonies));
+    if (!LongStream.rangeClosed(last.checkpoint(), last.number()).allMatch(numbers::contains)
+        && latest().filter(now -> now.checkpoint() > last.checkpoint()).isEmpty()) {
+      throw erased();
     }
   }
 
@@ -212,6 +234,7 @@ public final class Witness {
    * long to trust that.
    */
   Testimony takeOver(Testimony next) {
+    requireMounted();
     store.put(takeovers + nameOf(next.number()), new byte[0], Condition.ALWAYS);
     return append(next, () -> false);
   }
@@ -250,7 +273,9 @@ public final class Witness {
   private void write(Testimony next) {
     byte[] bytes = Stored.encode(next);
     if (ObjectStores.isLocal(testimonies)) {
+      requireMounted();
       store.put(urlOf(next.number()), bytes, Condition.IF_ABSENT);
+      requireMounted();
     } else {
       String content =
           nameOf(next.number()) + "." + Stored.digest(bytes).substring(0, DIGEST_LENGTH);
@@ -300,7 +325,7 @@ public final class Witness {
   public StoreException erased() {
     return new StoreException(
         StoreException.Kind.REFUSED,
-        "The cluster's records under %s have been deleted. Restore them.".formatted(testimonies));
+        "The cluster's records under %s have been deleted, or are not mounted. Restore them.".formatted(testimonies));
   }
 
   private Testimony read(long number) {
@@ -341,6 +366,7 @@ public final class Witness {
 
   /** In order, without the hidden files of writes that are under way. */
   private Stream<String> namesIn(String folder) {
+    requireMounted();
     return store.list(folder, Integer.MAX_VALUE).stream()
         .map(object -> object.url().substring(object.url().lastIndexOf('/') + 1))
         .filter(name -> name.matches("\\d+(\\.\\w+)?"));

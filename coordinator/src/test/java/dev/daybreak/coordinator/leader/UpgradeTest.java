@@ -1,5 +1,16 @@
 package dev.daybreak.coordinator.leader;
 
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.coordinator.log.Stored;
+import java.util.concurrent.TimeUnit;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.Files;
+import java.io.IOException;
+import dev.daybreak.plan.Query;
+import dev.daybreak.coordinator.FakePlanning;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Snapshot;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
@@ -84,6 +95,58 @@ class UpgradeTest {
 
     assertSucceeded(world, false);
     assertThat(after(oldTasks, world.worker.stagesRun())).isNotEmpty().doesNotContain(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatHasPublishedSinceTheBackupSucceedsAfterARestore(boolean table) {
+    for (int moves = 0; ; moves++) {
+      World world = start(table);
+      world.run(moves);
+      if (world.logged(JOB).ending() != null) {
+        break;
+      }
+      Snapshot backup = world.backUp();
+      if (backup.jobs().getFirst().query() == null) {
+        continue; // It would look at its output again, and find that taken.
+      }
+      world.runUntil(() -> world.logged(JOB).ending() != null);
+      world.restore(backup);
+      world.settle();
+      assertSucceeded(world, table);
+    }
+  }
+
+  @Test
+  void aFileThatTheFirstVersionWasToReplaceIsReplacedByAnotherUpload() throws IOException {
+    Path file = Files.writeString(root.resolve("result.csv"), "old");
+    output = file.toString();
+    BasicFileAttributes old = Files.readAttributes(file, BasicFileAttributes.class);
+    String etag =
+        "%x-%x-%x"
+            .formatted(
+                old.fileKey().hashCode(), old.size(), old.lastModifiedTime().to(TimeUnit.NANOSECONDS));
+    var world = new World(store, store, root.resolve("state"));
+    world.submit(JOB, World.job(output, true, null, List.of()), etag);
+    world.runUntil(() -> world.logged(JOB).steps().size() == 2);
+
+    world.upgrade();
+    world.settle();
+    assertSucceeded(world, false);
+  }
+
+  @Test
+  void onlyAQueryOfTheFirstVersionHasItsTablesMarked() throws IOException {
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/stored-v1/plans/filter/query"));
+    var loaded = new BlockingCall.Loaded(Stored.decode(saved, Query.class), "", List.of());
+    for (long plainBytes : List.of(0L, 1L)) {
+      var plan = new Staging(JOB, new Blob("", saved, plainBytes), loaded);
+      Query staged = plan.advance("a", new PoolShape(1, 1, 1), List::of, List.of()).query();
+      Query sent = Blob.of(staged).decode(Query.class);
+      assertThat(sent.tables().values())
+          .isNotEmpty()
+          .allMatch(table -> table.schema().ofFirstVersion() == (plainBytes == 0));
+    }
   }
 
   private void assertSucceeded(World world, boolean table) {

@@ -162,6 +162,15 @@ final class World {
     crash(false);
   }
 
+  Snapshot backUp() {
+    return witnessed;
+  }
+
+  void restore(Snapshot backup) {
+    witnessed = backup;
+    crash(true);
+  }
+
   private static Change outdated(Change change) {
     if (!(change instanceof Change.Stepped stepped)) {
       return change;

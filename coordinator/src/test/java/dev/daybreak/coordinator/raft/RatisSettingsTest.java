@@ -54,7 +54,7 @@ class RatisSettingsTest {
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(
-                RatisSettings.properties(new Member("follower", "127.0.0.1", 0, 0, 0), folder))
+                RatisSettings.properties(new Member("follower", "127.0.0.1", 0, 0, 0), folder, 1))
             .build()) {
       server.start();
       assertThatThrownBy(() -> server.appendEntries(firstEntry()))

@@ -1,5 +1,8 @@
 package dev.daybreak.coordinator.witness;
 
+import java.io.IOException;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -225,6 +228,20 @@ class WitnessTest {
             });
     var sleeper = new Leader(new Witness(sleepy, state.toString()), 2, first.log);
     assertThat(sleeper.witnessSession.testify()).isEqualTo(WitnessSession.Standing.DEPOSED);
+  }
+
+  @Test
+  void nothingIsWitnessedBelowABareMountPoint(@TempDir Path away) throws IOException {
+    witness.requireOwner("pool", true);
+    Leader leader = elect(1, new JobLog());
+    Files.move(state, away.resolve("volume"));
+    Files.createDirectory(state);
+    assertThatThrownBy(() -> leader.weigh("during")).hasMessageContaining("not mounted");
+    assertThat(state).isEmptyDirectory();
+
+    Files.move(away.resolve("volume"), state, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(leader.weigh("after")).isEqualTo(WitnessSession.Standing.LEADING);
+    assertThat(teamsInANewGeneration()).containsOnly("after", "during");
   }
 
   @Test

@@ -21,4 +21,8 @@ public record PinnedTable(
       TableSchema schema, List<PinnedFile> files, long rows, Map<String, ColumnStats> stats) {
     this(schema, files, rows, stats, "");
   }
+
+  public PinnedTable with(TableSchema other) {
+    return new PinnedTable(other, files, rows, stats, layout);
+  }
 }

@@ -1,5 +1,7 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Field;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     and so may also stand where a number is needed
  * @param folderChecks the partition columns whose folders are not yet known to agree with the files
  * @param fieldIds null if files' columns are matched by name
+ * @param ofFirstVersion whether 0.1.0 pinned it, which had no type for nanoseconds and took \N for text. Scans then refuse neither
  */
 public record TableSchema(
     List<Field> columns,
@@ -33,7 +36,8 @@ public record TableSchema(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, FolderCheck> folderChecks,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = TextSchema.Plain.class)
         TextSchema text,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldIds fieldIds) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldIds fieldIds,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean ofFirstVersion) {
   /** Where the names and types of the columns inside the files came from. */
   public enum Origin {
     DECLARED,
@@ -52,6 +56,11 @@ public record TableSchema(
     digits = Objects.requireNonNullElse(digits, List.of());
     folderChecks = Objects.requireNonNullElse(folderChecks, Map.of());
     text = Objects.requireNonNullElse(text, TextSchema.PLAIN);
+  }
+
+  public TableSchema(List<Field> columns, int partitionColumnCount, String url, @Nullable TableFormat format, Origin origin,
+      Map<String, Unusable> unusable, List<String> valueless, List<String> digits, Map<String, FolderCheck> folderChecks, TextSchema text, @Nullable FieldIds fieldIds) {
+    this(columns, partitionColumnCount, url, format, origin, unusable, valueless, digits, folderChecks, text, fieldIds, false);
   }
 
   public TableSchema(List<Field> columns, int partitionColumnCount) {
@@ -87,6 +96,14 @@ public record TableSchema(
   }
 
   public TableSchema withOrigin(Origin other) {
+    return with(other, ofFirstVersion);
+  }
+
+  public TableSchema asOfFirstVersion() {
+    return with(origin, true);
+  }
+
+  private TableSchema with(Origin other, boolean first) {
     return new TableSchema(
         columns,
         partitionColumnCount,
@@ -98,7 +115,8 @@ public record TableSchema(
         digits,
         folderChecks,
         text,
-        fieldIds);
+        fieldIds,
+        first);
   }
 
   public void requireUsable(String column) {

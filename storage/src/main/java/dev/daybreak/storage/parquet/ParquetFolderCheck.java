@@ -58,7 +58,7 @@ record ParquetFolderCheck(List<Symbol> columns, ChunkShelf shelf, TaskContext ta
     List<Footer.Chunk> chunk = List.of(plan.group().chunks().get(position));
     int[] others = new int[BATCH_ROWS];
     try (Reservation buffers = task.newReservation()) {
-      var column = new ScannedColumn(stored, false, shelf, task, buffers, BATCH_ROWS);
+      var column = new ScannedColumn(stored, false, false, shelf, task, buffers, BATCH_ROWS);
       column.start(footer, new GroupPlan(plan.file(), plan.group(), chunk, false, null));
       for (long left = plan.group().rows(); left > 0; ) {
         task.checkCancelled();

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class ScannedColumn {
   private final Symbol symbol;
   private final boolean inferred;
+  private final boolean dropsNanos;
   private final int batchRows;
   private final ChunkShelf shelf;
   private final TaskContext task;
@@ -61,6 +62,7 @@ final class ScannedColumn {
   ScannedColumn(
       Symbol symbol,
       boolean inferred,
+      boolean dropsNanos,
       ChunkShelf shelf,
       TaskContext task,
       Reservation buffers,
@@ -69,6 +71,7 @@ final class ScannedColumn {
     this.symbol = symbol;
     absent = new Literal.Null(symbol.type());
     this.inferred = inferred;
+    this.dropsNanos = dropsNanos;
     this.shelf = shelf;
     this.task = task;
     window = new Buffer(buffers);
@@ -127,7 +130,7 @@ final class ScannedColumn {
       cast =
           misfit != null || column.type().equals(symbol.type())
               ? null
-              : Evaluator.of(Widening.cast(raw, symbol.type()), List.of(raw));
+              : Evaluator.of(Widening.cast(raw, symbol.type(), dropsNanos), List.of(raw));
     }
     return reader;
   }

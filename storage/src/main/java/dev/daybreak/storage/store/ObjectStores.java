@@ -1,5 +1,7 @@
 package dev.daybreak.storage.store;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.Files;
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -19,6 +21,7 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   private final LocalStore local = new LocalStore(LocalFiles.Creator.REAL);
   private final @Nullable S3Settings settings;
+  private final Outage outage = new Outage();
   private @Nullable S3Store s3;
 
   private ObjectStores(@Nullable S3Settings settings) {
@@ -71,6 +74,21 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
     }
   }
 
+  /** Whether it is a local file to which version 0.1.0 gave this ETag. */
+  public static boolean hadEtag(String url, String etag) {
+    try {
+      return isLocal(url)
+          && etag.equals(LocalFiles.oldEtagOf(Files.readAttributes(Path.of(url), BasicFileAttributes.class)));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Whether S3 answers this process. */
+  public Outage outage() {
+    return outage;
+  }
+
   private ObjectStore storeOf(String url) {
     if (isLocal(url)) {
       return local;
@@ -85,7 +103,7 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
 
   private synchronized S3Store s3() {
     if (s3 == null) {
-      s3 = new S3Store(settings);
+      s3 = new S3Store(settings, outage);
     }
     return s3;
   }

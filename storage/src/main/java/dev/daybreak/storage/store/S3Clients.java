@@ -95,12 +95,14 @@ final class S3Clients implements AutoCloseable {
 
   private final @Nullable S3Settings settings;
   private final Duration stallTimeout;
+  private final Outage outage;
   private final Map<Purpose, Patience> patience = new EnumMap<>(Purpose.class);
   private final Map<String, String> regions = new ConcurrentHashMap<>();
   private final Map<Route, Line> lines = new ConcurrentHashMap<>();
 
   /** Without settings, finds S3 as AWS tools do. */
-  S3Clients(@Nullable S3Settings settings, Duration stallTimeout) {
+  S3Clients(@Nullable S3Settings settings, Duration stallTimeout, Outage outage) {
+    this.outage = outage;
     this.settings = settings;
     this.stallTimeout = stallTimeout;
     for (Purpose purpose : Purpose.values()) {
@@ -142,11 +144,16 @@ final class S3Clients implements AutoCloseable {
     try {
       T reply = request.send(line);
       waiting.answered(url, System.nanoTime() - start);
+      outage.forget();
       return reply;
     } catch (AwsServiceException e) {
+      outage.forget();
       waiting.answered(url, System.nanoTime() - start);
       throw e;
     } catch (IOException | RuntimeException e) {
+      if (!(e instanceof StoreException)) {
+        outage.unanswered();
+      }
       if (isSilence(e)) {
         waiting.ranOut(url, doublings);
       }

@@ -61,10 +61,10 @@ final class S3Store implements ObjectStore {
   private final Set<String> bucketsSeen = ConcurrentHashMap.newKeySet();
 
   /** Without settings, finds S3 as AWS tools do. */
-  S3Store(@Nullable S3Settings settings) {
+  S3Store(@Nullable S3Settings settings, Outage outage) {
     Duration stallTimeout =
         settings == null ? S3Settings.DEFAULT_STALL_TIMEOUT : settings.stallTimeout();
-    clients = new S3Clients(settings, stallTimeout);
+    clients = new S3Clients(settings, stallTimeout, outage);
     uploads = new CallWindow(S3Clients.MAX_CONNECTIONS, stallTimeout);
     reads = new CallWindow(S3Clients.MAX_CONNECTIONS, stallTimeout);
   }

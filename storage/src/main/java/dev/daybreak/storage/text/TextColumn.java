@@ -60,6 +60,7 @@ final class TextColumn {
     Doubt doubt = text.doubts().get(symbol.name());
     refusesDumpedNull =
         inferred
+            && !request.schema().ofFirstVersion()
             && options.nullText().isEmpty()
             && (doubt == null || doubt.extent() != Doubt.Extent.VALUES);
     refusesVersions = !",".equals(decimalMark) && text.versionLike().contains(symbol.name());

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.parquet;
 
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,6 +70,13 @@ class NanosecondsTest {
         9999-12-31 23:59:59.999999999
         """;
     assertThat(Reading.of(file).csv()).isEqualTo("v\n" + rows.repeat(copies));
+  }
+
+  @Test
+  void aJobOfTheFirstVersionRoundsThemDownAsItDidThen() throws IOException {
+    Path file = write("optional int64 v (TIMESTAMP(NANOS,false))", Map.of(), 1, 1_999L, -1L);
+    assertThat(Reading.of(file, new Field("v", Type.TIMESTAMP)).asOfFirstVersion().csv())
+        .isEqualTo("v\n1970-01-01 00:00:00.000001\n1969-12-31 23:59:59.999999\n");
   }
 
   @Test
