@@ -79,7 +79,8 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
       if (channel.isOpen() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
         throw new IOException("the other end has stopped reading");
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
+      // The link must not go on without that message.
       Transport.closeAfter(channel, e);
     }
   }

@@ -169,8 +169,12 @@ final class SimWorker {
     world.trace(name, event);
     List<Command> commands = control.step(event);
     world.promises.require(
-        epoch == newestEpoch || commands.isEmpty(), "%s obeyed a deposed leader", name);
+        epoch == newestEpoch || commands.stream().allMatch(SimWorker::onlyRefuses), "%s obeyed a deposed leader", name);
     commands.forEach(this::execute);
+  }
+
+  private static boolean onlyRefuses(Command command) {
+    return command instanceof Command.Send(_, ToLeader.Outranked _);
   }
 
   void closed(Link link) {
