@@ -1,17 +1,17 @@
 package dev.daybreak.bench;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.HashMap;
-import dev.daybreak.testkit.EmbeddedS3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.cli.io.ClusterFile.Node;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.EmbeddedS3;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;

@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator;
 
-import dev.daybreak.storage.store.Outage;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.OperatorToken;
@@ -27,6 +26,7 @@ import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.NativeCode;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.Outage;
 import dev.daybreak.storage.store.PrivateFolders;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.StoreTrial;

@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator;
 
-import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -143,7 +143,8 @@ final class TestCluster implements AutoCloseable {
         FaultyStore.of(
             store,
             (_, _, real) -> {
-              if (outOfThreads.contains(node) && Thread.currentThread().getName().equals("supervisor")) {
+              if (outOfThreads.contains(node)
+                  && Thread.currentThread().getName().equals("supervisor")) {
                 throw new OutOfMemoryError("unable to create native thread");
               }
               if (cutFromStore.contains(node)) {

@@ -1,10 +1,10 @@
 package dev.daybreak.cli.node;
 
-import dev.daybreak.plan.Traces;
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.cli.Exit;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.coordinator.Coordinator;
+import dev.daybreak.plan.Traces;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.worker.Worker;
 import dev.daybreak.worker.WorkerConfig;

@@ -1,7 +1,5 @@
 package dev.daybreak.coordinator.host;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.raft.DiskNote;
 import dev.daybreak.coordinator.raft.RaftDisk;
@@ -13,6 +11,8 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;

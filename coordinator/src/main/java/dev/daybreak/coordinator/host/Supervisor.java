@@ -1,7 +1,7 @@
 package dev.daybreak.coordinator.host;
 
 import static java.util.Objects.requireNonNull;
-import dev.daybreak.storage.store.Outage;
+
 import dev.daybreak.api.Rates;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.raft.RaftDisk;
@@ -13,6 +13,7 @@ import dev.daybreak.coordinator.witness.WitnessSession;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.scheduler.Tuning;
+import dev.daybreak.storage.store.Outage;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
@@ -137,7 +138,15 @@ public final class Supervisor implements AutoCloseable {
     Generation generation = joined.generation();
     boolean hadEntries = disk.hasEntriesOf(generation);
     try {
-      raft = new RaftNode(self, generation, joined.base(), disk, credentials, elections.slowness(), changed::release);
+      raft =
+          new RaftNode(
+              self,
+              generation,
+              joined.base(),
+              disk,
+              credentials,
+              elections.slowness(),
+              changed::release);
     } catch (RaftNode.Unloadable e) {
       // A fault that a new log has too would end one generation after another.
       if (!hadEntries) {

@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator.leader;
 
-import dev.daybreak.storage.store.ObjectStores;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
@@ -10,6 +9,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Outputs;
 import dev.daybreak.storage.store.StoreException;
 import java.util.Collections;

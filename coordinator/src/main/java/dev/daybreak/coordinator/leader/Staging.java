@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator.leader;
 
-import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
@@ -17,6 +16,7 @@ import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.stage.TableUse;
+import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.scheduler.Event;
 import java.util.ArrayList;

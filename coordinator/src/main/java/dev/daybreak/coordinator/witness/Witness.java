@@ -1,7 +1,5 @@
 package dev.daybreak.coordinator.witness;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -17,6 +15,8 @@ import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -325,7 +325,8 @@ public final class Witness {
   public StoreException erased() {
     return new StoreException(
         StoreException.Kind.REFUSED,
-        "The cluster's records under %s have been deleted, or are not mounted. Restore them.".formatted(testimonies));
+        "The cluster's records under %s have been deleted, or are not mounted. Restore them."
+            .formatted(testimonies));
   }
 
   private Testimony read(long number) {

@@ -1,34 +1,33 @@
 package dev.daybreak.coordinator.leader;
 
-import dev.daybreak.plan.stage.PoolShape;
-import dev.daybreak.coordinator.log.Stored;
-import java.util.concurrent.TimeUnit;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.daybreak.plan.Query;
-import dev.daybreak.coordinator.FakePlanning;
-import dev.daybreak.coordinator.log.Blob;
-import dev.daybreak.coordinator.log.Snapshot;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.FakeTable;
+import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps hold counts of rows and bytes, which another version's kernels need not make again. */
 class UpgradeTest {
@@ -125,7 +124,9 @@ class UpgradeTest {
     String etag =
         "%x-%x-%x"
             .formatted(
-                old.fileKey().hashCode(), old.size(), old.lastModifiedTime().to(TimeUnit.NANOSECONDS));
+                old.fileKey().hashCode(),
+                old.size(),
+                old.lastModifiedTime().to(TimeUnit.NANOSECONDS));
     var world = new World(store, store, root.resolve("state"));
     world.submit(JOB, World.job(output, true, null, List.of()), etag);
     world.runUntil(() -> world.logged(JOB).steps().size() == 2);

@@ -1,8 +1,5 @@
 package dev.daybreak.coordinator.witness;
 
-import java.io.IOException;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +15,10 @@ import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.S3Settings;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.testkit.EmbeddedS3;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.daybreak.plan.table;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Field;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     and so may also stand where a number is needed
  * @param folderChecks the partition columns whose folders are not yet known to agree with the files
  * @param fieldIds null if files' columns are matched by name
- * @param ofFirstVersion whether 0.1.0 pinned it, which had no type for nanoseconds and took \N for text. Scans then refuse neither
+ * @param ofFirstVersion whether 0.1.0 pinned it, which had no type for nanoseconds and took \N for
+ *     text. Scans then refuse neither
  */
 public record TableSchema(
     List<Field> columns,
@@ -37,7 +38,8 @@ public record TableSchema(
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = TextSchema.Plain.class)
         TextSchema text,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldIds fieldIds,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean ofFirstVersion) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean ofFirstVersion) {
   /** Where the names and types of the columns inside the files came from. */
   public enum Origin {
     DECLARED,
@@ -58,9 +60,31 @@ public record TableSchema(
     text = Objects.requireNonNullElse(text, TextSchema.PLAIN);
   }
 
-  public TableSchema(List<Field> columns, int partitionColumnCount, String url, @Nullable TableFormat format, Origin origin,
-      Map<String, Unusable> unusable, List<String> valueless, List<String> digits, Map<String, FolderCheck> folderChecks, TextSchema text, @Nullable FieldIds fieldIds) {
-    this(columns, partitionColumnCount, url, format, origin, unusable, valueless, digits, folderChecks, text, fieldIds, false);
+  public TableSchema(
+      List<Field> columns,
+      int partitionColumnCount,
+      String url,
+      @Nullable TableFormat format,
+      Origin origin,
+      Map<String, Unusable> unusable,
+      List<String> valueless,
+      List<String> digits,
+      Map<String, FolderCheck> folderChecks,
+      TextSchema text,
+      @Nullable FieldIds fieldIds) {
+    this(
+        columns,
+        partitionColumnCount,
+        url,
+        format,
+        origin,
+        unusable,
+        valueless,
+        digits,
+        folderChecks,
+        text,
+        fieldIds,
+        false);
   }
 
   public TableSchema(List<Field> columns, int partitionColumnCount) {

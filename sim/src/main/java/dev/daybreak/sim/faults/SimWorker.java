@@ -169,7 +169,9 @@ final class SimWorker {
     world.trace(name, event);
     List<Command> commands = control.step(event);
     world.promises.require(
-        epoch == newestEpoch || commands.stream().allMatch(SimWorker::onlyRefuses), "%s obeyed a deposed leader", name);
+        epoch == newestEpoch || commands.stream().allMatch(SimWorker::onlyRefuses),
+        "%s obeyed a deposed leader",
+        name);
     commands.forEach(this::execute);
   }
 

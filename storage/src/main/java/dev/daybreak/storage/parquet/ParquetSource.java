@@ -55,7 +55,13 @@ public final class ParquetSource implements RowSource {
             .map(
                 symbol ->
                     new ScannedColumn(
-                        symbol, request.inferred(), request.schema().ofFirstVersion(), readAhead.shelf(), task, buffers, batchRows))
+                        symbol,
+                        request.inferred(),
+                        request.schema().ofFirstVersion(),
+                        readAhead.shelf(),
+                        task,
+                        buffers,
+                        batchRows))
             .toList();
   }
 

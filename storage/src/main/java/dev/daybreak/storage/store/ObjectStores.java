@@ -1,7 +1,5 @@
 package dev.daybreak.storage.store;
 
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.Files;
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -9,7 +7,9 @@ import dev.daybreak.plan.Use;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -78,7 +78,8 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   public static boolean hadEtag(String url, String etag) {
     try {
       return isLocal(url)
-          && etag.equals(LocalFiles.oldEtagOf(Files.readAttributes(Path.of(url), BasicFileAttributes.class)));
+          && etag.equals(
+              LocalFiles.oldEtagOf(Files.readAttributes(Path.of(url), BasicFileAttributes.class)));
     } catch (IOException _) {
       return false;
     }

@@ -1,11 +1,11 @@
 package dev.daybreak.storage.parquet;
 
-import dev.daybreak.plan.Type;
-import dev.daybreak.plan.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Type;
 import dev.daybreak.storage.Reading;
 import java.io.IOException;
 import java.nio.file.Files;
