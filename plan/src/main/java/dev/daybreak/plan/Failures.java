@@ -11,9 +11,37 @@ public final class Failures {
   private Failures() {}
 
   public static boolean mayReject(Expr expr) {
+    if (!(expr instanceof Call call)) {
+      return false;
+    }
+    return call.function() == Function.TRY
+        ? mayObject(call)
+        : rejects(call) || call.args().stream().anyMatch(Failures::mayReject);
+  }
+
+  /** Whether a TRY or a TRY_CAST also gives null for a good value that its type cannot hold. */
+  public static boolean hidesObjections(Call call) {
+    return (call.function() == Function.TRY || call.function() == Function.TRY_CAST)
+        && call.args().size() > 1;
+  }
+
+  /** Whether it may fail on such a value, which a query's own TRY does not hide. */
+  private static boolean mayObject(Expr expr) {
     return expr instanceof Call call
-        && call.function() != Function.TRY
-        && (rejects(call) || call.args().stream().anyMatch(Failures::mayReject));
+        && !(call.function() == Function.TRY && hidesObjections(call))
+        && (objects(call) || call.args().stream().anyMatch(Failures::mayObject));
+  }
+
+  private static boolean objects(Call call) {
+    Type type = call.type();
+    return switch (call.function()) {
+      case CAST, TRY_CAST ->
+          call.args().getFirst().type().bytes()
+              && !(call.args().getFirst() instanceof Literal)
+              && (type.moment() || type.interval() || type.equals(Type.TIME))
+              && !hidesObjections(call);
+      default -> call.function() == Function.WHOLE_MICROS;
+    };
   }
 
   /** A condition that is true wherever this one is true or rejects a value. It rejects none. */
@@ -30,12 +58,11 @@ public final class Failures {
     if (!(expr instanceof Call call) || !mayReject(call)) {
       return expr;
     }
-    Function same =
-        switch (call.function()) {
-          case CAST -> Function.TRY_CAST;
-          case STRPTIME -> Function.TRY_STRPTIME;
-          default -> call.function();
-        };
+    if (call.function() == Function.CAST || call.function() == Function.TRY_CAST) {
+      Expr value = nullIfRejected(call.args().getFirst());
+      return Call.of(Function.TRY_CAST, call.type(), value, Exprs.TRUE);
+    }
+    Function same = call.function() == Function.STRPTIME ? Function.TRY_STRPTIME : call.function();
     boolean passesNullOn =
         same != call.function()
             || same == Function.NOT
@@ -43,13 +70,14 @@ public final class Failures {
             || Exprs.mirrored(same) != null;
     return passesNullOn
         ? new Call(same, call.args().stream().map(Failures::nullIfRejected).toList(), call.type())
-        : Call.of(Function.TRY, call.type(), call);
+        : Call.of(Function.TRY, call.type(), call, Exprs.TRUE);
   }
 
   private static boolean rejects(Call call) {
     List<Expr> args = call.args();
     return switch (call.function()) {
       case CAST -> !alwaysConverts(args.getFirst().type(), call.type());
+      case TRY_CAST -> objects(call);
       case JSON_TEXT -> args.get(1).equals(Exprs.TRUE);
       case ERROR, WHOLE_MICROS, STRPTIME, MAKE_DATE, MAKE_TIME, CHR, LEVENSHTEIN, SHIFT_LEFT ->
           true;

@@ -25,7 +25,10 @@ public enum Function {
   CASE,
   /** (T, T...) T: the first that is not null. */
   COALESCE,
-  /** (T) T: null for a row in which the argument fails on a value. */
+  /**
+   * (T [, TRUE]) T: null for a row in which the argument fails on a value. With the flag, that
+   * includes a good value which its type cannot hold, such as a time in a named zone.
+   */
   TRY,
   /** (VARCHAR) T: fails the job with this message. */
   ERROR,
@@ -56,7 +59,7 @@ public enum Function {
    * DATE and the timestamps, rounding down; a timestamp to TIME.
    */
   CAST,
-  /** As {@link #CAST}, with null for a value that does not convert. */
+  /** As {@link #CAST}, with null for a value that does not convert. It may have TRY's flag. */
   TRY_CAST,
   /**
    * (any held as a long) any held as a long: the same long under another type, so a TIMESTAMP,
@@ -84,6 +87,8 @@ public enum Function {
   DIVIDE,
   /** (DECIMAL sum, BIGINT count) DOUBLE: the double that is nearest to the exact quotient. */
   MEAN,
+  /** (exact, exact) DECIMAL: the quotient, rounded half up. Null if the divisor is zero. */
+  QUOTIENT,
   /** (Int, Int) Int, or exact values of one scale, towards zero. Null if the divisor is zero. */
   INTEGER_DIVIDE,
   /** (Real, Real) Real; or integers or decimals of one scale, where a divisor of 0 gives null. */
@@ -219,8 +224,8 @@ public enum Function {
    */
   JSON_TEXT,
 
-  // Patterns. Regular expressions are RE2's. Options are among c, i, l, s, m, n, p and g, and J for
-  // Java's syntax.
+  // Patterns. Regular expressions are RE2's. Options are among c, i, l, s, m, n, p and g, J for
+  // Java's syntax, and T for Trino's.
 
   /** (VARCHAR, VARCHAR pattern [, VARCHAR escape]) BOOLEAN. ILIKE is LIKE of LOWERs. */
   LIKE,

@@ -45,10 +45,21 @@ class ExpectedRowsTest {
     return cases("tokens");
   }
 
+  @TestFactory
+  Iterable<DynamicTest> textIsReadByItsOwnDialect() throws IOException {
+    return cases("texts");
+  }
+
+  @TestFactory
+  Iterable<DynamicTest> edgeValuesAreRight() throws IOException {
+    return cases("values");
+  }
+
   private static Iterable<DynamicTest> cases(String file) throws IOException {
     return ExpectedRows.lines("expected/" + file + ".txt")
         .map(
-            line -> DynamicTest.dynamicTest(line, () -> ExpectedRows.check(warehouse, TABLE, line)))
+            line ->
+                DynamicTest.dynamicTest(line, () -> ExpectedRows.check(warehouse, TABLE, line)))
         .toList();
   }
 }

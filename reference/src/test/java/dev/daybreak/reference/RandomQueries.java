@@ -58,6 +58,11 @@ final class RandomQueries {
     return new RandomQueries(seed).statement();
   }
 
+  /** A query of one of the grammar's forms, in which keys, names and orders are easily confused. */
+  static String generateForm(long seed) {
+    return new RandomQueries(seed).form();
+  }
+
   /** The columns of a sample table, with one type for each kind. */
   static List<Field> fields() {
     Map<String, String> types = Map.of("dec", "DECIMAL", "real", "DOUBLE", "stamp", "TIMESTAMP");
@@ -93,6 +98,14 @@ final class RandomQueries {
                 + pick(GRAMMAR.get("direction"))
                 + (chance(50) ? " LIMIT " + random.nextInt(40) : "")
             : "");
+  }
+
+  private String form() {
+    Scope scope = new Scope(tableColumns(), TABLE_ROWS.get("mid"), 0);
+    return expand(pick(GRAMMAR.get("form")), scope, random.nextInt(2))
+        .replace("{int}", "coalesce(%s, %s)".formatted(pick(List.of("k", "g", "i")), expression("int", scope, 1)))
+        .replace("{text}", pick(GRAMMAR.get("column text")))
+        .replace("{value}", expression(pick(KINDS), scope, random.nextInt(2)));
   }
 
   private Rows query(int depth, int maxRows, List<String> kinds, List<Column> outer, boolean last) {

@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -67,6 +68,16 @@ class RandomQueriesTest {
 
   @Test
   void agreeWithDuckDb(@TempDir Path tables, @TempDir Path scratch) throws Exception {
+    check(RandomQueries::generate, tables, scratch);
+  }
+
+  @Test
+  void formsAgreeWithDuckDb(@TempDir Path tables, @TempDir Path scratch) throws Exception {
+    check(RandomQueries::generateForm, tables, scratch);
+  }
+
+  private static void check(LongFunction<String> generator, Path tables, Path scratch)
+      throws Exception {
     Warehouse.writeSampleTables(tables, SEED);
     Multiset<Verdict> verdicts = ConcurrentHashMultiset.create();
     ClusterRun cluster = new ClusterRun(tables, scratch);
@@ -77,7 +88,7 @@ class RandomQueriesTest {
             for (int number = next.getAndIncrement();
                 number < COUNT;
                 number = next.getAndIncrement()) {
-              String sql = RandomQueries.generate(SEED * 1_000_000 + number);
+              String sql = generator.apply(SEED * 1_000_000 + number);
               Outcome outcome = judge(warehouse, sql);
               verdicts.add(outcome.verdict);
               if (outcome.digest != null) {

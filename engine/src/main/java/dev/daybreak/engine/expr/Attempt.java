@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.JobException;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -16,9 +17,11 @@ final class Attempt implements Evaluator {
 
   private final Branch branch;
   private final Result result;
+  private final boolean hidesObjections;
 
   Attempt(Call call, Compiler compiler) {
     branch = new Branch(call.args().getFirst(), compiler);
+    hidesObjections = Failures.hidesObjections(call);
     result = new Result(call.type());
     compiler.workspace().watch(result);
   }
@@ -36,7 +39,7 @@ final class Attempt implements Evaluator {
       result.scatter(
           branch.evaluate(batch, rows, count), rows, count, branch.coversBatch(batch, count));
     } catch (JobException e) {
-      if (!CAUSED_BY_VALUES.contains(e.code())) {
+      if (!CAUSED_BY_VALUES.contains(e.code()) && !(hidesObjections && e.code() == ErrorCode.NOT_SUPPORTED)) {
         throw e;
       }
       if (count == 1) {

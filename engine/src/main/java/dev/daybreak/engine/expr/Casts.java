@@ -12,6 +12,7 @@ import dev.daybreak.engine.text.TextParser;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
@@ -117,7 +118,8 @@ final class Casts {
     Call first = Call.of(call.function(), Type.TIMESTAMP, call.args().getFirst());
     Kernel toMicros = kernel(first);
     Kernel fromMicros = kernel(Call.of(call.function(), to, first));
-    return (args, rows) -> fromMicros.apply(new Column[] {toMicros.apply(args, rows)}, rows);
+    return (args, rows) ->
+        fromMicros.apply(new Column[] {toMicros.apply(new Column[] {args[0]}, rows)}, rows);
   }
 
   private Kernel rowWise(Conversion conversion) {
@@ -155,6 +157,7 @@ final class Casts {
 
   private Kernel parse() {
     TextParser parser = new TextParser(to);
+    boolean objects = !Failures.hidesObjections(call);
     return rowWise(
         (row, out) -> {
           Text text = row.text(0);
@@ -162,7 +165,7 @@ final class Casts {
           if (!valid && parser.objection() == null && to.kind() == Kind.DATE) {
             valid = parser.parseLeadingDate(text.bytes(), text.start(), text.size());
           }
-          if (!valid && parser.objection() != null) {
+          if (!valid && objects && parser.objection() != null) {
             // The text is a time, so a null from TRY_CAST would hide a value.
             throw new JobException(
                 ErrorCode.NOT_SUPPORTED,

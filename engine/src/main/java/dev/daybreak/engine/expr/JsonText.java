@@ -63,8 +63,10 @@ final class JsonText {
       boolean empty = parser.nextToken() == null;
       String value = null;
       if (!empty
-          && path.stream().allMatch(step -> enter(parser, step))
-          && parser.currentToken() != JsonToken.VALUE_NULL) {
+          && path.stream().allMatch(step -> enter(parser, step, reading))
+          && (parser.currentToken() != JsonToken.VALUE_NULL
+              // Spark gives the word, except for the value of a key.
+              || (reading == Reading.SPARK && !parser.streamReadContext().inObject()))) {
         value =
             parser.currentToken().isScalarValue()
                 ? scalar(parser, reading)
@@ -89,14 +91,17 @@ final class JsonText {
   }
 
   /** Moves from the start of an object or array to that of one member, if it has it. */
-  private static boolean enter(JsonParser parser, Literal step) {
-    if (parser.currentToken()
-        != (step instanceof Literal.Text ? JsonToken.START_OBJECT : JsonToken.START_ARRAY)) {
+  private static boolean enter(JsonParser parser, Literal step, Reading reading) {
+    boolean inObject = parser.currentToken() == JsonToken.START_OBJECT;
+    // To Trino a step is a key or a position, whichever the value has.
+    if (!parser.currentToken().isStructStart()
+        || (reading != Reading.TRINO && inObject != step instanceof Literal.Text)) {
       return false;
     }
+    String key =
+        step instanceof Literal.Text text ? text.value() : ((Literal.Exact) step).value().toString();
     for (long position = 0; !parser.nextValue().isStructEnd(); position++) {
-      if ((step instanceof Literal.Text key && key.value().equals(parser.currentName()))
-          || (step instanceof Literal.Exact index && index.value().longValue() == position)) {
+      if (key.equals(inObject ? parser.currentName() : Long.toString(position))) {
         return true;
       }
       parser.skipChildren();

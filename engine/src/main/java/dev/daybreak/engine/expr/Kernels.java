@@ -35,6 +35,7 @@ final class Kernels {
               ? RealFunctions.kernel(call)
               : FiniteTimes.only(call, ExactArithmetic.kernel(call));
       case MEAN -> Mean.kernel(call);
+      case QUOTIENT -> Quotient.kernel(call);
       case ROUND, TRUNCATE, FLOOR, CEIL ->
           call.type().floating() ? RealFunctions.kernel(call) : Rounding.kernel(call);
       case BIT_AND, BIT_OR, BIT_XOR, SHIFT_LEFT, SHIFT_RIGHT, GCD, LCM, BIT_COUNT ->

@@ -4,45 +4,136 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Rewrites a regular expression of RE2, which DuckDB takes, to mean the same in Java's syntax. */
 final class Re2Syntax {
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\^?)([a-z]{1,6}):]");
   private static final Pattern SCRIPT = Pattern.compile("\\\\([pP])\\{(\\w{3,40})}");
   private static final Pattern QUOTED = Pattern.compile("(?s)\\\\Q(.*?)(?:\\\\E|\\z)");
-  private static final Pattern REPEAT = Pattern.compile("\\{\\d{1,9}(?:,\\d{0,9})?}");
+  private static final Pattern REPEAT = Pattern.compile("([*+?]|\\{\\d{1,9}(?:,\\d{0,9})?})(\\??)");
+  private static final Pattern ESCAPE =
+      Pattern.compile("(?s)\\\\(?:[pPx]\\{[^}]{0,40}}|[pP].|x..|.|\\z)");
   private static final Pattern NAMED_GROUP = Pattern.compile("\\(\\?P?<\\w{1,200}>");
   private static final Pattern FLAGS = Pattern.compile("\\(\\?([ims]{0,3})(?:-([ims]{1,3}))?[:)]");
   private static final Pattern CLASS_START = Pattern.compile("\\[\\^?]?");
 
+  /** Java takes all four for cases of one letter, and RE2 only the first two. */
+  private static final String LETTERS_I = "iI\u0131\u0130";
+
+  private record Flags(boolean multiline, boolean anyCase) {}
+
   private final String source;
+  private final boolean endsInLineFeed;
   private final StringBuilder out = new StringBuilder();
+  private final EmptyLoops loops = new EmptyLoops();
+  private final Deque<Flags> outerFlags = new ArrayDeque<>();
+  private Flags flags;
   private int at;
-  private boolean inClass;
-  private boolean multiline;
-  private final Deque<Boolean> outerMultiline = new ArrayDeque<>();
   private Matcher found = REPEAT.matcher("");
 
-  private Re2Syntax(String source) {
-    this.source = source;
-  }
-
   /**
-   * The expression, for use with UNIX_LINES and UNICODE_CASE.
-   *
+   * @param endsInLineFeed whether it is for texts that do, after which only RE2 starts a line
    * @throws IllegalArgumentException if it has a group or flag that cannot be rewritten
    */
-  static String toJava(String re2) {
-    Re2Syntax syntax = new Re2Syntax(re2);
-    while (syntax.at < re2.length()) {
-      syntax.out.append(
-          re2.charAt(syntax.at) == '\\'
-              ? syntax.escape()
-              : syntax.inClass ? syntax.insideClass() : syntax.outsideClass());
+  Re2Syntax(String source, boolean anyCase, boolean endsInLineFeed) {
+    this.source = source;
+    this.endsInLineFeed = endsInLineFeed;
+    this.flags = new Flags(false, anyCase);
+    while (at < source.length()) {
+      out.append(next());
     }
-    return syntax.out.toString();
+  }
+
+  /** The expression, for use with UNIX_LINES and UNICODE_CASE. */
+  String inJava() {
+    return out.toString();
+  }
+
+  EmptyLoops loops() {
+    return loops;
+  }
+
+  /** A class such as {@code [:alpha:]}, as it stands between brackets in Java. */
+  static String namedClass(String name) {
+    return switch (name) {
+      case "word" -> "\\w";
+      case "ascii" -> "\\p{ASCII}";
+      case "xdigit" -> "\\p{XDigit}";
+      default -> "\\p{" + name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1) + "}";
+    };
+  }
+
+  private String next() {
+    if (take(QUOTED)) {
+      return part(1)
+          .codePoints()
+          .mapToObj(each -> atom("\\x{%x}".formatted(each)))
+          .collect(Collectors.joining());
+    }
+    if (take(REPEAT)) {
+      loops.repeat(
+          part(1).matches("[*?]|\\{0+[,}].*"), part(1).matches("[*+]|.*,}"), !part(2).isEmpty());
+      return part(0);
+    }
+    if (take(CLASS_START)) {
+      return atom(restOfClass());
+    }
+    char next = source.charAt(at);
+    if (next == '\\') {
+      String escape = escape();
+      return escape.matches("\\\\[AzbB]") ? assertion(escape) : atom(escape);
+    }
+    if (next == '(') {
+      return group();
+    }
+    at++;
+    return switch (next) {
+      case '|' -> {
+        loops.or();
+        yield "|";
+      }
+      case ')' -> {
+        if (!outerFlags.isEmpty()) {
+          flags = outerFlags.pop();
+          loops.close();
+        }
+        yield ")";
+      }
+      case '{' -> atom("\\{");
+      // Java's $ also matches before a last line feed, and its ^ not on an empty first or last line.
+      case '$' -> assertion(flags.multiline ? "$" : "\\z");
+      case '^' ->
+          assertion(!flags.multiline ? "^" : endsInLineFeed ? "(?:^|\\A|\\z)" : "(?:^|\\A)");
+      default -> atom(String.valueOf(next));
+    };
+  }
+
+  private String assertion(String java) {
+    loops.atom(true);
+    return java;
+  }
+
+  /** What matches one character. In any case, it gets the letters i that RE2 would match. */
+  private String atom(String java) {
+    loops.atom(false);
+    boolean hasLetters = java.length() == 1 ? LETTERS_I.contains(java) : java.length() > 2;
+    if (!flags.anyCase || !hasLetters) {
+      return java;
+    }
+    Pattern exact = Pattern.compile(java);
+    String own = exact.matcher(LETTERS_I).results().map(MatchResult::group).collect(Collectors.joining());
+    boolean hasDotted =
+        java.startsWith("[^") || java.startsWith("\\P")
+            ? own.startsWith("iI")
+            : own.startsWith("i") || own.startsWith("I");
+    String wanted = (hasDotted ? "iI" : "") + own.replaceAll("[iI]", "");
+    return wanted.isEmpty() || wanted.equals(LETTERS_I)
+        ? java
+        : "(?:[%s&&[^i]]|(?-i:[%s]))".formatted(java, wanted);
   }
 
   private String escape() {
@@ -52,76 +143,50 @@ final class Re2Syntax {
     if (take(QUOTED)) {
       return Pattern.quote(part(1));
     }
-    int end = Math.min(at + 2, source.length());
-    if (source.startsWith("{", end) && "pPx".indexOf(source.charAt(end - 1)) >= 0) {
-      end = Math.max(end, source.indexOf('}', end) + 1);
-    }
-    String escape = source.substring(at, end);
-    at = end;
-    return switch (escape) {
+    take(ESCAPE);
+    return switch (part(0)) {
       case "\\s" -> "[\\t\\n\\f\\r ]";
       case "\\S" -> "[^\\t\\n\\f\\r ]";
       case "\\v" -> "\\x0B";
-      default -> escape;
+      default -> part(0);
     };
   }
 
-  private String insideClass() {
-    if (take(NAMED_CLASS)) {
-      String name = part(2);
-      String java =
-          switch (name) {
-            case "word" -> "\\w";
-            case "ascii" -> "\\p{ASCII}";
-            case "xdigit" -> "\\p{XDigit}";
-            default ->
-                "\\p{" + name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1) + "}";
-          };
-      return "[" + part(1) + java + "]";
+  private String restOfClass() {
+    StringBuilder java = new StringBuilder(part(0).replace("]", "\\]"));
+    for (char next = 0; next != ']' && at < source.length(); ) {
+      next = source.charAt(at);
+      if (next == '\\') {
+        java.append(escape());
+      } else if (take(NAMED_CLASS)) {
+        java.append('[').append(part(1)).append(namedClass(part(2))).append(']');
+      } else {
+        java.append(next == '[' || next == '&' ? "\\" : "").append(next);
+        at++;
+      }
     }
-    char next = source.charAt(at++);
-    inClass = next != ']';
-    return next == '[' || next == '&' ? "\\" + next : String.valueOf(next);
-  }
-
-  private String outsideClass() {
-    char next = source.charAt(at);
-    if (next == '(') {
-      return group();
-    }
-    if (next == '[' && take(CLASS_START)) {
-      inClass = true;
-      return part(0).replace("]", "\\]");
-    }
-    if (next == '{' && take(REPEAT)) {
-      return part(0);
-    }
-    at++;
-    if (next == ')' && !outerMultiline.isEmpty()) {
-      multiline = outerMultiline.pop();
-    }
-    return switch (next) {
-      case '{' -> "\\{";
-      // Java's $ also matches before a last line feed, and its ^ not on an empty first line.
-      case '$' -> multiline ? "$" : "\\z";
-      case '^' -> multiline ? "(?:^|\\A)" : "^";
-      default -> String.valueOf(next);
-    };
+    return java.toString();
   }
 
   private String group() {
     if (take(FLAGS)) {
       if (part(0).endsWith(":")) {
-        outerMultiline.push(multiline);
+        outerFlags.push(flags);
+        loops.open(false);
       }
-      multiline = (multiline || part(1).contains("m")) && !part(2).contains("m");
+      flags = new Flags(isSet("m", flags.multiline), isSet("i", flags.anyCase));
       return part(0);
     }
-    outerMultiline.push(multiline);
+    outerFlags.push(flags);
+    loops.open(true);
     if (!take(NAMED_GROUP) && source.startsWith("?", ++at)) {
       throw new IllegalArgumentException("A group may only set the flags i, m and s, or a name");
     }
     return "(";
+  }
+
+  private boolean isSet(String flag, boolean before) {
+    return (before || part(1).contains(flag)) && !part(2).contains(flag);
   }
 
   /** A group of the last token, or nothing if it had none. */

@@ -25,6 +25,11 @@ final class Regexes {
 
   private final long stepsPerByte;
   private final Pattern compiled;
+
+  /** The same, for a text that ends in a line feed. */
+  private final Pattern afterLineFeed;
+
+  private final EmptyLoops loops;
   private final boolean global;
 
   private Regexes(Row row) {
@@ -36,7 +41,7 @@ final class Regexes {
     }
     String pattern = row.text(1).toString();
     String options = row.text(2).toString();
-    boolean java = options.contains("J");
+    boolean java = options.contains("J") || options.contains("T");
     int flags = java ? 0 : Pattern.UNIX_LINES | Pattern.UNICODE_CASE;
     for (int i = 0; i < options.length(); i++) {
       switch (options.charAt(i)) {
@@ -44,29 +49,40 @@ final class Regexes {
         case 'i' -> flags |= Pattern.CASE_INSENSITIVE;
         case 's' -> flags |= Pattern.DOTALL;
         case 'm', 'n', 'p' -> flags &= ~Pattern.DOTALL;
+        case 'T' -> flags |= Pattern.UNICODE_CHARACTER_CLASS;
         case 'l', 'g', 'J', ' ' -> {}
         default -> throw row.invalid("the options are c, i, l, s, m, n, p and g.");
       }
     }
     global = options.contains("g");
     try {
-      String source =
-          options.contains("l")
-              ? Pattern.quote(pattern)
-              : java ? pattern : Re2Syntax.toJava(pattern);
-      int chosen = flags;
-      compiled =
-          pattern.length() <= SHORT_PATTERN_BYTES
-              ? Pattern.compile(source, chosen)
-              : LongCalls.await(() -> Pattern.compile(source, chosen));
+      if (java) {
+        compiled = compile(options.contains("T") ? TrinoSyntax.toJava(pattern) : pattern, flags);
+        afterLineFeed = compiled;
+        loops = new EmptyLoops();
+      } else {
+        String re2 = options.contains("l") ? Pattern.quote(pattern) : pattern;
+        boolean anyCase = (flags & Pattern.CASE_INSENSITIVE) != 0;
+        Re2Syntax plain = new Re2Syntax(re2, anyCase, false);
+        String other = new Re2Syntax(re2, anyCase, true).inJava();
+        compiled = compile(plain.inJava(), flags);
+        afterLineFeed = other.equals(plain.inJava()) ? compiled : compile(other, flags);
+        loops = plain.loops();
+      }
     } catch (PatternSyntaxException e) {
       throw row.invalid(e.getDescription() + ".");
     } catch (IllegalArgumentException e) {
       throw row.invalid(e.getMessage() + ".");
     }
-    PatternAnalysis size = compiled.analysis();
+    PatternAnalysis size = afterLineFeed.analysis();
     stepsPerByte = (long) size.programSize() * (STEPS_PER_INSTRUCTION + size.captureCount());
     Effort.check();
+  }
+
+  private static Pattern compile(String source, int flags) {
+    return source.length() <= SHORT_PATTERN_BYTES
+        ? Pattern.compile(source, flags)
+        : LongCalls.await(() -> Pattern.compile(source, flags));
   }
 
   static Kernel kernel(Call call) {
@@ -86,13 +102,28 @@ final class Regexes {
     return Utf8Input.trusted(text.bytes(), text.start(), text.size());
   }
 
+  private Pattern patternFor(Row row) {
+    Text text = row.text(0);
+    return text.size() > 0 && text.bytes()[text.end() - 1] == '\n' ? afterLineFeed : compiled;
+  }
+
   private Utf8Matcher over(Row row) {
-    return compiled.matcher(input(row));
+    return patternFor(row).matcher(input(row));
+  }
+
+  /** Refuses to give a group, or with 0 the whole match, that could differ from RE2's. */
+  private void requireCertain(int group) {
+    if (loops.affect(group)) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "This regular expression repeats a part that can match nothing, and engines differ in what that gives. Make the part match at least one character, as in (\\d+|,)*.");
+    }
   }
 
   private boolean occursIn(Row row) {
     Utf8Input input = input(row);
-    return isLong(row) ? LongCalls.await(() -> compiled.find(input)) : compiled.find(input);
+    Pattern pattern = patternFor(row);
+    return isLong(row) ? LongCalls.await(() -> pattern.find(input)) : pattern.find(input);
   }
 
   private boolean matchesWhole(Row row) {
@@ -127,6 +158,7 @@ final class Regexes {
     if (group < 0 || group > 9) {
       throw row.invalid("the group must be from 0 to 9.");
     }
+    requireCertain((int) group);
     Utf8Matcher matcher = over(row);
     if (group <= matcher.groupCount()
         && findNext(row, matcher)
@@ -142,6 +174,7 @@ final class Regexes {
     int base = text.start();
     int copied = 0;
     int lastEnd = -1;
+    requireCertain(0);
     Utf8Matcher matcher = over(row);
     while (findNext(row, matcher)) {
       int start = matcher.start();
@@ -161,7 +194,7 @@ final class Regexes {
   }
 
   /** Writes the replacement, in which a backslash and a digit stand for a group. */
-  private static void substitute(Row row, Utf8Matcher matcher, TextWriter out) {
+  private void substitute(Row row, Utf8Matcher matcher, TextWriter out) {
     Text text = row.text(0);
     Text replacement = row.text(3);
     byte[] bytes = replacement.bytes();
@@ -177,8 +210,11 @@ final class Regexes {
         out.append(bytes[at]);
       } else if (group < 0 || group > Math.min(9, matcher.groupCount())) {
         throw row.invalid("a backslash must come before another, or the number of a group.");
-      } else if (matcher.start(group) >= 0) {
-        text.writeTo(out, text.start() + matcher.start(group), text.start() + matcher.end(group));
+      } else {
+        requireCertain(group);
+        if (matcher.start(group) >= 0) {
+          text.writeTo(out, text.start() + matcher.start(group), text.start() + matcher.end(group));
+        }
       }
     }
   }

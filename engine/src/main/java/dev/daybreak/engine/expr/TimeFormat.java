@@ -269,7 +269,7 @@ final class TimeFormat {
     long value =
         switch (field) {
           case 'a', 'A' -> readName(DAYS, field == 'A');
-          case 'b', 'h', 'B' -> readName(MONTHS, field == 'B');
+          case 'b', 'h', 'B' -> readMonth(field == 'B');
           case 'p' -> readName(HALVES, true);
           case 'z' -> readOffset() ? 0 : -1;
           default -> readDigits(item);
@@ -309,9 +309,20 @@ final class TimeFormat {
       return take('Z');
     }
     long hours = readNumber(2);
-    take(':');
-    fields['z'] = sign * (hours * 60 + Math.max(readNumber(2), 0));
-    return hours >= 0;
+    boolean colon = take(':');
+    int start = at;
+    long minutes = readNumber(2);
+    fields['z'] = sign * (hours * 60 + Math.max(minutes, 0));
+    return hours >= 0 && hours <= 23 && minutes <= 59 && (at == start + 2 || (at == start && !colon));
+  }
+
+  /** Trino takes a name of either length for either field. */
+  private int readMonth(boolean inFull) {
+    if (reading != Reading.TRINO) {
+      return readName(MONTHS, inFull);
+    }
+    int month = readName(MONTHS, true);
+    return month >= 0 ? month : readName(MONTHS, false);
   }
 
   private long readNumber(int mostDigits) {

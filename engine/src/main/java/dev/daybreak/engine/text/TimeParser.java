@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -45,6 +46,11 @@ final class TimeParser {
   private boolean nanoDigits;
   private boolean zoned;
 
+  // What the last interval had.
+  private long months;
+  private long wholeDays;
+  private boolean partOfMonth;
+
   /** Loaded only when a time has a word after it. */
   private static final class Zones {
     static final Set<String> NAMES =
@@ -70,6 +76,9 @@ final class TimeParser {
     }
     if (type.kind() == Type.Kind.DATE) {
       exact &= extraNanos == 0 && !finerThanNanos;
+    } else if (months != 0 || partOfMonth) {
+      objection =
+          "it has months or years, which only a literal keeps, and only whole. Give their number to to_months";
     } else if (finerThanNanos) {
       objection = "it is finer than a nanosecond. Cut the text short first";
     } else if (extraNanos != 0 && !type.nanos()) {
@@ -79,6 +88,15 @@ final class TimeParser {
               : "it has nanoseconds, which only a timestamp keeps. Cut the text short first";
     }
     return objection == null;
+  }
+
+  /** As {@link #parse}, with whole months too. */
+  Optional<WrittenInterval> parseInterval(byte[] text) {
+    start(text, 0, text.length);
+    long micros = interval();
+    return micros == INVALID || partOfMonth || extraNanos != 0 || finerThanNanos
+        ? Optional.empty()
+        : Optional.of(new WrittenInterval(months, wholeDays, micros));
   }
 
   boolean parseLeadingDate(byte[] text, int from, int to) {
@@ -102,6 +120,9 @@ final class TimeParser {
     finerThanNanos = false;
     nanoDigits = false;
     zoned = false;
+    months = 0;
+    wholeDays = 0;
+    partOfMonth = false;
   }
 
   long value() {
@@ -256,15 +277,20 @@ final class TimeParser {
     return fraction;
   }
 
-  /** Amounts with units from weeks down, then perhaps a clock reading. */
+  /** Amounts with units, and perhaps a clock reading and "ago". Gives all but the months. */
   private long interval() {
     long total = at == end ? INVALID : 0;
     for (int start = at; at < end; ) {
       boolean first = at == start;
-      int sign = take('-') ? -1 : 1;
+      if (!first && take("ago")) {
+        months = -months;
+        wholeDays = -wholeDays;
+        return at == end ? -total : INVALID;
+      }
+      int sign = !take('+') && take('-') ? -1 : 1;
       long amount = number(1, 18);
       long micros =
-          peek() == ':' && amount < Integer.MAX_VALUE ? clock(amount) : inUnit(amount, first);
+          peek() == ':' && amount < Integer.MAX_VALUE ? clock(amount) : inUnit(sign, amount, first);
       if (micros == INVALID || micros > Long.MAX_VALUE - Math.abs(total)) {
         return INVALID;
       }
@@ -275,23 +301,29 @@ final class TimeParser {
   }
 
   /** An amount without a unit is seconds, if it is the whole text. */
-  private long inUnit(long amount, boolean first) {
+  private long inUnit(int sign, long amount, boolean first) {
     BigDecimal fraction = fractionOfUnit();
     skipSpaces();
     int start = at;
     while (Character.isLetter(peek())) {
       at++;
     }
+    String name = TextParser.lowerCase(bytes, start, at);
+    if (monthsIn(name) > 0) {
+      months += sign * amount * monthsIn(name);
+      partOfMonth |= fraction.signum() != 0;
+      return amount < 0 || amount > Integer.MAX_VALUE ? INVALID : 0;
+    }
     long unit =
-        switch (TextParser.lowerCase(bytes, start, at)) {
+        switch (name) {
           case "week", "weeks", "w" -> 7 * MICROS_PER_DAY;
           case "day", "days", "d" -> MICROS_PER_DAY;
           case "hour", "hours", "hr", "hrs", "h" -> MICROS_PER_HOUR;
           case "minute", "minutes", "min", "mins", "m" -> MICROS_PER_MINUTE;
           case "second", "seconds", "sec", "secs", "s" -> MICROS_PER_SECOND;
           case "" -> first && at == end ? MICROS_PER_SECOND : 0;
-          case "millisecond", "milliseconds", "ms" -> 1000;
-          case "microsecond", "microseconds", "us" -> 1;
+          case "millisecond", "milliseconds", "msecond", "mseconds", "msec", "msecs", "ms" -> 1000;
+          case "microsecond", "microseconds", "usecond", "useconds", "usec", "usecs", "us" -> 1;
           default -> 0;
         };
     if (amount < 0 || unit == 0 || amount >= Long.MAX_VALUE / unit) {
@@ -302,7 +334,21 @@ final class TimeParser {
     if (unit <= MICROS_PER_SECOND && micros.stripTrailingZeros().scale() > 0) {
       extraNanos = 1;
     }
-    return amount * unit + micros.setScale(0, RoundingMode.HALF_UP).longValue();
+    long length = amount * unit + micros.setScale(0, RoundingMode.HALF_UP).longValue();
+    wholeDays += unit >= MICROS_PER_DAY ? sign * (length / MICROS_PER_DAY) : 0;
+    return length;
+  }
+
+  private static int monthsIn(String unit) {
+    return switch (unit) {
+      case "month", "months", "mon", "mons" -> 1;
+      case "quarter", "quarters" -> 3;
+      case "year", "years", "yr", "yrs", "y" -> 12;
+      case "decade", "decades", "dec", "decs" -> 120;
+      case "century", "centuries", "cent", "c" -> 1200;
+      case "millennium", "millenniums", "millennia", "mil", "mils" -> 12_000;
+      default -> 0;
+    };
   }
 
   private BigDecimal fractionOfUnit() {

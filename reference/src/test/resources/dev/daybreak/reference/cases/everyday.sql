@@ -28,7 +28,7 @@ SELECT id, double(i), string(i), timestamp(dt), date_trunc('MM', dt), trunc(dt, 
 -- same as SELECT id, isodow(dt), isoyear(dt), isodow(dt), dayofyear(dt), isoyear(dt), date_sub('hour', dt, ts) FROM mid
 SELECT id, extract(DAY_OF_WEEK FROM dt), extract(YEAR_OF_WEEK FROM dt), dow(dt), doy(dt), yow(dt), timestampdiff(HOUR, dt, ts) FROM mid;
 SELECT id, age(ts, dt) > INTERVAL 1 YEAR, (INTERVAL 1 MONTH)::VARCHAR, to_quarters(1) + dt, days_in_month(dt), time_bucket(INTERVAL 1 MONTH, dt), time_bucket(INTERVAL 3 MONTH, ts) FROM mid;
--- same as SELECT id, dt - INTERVAL 1 MONTH, DATE '2024-01-04', ts::DATE + 3, strftime(ts, '%Y-%m-%d %H:%M'), TIMESTAMP '2024-01-05', DATE '2024-01-05' FROM mid
+-- same as SELECT id, dt - INTERVAL 1 MONTH, DATE '2024-01-04', ts::DATE + 3, strftime(ts, '%Y-%m-%d %H:%M'), TIMESTAMPTZ '2024-01-05 00:00:00+00', DATE '2024-01-05' FROM mid
 SELECT id, date_sub(dt, INTERVAL 1 MONTH), date_add('2024-01-01', 3), date_add(ts, 3), format_datetime(ts, 'yyyy-MM-dd HH:mm'), parse_datetime('2024-01-05', 'yyyy-MM-dd'), from_iso8601_date('2024-01-05') FROM mid;
 -- same as SELECT id, strftime(to_timestamp(i), '%Y-%m-%d'), 1704412800::BIGINT, floor(epoch_us(ts) / 1000)::BIGINT, epoch_ms(i), to_timestamp(i)::TIMESTAMP, TIMESTAMP '2024-01-05 10:00' FROM mid
 SELECT id, from_unixtime(i, 'yyyy-MM-dd'), unix_timestamp('2024-01-05', 'yyyy-MM-dd'), unix_millis(ts), timestamp_millis(i), timestamp_seconds(i), to_timestamp('2024-01-05 10:00:00') FROM mid;

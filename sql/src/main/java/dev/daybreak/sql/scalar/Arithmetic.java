@@ -99,14 +99,16 @@ public final class Arithmetic {
   private static Expr alignDecimals(Function operator, Expr left, Expr right) {
     int scale = Math.max(left.type().scale(), right.type().scale());
     int precision = Coercion.wholeDigits(left.type(), right.type()) + scale;
-    if (operator == Function.MODULO && precision > Type.MAX_PRECISION) {
-      return inType(operator, Type.DOUBLE, left, right);
-    }
     if (operator == Function.ADD || operator == Function.SUBTRACT) {
       precision = keptNarrow(precision + 1, left, right);
     }
     Type type = Coercion.decimal(precision, scale);
-    return Call.of(operator, type, Coercion.toScaleOf(type, left), Coercion.toScaleOf(type, right));
+    Expr result =
+        Call.of(operator, type, Coercion.toScaleOf(type, left), Coercion.toScaleOf(type, right));
+    // The type is DuckDB's, but a remainder of doubles would make 1 % 0.1 nearly 0.1.
+    return operator == Function.MODULO && precision > Type.MAX_PRECISION
+        ? Coercion.to(Type.DOUBLE, result)
+        : result;
   }
 
   private static Expr multiplyDecimals(Expr left, Expr right) {

@@ -2,6 +2,7 @@ package dev.daybreak.sql.scalar;
 
 import dev.daybreak.engine.column.Bounds;
 import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.text.WrittenInterval;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -109,7 +110,9 @@ public final class Coercion {
           "Spark's BYTE takes integers only here. Use TINYINT, which rounds a fraction.");
     }
     if (type.interval() && value instanceof Literal.Text text) {
-      return Intervals.parse(text.value());
+      return WrittenInterval.of(text.value())
+          .map(Intervals::of)
+          .orElseGet(() -> cast(function, value, type));
     }
     if (value.type().interval() && (type.interval() || Intervals.hasMonths(value))) {
       return type.interval()

@@ -22,6 +22,9 @@ import java.util.Map;
 final class ForeignFunctions {
   private static final int LEAST_QUOTIENT_SCALE = 6;
 
+  /** What Spark gives the quotient of two sums of its usual decimals, which have 10 digits. */
+  private static final int SUM_QUOTIENT_SCALE = 18;
+
   private ForeignFunctions() {}
 
   /** Must come after the families that it builds on. */
@@ -125,16 +128,19 @@ final class ForeignFunctions {
     }
     int whole = digits(args.get(0)) - types.getFirst().scale() + types.getLast().scale();
     int wanted = types.getFirst().scale() + digits(args.get(1)) + 1;
-    int scale = Math.max(LEAST_QUOTIENT_SCALE, Math.min(wanted, Type.MAX_PRECISION - whole));
-    Expr dividend =
-        call(
-            "*",
-            Coercion.to(Type.decimal(Type.MAX_PRECISION, types.getFirst().scale()), args.get(0)),
-            Literals.exact(BigDecimal.TEN.pow(scale + 1)));
-    Expr units = exactQuotient(dividend, args.get(1));
-    return Coercion.to(
-        Type.decimal(Math.min(whole + scale, Type.MAX_PRECISION), scale),
-        call("*", units, Literals.exact(BigDecimal.ONE.movePointLeft(scale + 1))));
+    int room = Type.MAX_PRECISION - whole;
+    if (maySum(args.get(0))) {
+      room = Math.max(room, SUM_QUOTIENT_SCALE);
+    }
+    int scale = Math.max(LEAST_QUOTIENT_SCALE, Math.min(wanted, room));
+    return new Call(Function.QUOTIENT, args.all(), Coercion.decimal(whole + scale, scale));
+  }
+
+  /** A sum has 38 digits here, but in Spark only 10 more than its values. */
+  private static boolean maySum(Expr value) {
+    return digits(value) == Type.MAX_PRECISION
+        && !(value instanceof Literal)
+        && !(value instanceof Call call && call.function() == Function.CAST);
   }
 
   /** To Spark, a whole literal has only the digits that it is written with. */

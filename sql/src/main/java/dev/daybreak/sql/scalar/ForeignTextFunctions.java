@@ -24,6 +24,8 @@ public final class ForeignTextFunctions {
   /** The option of a regular expression that asks for Java's syntax. */
   private static final String JAVA = "J";
 
+  private static final String TRINO = "T";
+
   private static final Pattern UNESCAPED_BY_SPARK = Pattern.compile("\\\\(?![_%])");
 
   /** The other escapes match the same whether or not Spark has read them first. */
@@ -96,7 +98,7 @@ public final class ForeignTextFunctions {
     functions.overload(
         "regexp_like",
         2,
-        args -> call("regexp_matches", args.text(0), regex(args), Literal.of(JAVA)));
+        args -> call("regexp_matches", args.text(0), regex(args), Literal.of(TRINO)));
     functions.define(
         "regexp_substr",
         2,
@@ -121,7 +123,7 @@ public final class ForeignTextFunctions {
                 args.text(0),
                 call("||", Literal.of("(?d)"), args.text(1)),
                 EMPTY,
-                Literal.of(JAVA + "g")));
+                Literal.of(TRINO + "g")));
   }
 
   /** Spark unescapes its string literals and we do not, so two backslashes have two readings. */

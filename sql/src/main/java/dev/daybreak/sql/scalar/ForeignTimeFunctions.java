@@ -111,15 +111,15 @@ final class ForeignTimeFunctions {
   }
 
   private static void defineEpochs(Functions functions) {
-    // Trino's, which is rounded to milliseconds.
+    // Trino's, an instant that is rounded to milliseconds.
     functions.define(
         "from_unixtime",
         1,
         1,
         args ->
-            call(
+            Timestamps.withZone(true, call(
                 "timestamp_millis",
-                call("bigint", call("round", call("*", args.real(0), Build.real(1000))))));
+                call("bigint", call("round", call("*", args.real(0), Build.real(1000)))))));
     functions.define("timestamp_millis", 1, 1, args -> call("epoch_ms", args.integer(0)));
     functions.define(
         "timestamp_seconds",
@@ -164,7 +164,9 @@ final class ForeignTimeFunctions {
         args ->
             new ForeignFormats(args)
                 .write(call("timestamp_seconds", call("trunc", args.number(0)))));
-    functions.define("date_parse,parse_datetime", 2, 2, args -> parse(Function.STRPTIME, args));
+    functions.define("date_parse", 2, 2, args -> parse(Function.STRPTIME, args));
+    functions.define(
+        "parse_datetime", 2, 2, args -> Timestamps.withZone(true, parse(Function.STRPTIME, args)));
     functions.overload("to_timestamp", 2, args -> parse(Function.STRPTIME, args));
     functions.overload("to_date", 2, args -> call("date", parse(Function.STRPTIME, args)));
     functions.overload(

@@ -19,9 +19,9 @@ import java.util.regex.Pattern;
 /** The functions that write values into text. A constant format becomes a concatenation. */
 final class Formats {
   private static final String FIELD =
-      "(?<flags>[-0,<>]{0,3}+)(?<width>[0-9]{0,4}+)(?<commas>,?+)(?:\\.(?<digits>[0-9]{1,2}))?+(?<kind>[dsf]?+)";
+      "(?<flags>[-0,]{0,3}+)(?<width>[0-9]{0,4}+)(?<commas>,?+)(?:\\.(?<digits>[0-9]{1,2}))?+(?<kind>[dsf]?+)";
   private static final Pattern PRINTF = Pattern.compile("%(?:%|" + FIELD + ")");
-  private static final Pattern BRACES = Pattern.compile("\\{\\{|}}|\\{(?::?+" + FIELD + "})?+");
+  private static final Pattern BRACES = Pattern.compile("\\{\\{|}}|\\{(?::?+(?:(?<fill>[-0,<> ])?(?<align>[<>]))?+" + FIELD + "})?+");
   private static final int DEFAULT_DIGITS = 6;
 
   /** Writes the argument for one field. */
@@ -115,7 +115,8 @@ final class Formats {
     if (kind == null
         || (kind.isEmpty() && !braces)
         || (!part(field, "digits").isEmpty() && !kind.equals("f"))
-        || written.matches("\\{[^:}].*")) {
+        || written.matches("\\{[^:}].*")
+        || (braces && field.group("align") != null && part(field, "flags").contains("0"))) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "A field of this format is not supported. It may have a width, commas, and the type s, d or f, as in %05d or {:,.2f}.");
@@ -178,26 +179,27 @@ final class Formats {
       boolean asDouble = braces && Coercion.isNumber(value.type()) && !value.type().whole();
       text = Coercion.to(Type.VARCHAR, asDouble ? args.real(index) : value);
     }
+    String align = braces ? part(field, "align") : "";
     boolean leftAligned =
         braces
-            ? flags.contains("<")
-                || !(flags.contains(">") || Coercion.isNumber(args.get(index).type()))
+            ? align.equals("<") || (align.isEmpty() && !Coercion.isNumber(args.get(index).type()))
             : flags.contains("-");
-    return part(field, "width").isEmpty()
-        ? text
-        : padded(text, Long.parseLong(part(field, "width")), leftAligned, flags.contains("0"));
-  }
-
-  /** Zeros go after the sign. */
-  private static Expr padded(Expr text, long width, boolean leftAligned, boolean zeros) {
+    boolean zeros = flags.contains("0") && !leftAligned;
+    String fill = braces ? part(field, "fill") : "";
+    if (part(field, "width").isEmpty()) {
+      return text;
+    }
     Expr padding =
         call(
             "repeat",
-            Literal.of(zeros && !leftAligned ? "0" : " "),
-            Arithmetic.subtract(Build.bigint(width), call("length", text)));
-    if (leftAligned) {
-      return call("||", text, padding);
-    }
+            Literal.of(zeros ? "0" : fill.isEmpty() ? " " : fill),
+            Arithmetic.subtract(
+                Build.bigint(Long.parseLong(part(field, "width"))), call("length", text)));
+    return leftAligned ? call("||", text, padding) : paddedLeft(text, padding, zeros);
+  }
+
+  /** Zeros go after the sign. */
+  private static Expr paddedLeft(Expr text, Expr padding, boolean zeros) {
     Expr minus = Literal.of("-");
     return zeros
         ? Build.ifElse(

@@ -6,6 +6,7 @@ import static dev.daybreak.engine.text.Civil.MICROS_PER_MINUTE;
 import static dev.daybreak.engine.text.Civil.MICROS_PER_SECOND;
 
 import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.text.WrittenInterval;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
@@ -14,11 +15,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
-import dev.daybreak.sql.syntax.Names;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Intervals {
   private static final Literal ZERO = Literal.of(Type.DAY_INTERVAL, 0);
-  private static final Pattern DAYS_TERM =
-      Pattern.compile(
-          "(?<![0-9.:])-?[0-9]{1,18}(\\.[0-9]*)? *(days?|d|weeks?|w)\\b", Pattern.CASE_INSENSITIVE);
-  private static final Pattern MONTHS_TERM =
-      Pattern.compile(
-          "(?<![0-9.:])([-+]?[0-9]{1,9}) *(years?|yrs?|y|months?|mons?|quarters?|decades?|century|centuries)\\b",
-          Pattern.CASE_INSENSITIVE);
 
   private Intervals() {}
 
@@ -48,32 +38,29 @@ public final class Intervals {
 
   /** An interval written as text, such as '1 year 2 days'. */
   public static Expr parse(String text) {
-    Matcher terms = MONTHS_TERM.matcher(text);
-    String rest = terms.replaceAll("").strip();
-    if (Names.fold(rest).endsWith(" ago") || rest.equalsIgnoreCase("ago")) {
-      String span = text.strip().substring(0, text.strip().length() - "ago".length());
-      if (!Names.fold(span).contains("ago")) {
-        return negate(parse(span));
-      }
-    }
-    long length = rest.isEmpty() && !text.isBlank() ? 0 : lengthOf(rest);
-    long days =
-        DAYS_TERM
-            .matcher(rest)
-            .results()
-            .mapToLong(term -> lengthOf(term.group()) / MICROS_PER_DAY)
-            .sum();
-    Expr interval = Literal.of(IntervalTypes.of(length, length - days * MICROS_PER_DAY), length);
-    for (terms.reset(); terms.find(); ) {
-      long amount = Long.parseLong(Objects.requireNonNull(terms.group(1)));
-      DatePart unit = DatePart.named(Objects.requireNonNull(terms.group(2)));
-      interval = Arithmetic.add(interval, of(Build.bigint(amount), unit));
-    }
-    return interval;
+    return WrittenInterval.of(text)
+        .map(Intervals::of)
+        // The cast says what is wrong with it.
+        .orElseGet(() -> Coercion.to(Type.INTERVAL, Literal.of(text)));
   }
 
-  private static long lengthOf(String text) {
-    return Literals.whole(length(Coercion.to(Type.INTERVAL, Literal.of(text))), "An interval");
+  static Expr of(WrittenInterval written) {
+    long length = written.micros();
+    Expr rest =
+        Literal.of(IntervalTypes.of(length, length - written.days() * MICROS_PER_DAY), length);
+    return written.months() == 0
+        ? rest
+        : Arithmetic.add(rest, of(Build.bigint(written.months()), DatePart.MONTH));
+  }
+
+  /** A value that reads one half of an interval with months, and is null if either half is. */
+  static Expr ifKnown(Expr interval, Expr value) {
+    return hasMonths(interval)
+        ? Build.onlyIf(
+            Build.and(
+                Build.isNotNull(monthsOf(interval)), Build.isNotNull(withoutMonths(interval))),
+            value)
+        : value;
   }
 
   /** In microseconds. A month counts 30 days, as it does where DuckDB compares intervals. */
@@ -271,7 +258,7 @@ public final class Intervals {
           ? withMonths(sum, Arithmetic.apply(operator, monthsOf(left), monthsOf(right)))
           : sum;
     }
-    return from.equals(Type.TIME) ? Call.of(operator, from, left, withoutMonths(right)) : null;
+    return from.equals(Type.TIME) ? ifKnown(right, Call.of(operator, from, left, withoutMonths(right))) : null;
   }
 
   private static Expr shiftMicros(Function operator, Expr time, Expr interval) {

@@ -34,14 +34,24 @@ final class Quantiles {
         ErrorCode.INVALID_ARGUMENT, args.describe(1) + " must be between 0 and 1.");
   }
 
+  /**
+   * The first value whose share of the rows reaches the fraction. Both are rounded to doubles, in
+   * which 5 of 6 rows are just 5 / 6, and 7 of 100 just 0.07. Their product would be off.
+   */
   static Expr discrete(Expr value, BigDecimal fraction, boolean descending, Accumulator group) {
-    Expr place =
-        Functions.call(
-            "ceil",
-            Arithmetic.multiply(group.countAmong(List.of(), value), Literals.exact(fraction)));
+    Expr rank = rank(value, descending, group);
+    UnaryOperator<Expr> reaches =
+        rows ->
+            Comparisons.compare(
+                Function.GREATER_EQUAL,
+                Arithmetic.divide(rows, group.countAmong(List.of(), value)),
+                Build.real(fraction.doubleValue()));
     Expr isThere =
-        Comparisons.equal(
-            rank(value, descending, group), Functions.call("greatest", place, Build.bigint(1)));
+        fraction.signum() == 0
+            ? Comparisons.equal(rank, Build.bigint(1))
+            : Build.and(
+                reaches.apply(rank),
+                Build.not(reaches.apply(Arithmetic.subtract(rank, Build.bigint(1)))));
     return Aggregates.min(Build.onlyIf(isThere, value), group);
   }
 

@@ -102,7 +102,9 @@ public final class TimeFunctions {
         2,
         args ->
             args.size() == 1
-                ? Coercion.written(Function.CAST, args.text(0), "INTERVAL")
+                ? args.get(0) instanceof Literal.Text
+                    ? args.interval(0)
+                    : Coercion.explicit(args.text(0), Type.INTERVAL)
                 : Intervals.of(args.number(0), DatePart.named(args.constantText(1))));
     functions.define(
         "to_years,to_quarters,to_months,to_weeks,to_days,to_hours,to_minutes,to_seconds,to_milliseconds,to_microseconds",
@@ -349,7 +351,7 @@ public final class TimeFunctions {
   private static Expr part(DatePart part, Expr value) {
     if (Intervals.hasMonths(value)) {
       Expr months = Intervals.monthsOf(value);
-      return switch (part) {
+      Expr ofHalf = switch (part) {
         case YEAR -> Functions.call("//", months, Build.bigint(12));
         case MONTH -> Functions.call("%", months, Build.bigint(12));
         case DAY, HOUR, MINUTE, SECOND -> part(part, Intervals.withoutMonths(value));
@@ -357,6 +359,7 @@ public final class TimeFunctions {
             throw new JobException(
                 ErrorCode.NOT_SUPPORTED, "An interval with months has no %s here.".formatted(part));
       };
+      return Intervals.ifKnown(value, ofHalf);
     }
     boolean ofClock = CLOCK_PARTS.contains(part);
     if ((value.type().equals(Type.TIME) && !ofClock)

@@ -2,7 +2,9 @@ package dev.daybreak.sql.syntax;
 
 import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.SqlException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,8 @@ public final class Dialect implements SqlBabelParserImplConstants {
 
   /** {@code DISTINCT ON (keys)} is parsed as a first output column that calls this function. */
   private static final String DISTINCT_ON = "$distinct_on";
+
+  private static final int DECIMAL_SCALE = 3;
 
   private static final Set<String> TABLE_FUNCTIONS =
       Set.of("range", "generate_series", "unnest", "explode");
@@ -128,6 +132,7 @@ public final class Dialect implements SqlBabelParserImplConstants {
       case HOOK -> throw unsupported(token, "A parameter without a name (write $name)");
       case SEMICOLON -> keepUnless(following == EOF || following == SEMICOLON, token);
       case EXCLUDE -> exclude(token);
+      case PLUS -> plus(token);
       case QUOTED_STRING -> {
         if (in.kind(-3) == EXTRACT && following == FROM) {
           emit(token, IDENTIFIER, token.image.replace("'", ""));
@@ -196,8 +201,9 @@ public final class Dialect implements SqlBabelParserImplConstants {
       String type = restOfType(token);
       emit(token, CAST, LPAREN);
       rewriteNext();
+      String value = out.getLast().image;
       emit(token, AS);
-      emit(token, IDENTIFIER, type);
+      emit(token, IDENTIFIER, type.equalsIgnoreCase("decimal") ? decimalFor(value) : type);
       emit(token, RPAREN);
     } else if (in.isWord(-1, "at") && in.isWord(0, "time") && in.isWord(1, "zone")) {
       atTimeZone(token);
@@ -225,6 +231,21 @@ public final class Dialect implements SqlBabelParserImplConstants {
               && in.kind(0) == LPAREN
               && Set.of(SELECT, WITH, VALUES, LPAREN).contains(in.kind(1)),
           token);
+    }
+  }
+
+  /** Trino's literal keeps its digits. It has at least those of DuckDB's DECIMAL. */
+  private static String decimalFor(String quoted) {
+    try {
+      BigDecimal value =
+          new BigDecimal(quoted.substring(1, quoted.length() - 1).strip()).stripTrailingZeros();
+      long scale = Math.max(value.scale(), DECIMAL_SCALE);
+      long digits = Math.max(scale - value.scale() + value.precision(), scale);
+      return digits <= Type.MAX_LONG_PRECISION && scale == DECIMAL_SCALE
+          ? "DECIMAL"
+          : "DECIMAL(%d, %d)".formatted(Math.max(digits, Type.MAX_LONG_PRECISION), scale);
+    } catch (NumberFormatException | ArithmeticException _) {
+      return "DECIMAL";
     }
   }
 
@@ -265,6 +286,17 @@ public final class Dialect implements SqlBabelParserImplConstants {
       emit(token, RPAREN);
     } else {
       out.add(token);
+    }
+  }
+
+  /** Calcite drops the sign of {@code +1}, which would then be the position of a column. */
+  private void plus(Token token) {
+    out.add(token);
+    if (Set.of(BY, COMMA, LPAREN).contains(in.kind(-2)) && in.kind(0) == UNSIGNED_INTEGER_LITERAL) {
+      emit(token, IDENTIFIER, Operators.KEPT_GROUP);
+      emit(token, LPAREN);
+      out.add(in.take());
+      emit(token, RPAREN);
     }
   }
 
@@ -311,6 +343,11 @@ public final class Dialect implements SqlBabelParserImplConstants {
             && in.kind(0) != WITH;
     boolean isCast = in.kind(-2) == CAST || in.kind(-2) == TRY_CAST;
     boolean makesTable = isCall && TABLE_FUNCTIONS.contains(Names.fold(out.getLast().image));
+    boolean lacksSeparator =
+        isCall
+            && out.getLast().image.matches("(?i)listagg|string_agg")
+            && in.kind(in.seek(0, Set.of(COMMA))) == RPAREN
+            && in.kind(in.seek(0, Set.of()) + 1) == WITHIN;
     out.add(open);
     if (makesTable && in.kind(0) != RPAREN) {
       // Otherwise Calcite may take the first argument for one more column of a table.
@@ -341,6 +378,11 @@ public final class Dialect implements SqlBabelParserImplConstants {
       if (isCast && in.kind(-1) == AS && isWord(in.peek(0))) {
         type();
       }
+    }
+    if (lacksSeparator) {
+      // Only Trino and Spark have this form, and it has none of DuckDB's commas.
+      emit(open, COMMA);
+      emit(open, QUOTED_STRING, "''");
     }
     if (in.kind(0) == RPAREN) {
       out.add(in.take());
@@ -442,7 +484,10 @@ public final class Dialect implements SqlBabelParserImplConstants {
 
   /** Whether a word after an operand could only be its alias. */
   private static boolean isName(Token token) {
-    return token.kind == IDENTIFIER || token.image.matches("(?i)min|dec|nanoseconds?");
+    return token.kind == IDENTIFIER
+        || (isWord(token)
+            && !Keywords.shapesQuery(token.kind)
+            && !Set.of(LEFT, RIGHT, SEMI, ANTI, SET_MINUS, ROWS, RANGE).contains(token.kind));
   }
 
   private static boolean isParameter(Token token) {

@@ -92,7 +92,9 @@ public record Invocation(
               case LEADING -> "ltrim";
               case TRAILING -> "rtrim";
             };
-        yield plain(name, args.subList(1, args.size()).reversed());
+        // Calcite fills in one space at the call's own position, but all spaces are meant.
+        boolean filledIn = args.get(1).getParserPosition().equals(call.getParserPosition());
+        yield plain(name, args.subList(filledIn ? 2 : 1, args.size()).reversed());
       }
       case PLUS, MINUS -> looseOperator(call).orElse(general(call, args));
       default -> general(call, args);
