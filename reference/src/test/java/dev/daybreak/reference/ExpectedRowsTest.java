@@ -58,8 +58,7 @@ class ExpectedRowsTest {
   private static Iterable<DynamicTest> cases(String file) throws IOException {
     return ExpectedRows.lines("expected/" + file + ".txt")
         .map(
-            line ->
-                DynamicTest.dynamicTest(line, () -> ExpectedRows.check(warehouse, TABLE, line)))
+            line -> DynamicTest.dynamicTest(line, () -> ExpectedRows.check(warehouse, TABLE, line)))
         .toList();
   }
 }

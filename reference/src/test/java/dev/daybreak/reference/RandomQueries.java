@@ -103,7 +103,9 @@ final class RandomQueries {
   private String form() {
     Scope scope = new Scope(tableColumns(), TABLE_ROWS.get("mid"), 0);
     return expand(pick(GRAMMAR.get("form")), scope, random.nextInt(2))
-        .replace("{int}", "coalesce(%s, %s)".formatted(pick(List.of("k", "g", "i")), expression("int", scope, 1)))
+        .replace(
+            "{int}",
+            "coalesce(%s, %s)".formatted(pick(List.of("k", "g", "i")), expression("int", scope, 1)))
         .replace("{text}", pick(GRAMMAR.get("column text")))
         .replace("{value}", expression(pick(KINDS), scope, random.nextInt(2)));
   }

@@ -39,7 +39,8 @@ final class Attempt implements Evaluator {
       result.scatter(
           branch.evaluate(batch, rows, count), rows, count, branch.coversBatch(batch, count));
     } catch (JobException e) {
-      if (!CAUSED_BY_VALUES.contains(e.code()) && !(hidesObjections && e.code() == ErrorCode.NOT_SUPPORTED)) {
+      if (!CAUSED_BY_VALUES.contains(e.code())
+          && !(hidesObjections && e.code() == ErrorCode.NOT_SUPPORTED)) {
         throw e;
       }
       if (count == 1) {

@@ -82,7 +82,8 @@ final class EmptyLoops {
       affectedGroups.set(body.groupsBefore + 1, groups + 1);
     }
     current.last =
-        new Item(optional || body.mayBeEmpty, body.emptyFirst || (lazy && optional), body.groupsBefore);
+        new Item(
+            optional || body.mayBeEmpty, body.emptyFirst || (lazy && optional), body.groupsBefore);
   }
 
   /** Whether this group, or with 0 the whole match, could differ from RE2's. */

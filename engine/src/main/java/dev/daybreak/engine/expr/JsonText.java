@@ -99,7 +99,9 @@ final class JsonText {
       return false;
     }
     String key =
-        step instanceof Literal.Text text ? text.value() : ((Literal.Exact) step).value().toString();
+        step instanceof Literal.Text text
+            ? text.value()
+            : ((Literal.Exact) step).value().toString();
     for (long position = 0; !parser.nextValue().isStructEnd(); position++) {
       if (key.equals(inObject ? parser.currentName() : Long.toString(position))) {
         return true;

@@ -104,7 +104,8 @@ final class Re2Syntax {
         yield ")";
       }
       case '{' -> atom("\\{");
-      // Java's $ also matches before a last line feed, and its ^ not on an empty first or last line.
+      // Java's $ also matches before a last line feed, and its ^ not on an empty first or last
+      // line.
       case '$' -> assertion(flags.multiline ? "$" : "\\z");
       case '^' ->
           assertion(!flags.multiline ? "^" : endsInLineFeed ? "(?:^|\\A|\\z)" : "(?:^|\\A)");
@@ -125,7 +126,8 @@ final class Re2Syntax {
       return java;
     }
     Pattern exact = Pattern.compile(java);
-    String own = exact.matcher(LETTERS_I).results().map(MatchResult::group).collect(Collectors.joining());
+    String own =
+        exact.matcher(LETTERS_I).results().map(MatchResult::group).collect(Collectors.joining());
     boolean hasDotted =
         java.startsWith("[^") || java.startsWith("\\P")
             ? own.startsWith("iI")

@@ -313,7 +313,10 @@ final class TimeFormat {
     int start = at;
     long minutes = readNumber(2);
     fields['z'] = sign * (hours * 60 + Math.max(minutes, 0));
-    return hours >= 0 && hours <= 23 && minutes <= 59 && (at == start + 2 || (at == start && !colon));
+    return hours >= 0
+        && hours <= 23
+        && minutes <= 59
+        && (at == start + 2 || (at == start && !colon));
   }
 
   /** Trino takes a name of either length for either field. */

@@ -117,9 +117,11 @@ final class ForeignTimeFunctions {
         1,
         1,
         args ->
-            Timestamps.withZone(true, call(
-                "timestamp_millis",
-                call("bigint", call("round", call("*", args.real(0), Build.real(1000)))))));
+            Timestamps.withZone(
+                true,
+                call(
+                    "timestamp_millis",
+                    call("bigint", call("round", call("*", args.real(0), Build.real(1000)))))));
     functions.define("timestamp_millis", 1, 1, args -> call("epoch_ms", args.integer(0)));
     functions.define(
         "timestamp_seconds",

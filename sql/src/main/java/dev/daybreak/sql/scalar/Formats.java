@@ -21,7 +21,8 @@ final class Formats {
   private static final String FIELD =
       "(?<flags>[-0,]{0,3}+)(?<width>[0-9]{0,4}+)(?<commas>,?+)(?:\\.(?<digits>[0-9]{1,2}))?+(?<kind>[dsf]?+)";
   private static final Pattern PRINTF = Pattern.compile("%(?:%|" + FIELD + ")");
-  private static final Pattern BRACES = Pattern.compile("\\{\\{|}}|\\{(?::?+(?:(?<fill>[-0,<> ])?(?<align>[<>]))?+" + FIELD + "})?+");
+  private static final Pattern BRACES =
+      Pattern.compile("\\{\\{|}}|\\{(?::?+(?:(?<fill>[-0,<> ])?(?<align>[<>]))?+" + FIELD + "})?+");
   private static final int DEFAULT_DIGITS = 6;
 
   /** Writes the argument for one field. */

@@ -258,7 +258,9 @@ public final class Intervals {
           ? withMonths(sum, Arithmetic.apply(operator, monthsOf(left), monthsOf(right)))
           : sum;
     }
-    return from.equals(Type.TIME) ? ifKnown(right, Call.of(operator, from, left, withoutMonths(right))) : null;
+    return from.equals(Type.TIME)
+        ? ifKnown(right, Call.of(operator, from, left, withoutMonths(right)))
+        : null;
   }
 
   private static Expr shiftMicros(Function operator, Expr time, Expr interval) {

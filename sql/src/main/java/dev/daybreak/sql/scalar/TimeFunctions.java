@@ -351,14 +351,16 @@ public final class TimeFunctions {
   private static Expr part(DatePart part, Expr value) {
     if (Intervals.hasMonths(value)) {
       Expr months = Intervals.monthsOf(value);
-      Expr ofHalf = switch (part) {
-        case YEAR -> Functions.call("//", months, Build.bigint(12));
-        case MONTH -> Functions.call("%", months, Build.bigint(12));
-        case DAY, HOUR, MINUTE, SECOND -> part(part, Intervals.withoutMonths(value));
-        default ->
-            throw new JobException(
-                ErrorCode.NOT_SUPPORTED, "An interval with months has no %s here.".formatted(part));
-      };
+      Expr ofHalf =
+          switch (part) {
+            case YEAR -> Functions.call("//", months, Build.bigint(12));
+            case MONTH -> Functions.call("%", months, Build.bigint(12));
+            case DAY, HOUR, MINUTE, SECOND -> part(part, Intervals.withoutMonths(value));
+            default ->
+                throw new JobException(
+                    ErrorCode.NOT_SUPPORTED,
+                    "An interval with months has no %s here.".formatted(part));
+          };
       return Intervals.ifKnown(value, ofHalf);
     }
     boolean ofClock = CLOCK_PARTS.contains(part);

@@ -71,7 +71,9 @@ final class TimeZones {
     }
     Expr sinceRegular =
         Arithmetic.subtract(
-            Functions.call("unix_timestamp", Functions.call("date_trunc", Literal.of("second"), time)), Build.bigint(REGULAR_FROM));
+            Functions.call(
+                "unix_timestamp", Functions.call("date_trunc", Literal.of("second"), time)),
+            Build.bigint(REGULAR_FROM));
     Expr seconds =
         Arithmetic.add(
             Build.bigint(REGULAR_FROM),
