@@ -226,8 +226,7 @@ final class TimeFormat {
         || fields['H'] > (fields['p'] < 0 ? 23 : 12)
         || fields['M'] > 59
         || fields['S'] > 59
-        || (reading != Reading.DUCKDB
-            && fields['j'] > Civil.dayOfYear(Civil.days(fields['Y'], 12, 31)))) {
+        || fields['j'] > Civil.dayOfYear(Civil.days(fields['Y'], 12, 31))) {
       return false;
     }
     long days =

@@ -279,6 +279,8 @@ final class TimeParser {
 
   /** Amounts with units, and perhaps a clock reading and "ago". Gives all but the months. */
   private long interval() {
+    take('@');
+    skipSpaces();
     long total = at == end ? INVALID : 0;
     for (int start = at; at < end; ) {
       boolean first = at == start;

@@ -110,9 +110,8 @@ public final class Coercion {
           "Spark's BYTE takes integers only here. Use TINYINT, which rounds a fraction.");
     }
     if (type.interval() && value instanceof Literal.Text text) {
-      return WrittenInterval.of(text.value())
-          .map(Intervals::of)
-          .orElseGet(() -> cast(function, value, type));
+      Optional<WrittenInterval> written = WrittenInterval.of(text.value());
+      return written.isPresent() ? Intervals.of(written.get()) : cast(function, value, type);
     }
     if (value.type().interval() && (type.interval() || Intervals.hasMonths(value))) {
       return type.interval()

@@ -185,7 +185,7 @@ final class Formats {
         braces
             ? align.equals("<") || (align.isEmpty() && !Coercion.isNumber(args.get(index).type()))
             : flags.contains("-");
-    boolean zeros = flags.contains("0") && !leftAligned;
+    boolean zeros = flags.contains("0") && !leftAligned && (braces || !kind.equals("s"));
     String fill = braces ? part(field, "fill") : "";
     if (part(field, "width").isEmpty()) {
       return text;

@@ -38,10 +38,9 @@ public final class Intervals {
 
   /** An interval written as text, such as '1 year 2 days'. */
   public static Expr parse(String text) {
-    return WrittenInterval.of(text)
-        .map(Intervals::of)
-        // The cast says what is wrong with it.
-        .orElseGet(() -> Coercion.to(Type.INTERVAL, Literal.of(text)));
+    Optional<WrittenInterval> written = WrittenInterval.of(text);
+    // The cast says what is wrong with any other text.
+    return written.isPresent() ? of(written.get()) : Coercion.to(Type.INTERVAL, Literal.of(text));
   }
 
   static Expr of(WrittenInterval written) {

@@ -66,6 +66,10 @@ final class Cursor implements SqlBabelParserImplConstants {
     Token token = peek(offset);
     return token.kind == RPAREN
         || token.kind == RBRACKET
+        || token.kind == IDENTIFIER
+        || token.kind == DECIMAL_NUMERIC_LITERAL
+        || token.kind == APPROX_NUMERIC_LITERAL
+        || kind(offset - 1) == DOT
         || (token.kind != EOF
             && !Keywords.shapesQuery(token.kind)
             && token.kind != BY

@@ -12,6 +12,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
@@ -51,13 +52,17 @@ public final class TableNames {
   }
 
   private void visit(SqlNode node, Set<String> withNames) {
-    if (node instanceof SqlWith with) {
+    // Calcite puts an ORDER BY outside the WITH, whose names it sees.
+    if ((node instanceof SqlOrderBy ordered ? ordered.query : node) instanceof SqlWith with) {
       Set<String> visible = new HashSet<>(withNames);
       for (SqlWithItem item : items(with, text)) {
         visit(item.query, visible);
         visible.add(Names.fold(item.name.getSimple()));
       }
       visit(with.body, visible);
+      if (node instanceof SqlOrderBy ordered) {
+        visit(ordered.orderList, visible);
+      }
       return;
     }
     tablesOf(node)
