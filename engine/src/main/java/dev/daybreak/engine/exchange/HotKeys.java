@@ -83,9 +83,16 @@ final class HotKeys {
   private static String text(Literal value) {
     return switch (value) {
       case Literal.Null _ -> "NULL";
-      case Literal.Text text -> "'" + RowSampler.start(text.value(), MAX_CODE_POINTS) + "'";
+      case Literal.Text text -> "'" + start(text.value(), MAX_CODE_POINTS) + "'";
       default ->
           text(Constants.evaluate(Call.of(Function.CAST, Type.VARCHAR, value))).replace("'", "");
     };
+  }
+
+  /** At most the given number of a text's first code points. */
+  private static String start(String text, int codePoints) {
+    return text.codePointCount(0, text.length()) <= codePoints
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, codePoints));
   }
 }

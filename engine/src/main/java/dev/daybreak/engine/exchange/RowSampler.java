@@ -5,6 +5,7 @@ import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.StageSummary;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +17,8 @@ import java.util.stream.IntStream;
  * gives the same sample.
  */
 final class RowSampler {
-  /** A sample only places bounds, for which the start of a string is enough. */
-  private static final int MAX_CODE_POINTS = 256;
+  /** Of wide rows, fewer are kept than were wanted. */
+  private static final int MAX_BYTES = 256 << 10;
 
   private final List<Symbol> sampled;
   private final int[] positions;
@@ -25,6 +26,7 @@ final class RowSampler {
   private final List<List<Literal>> kept = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(0);
   private long rows;
+  private int keptBytes;
 
   // Row i of those kept was drawn from the i-th stretch of this many rows.
   private long stretch = 1;
@@ -39,8 +41,12 @@ final class RowSampler {
   void observe(Batch batch) {
     while (wanted > 0 && nextRow < rows + batch.rows()) {
       int row = (int) (nextRow - rows);
-      kept.add(IntStream.range(0, positions.length).mapToObj(i -> value(batch, i, row)).toList());
-      if (kept.size() == 2 * Math.ceilDiv(2 * wanted, 3)) {
+      kept.add(
+          Samples.start(
+              IntStream.range(0, positions.length).mapToObj(i -> value(batch, i, row)).iterator()));
+      keptBytes += Samples.bytes(kept.getLast());
+      if (kept.size() == 2 * Math.ceilDiv(2 * wanted, 3)
+          || (keptBytes > MAX_BYTES && kept.size() % 2 == 0)) {
         halve();
       }
       nextRow = kept.size() * stretch + random.nextLong(stretch);
@@ -59,21 +65,11 @@ final class RowSampler {
       kept.set(i, kept.get(2 * i + random.nextInt(2)));
     }
     kept.subList(half, kept.size()).clear();
+    keptBytes = kept.stream().mapToInt(Samples::bytes).sum();
     stretch *= 2;
   }
 
   private Literal value(Batch batch, int column, int row) {
-    Literal value =
-        Constants.valueAt(batch.column(positions[column]), row, sampled.get(column).type());
-    return value instanceof Literal.Text(var type, var text)
-        ? new Literal.Text(type, start(text, MAX_CODE_POINTS))
-        : value;
-  }
-
-  /** At most the given number of a text's first code points. */
-  static String start(String text, int codePoints) {
-    return text.codePointCount(0, text.length()) <= codePoints
-        ? text
-        : text.substring(0, text.offsetByCodePoints(0, codePoints));
+    return Constants.valueAt(batch.column(positions[column]), row, sampled.get(column).type());
   }
 }

@@ -32,7 +32,9 @@ public final class RangeFinder {
   /** Whether the key is one long, so that equal words mean equal keys unless one is null. */
   private final boolean wordIsKey;
 
-  public RangeFinder(List<SortKey> keys, List<Symbol> layout, List<List<Literal>> values) {
+  /** A bound may lack its last keys, which then count as null. Those that all lack are ignored. */
+  public RangeFinder(List<SortKey> allKeys, List<Symbol> layout, List<List<Literal>> values) {
+    List<SortKey> keys = allKeys.subList(0, values.stream().mapToInt(List::size).max().orElse(1));
     List<Symbol> symbols = keys.stream().map(SortKey::symbol).toList();
     positions = Columns.positions(symbols, layout);
     order = RowOrder.of(keys, symbols);
@@ -40,7 +42,9 @@ public final class RangeFinder {
     bounds = new Column[keys.size()];
     Arrays.setAll(
         bounds,
-        i -> Constants.column(symbols.get(i).type(), values.stream().map(v -> v.get(i)).toList()));
+        i ->
+            Constants.column(
+                symbols.get(i).type(), values.stream().map(v -> valueAt(v, keys, i)).toList()));
     boundWords = Arrays.copyOf(abbreviator.abbreviate(bounds, values.size()), values.size());
     wordIsKey = keys.size() == 1 && bounds[0] instanceof LongColumn && bounds[0].nulls() == null;
     long width = values.isEmpty() ? 0 : boundWords[boundWords.length - 1] - boundWords[0];
@@ -55,17 +59,21 @@ public final class RangeFinder {
     }
   }
 
+  private static Literal valueAt(List<Literal> bound, List<SortKey> keys, int key) {
+    return key < bound.size() ? bound.get(key) : new Literal.Null(keys.get(key).symbol().type());
+  }
+
   private int cellOf(long word) {
     long within = Math.min(Math.max(word, boundWords[0]), boundWords[boundWords.length - 1]);
     return (int) ((within - boundWords[0]) >>> cellShift);
   }
 
-  /** The order of lists that have a value for each key. */
+  /** The order of bounds. */
   public static Comparator<List<Literal>> comparator(List<SortKey> keys) {
     return (left, right) -> {
-      for (int i = 0; i < keys.size(); i++) {
-        Literal a = left.get(i);
-        Literal b = right.get(i);
+      for (int i = 0; i < Math.max(left.size(), right.size()); i++) {
+        Literal a = valueAt(left, keys, i);
+        Literal b = valueAt(right, keys, i);
         int order = Constants.compare(a, b);
         if (order != 0) {
           boolean anyNull = a instanceof Literal.Null || b instanceof Literal.Null;

@@ -93,8 +93,9 @@ final class PieceEdges {
   }
 
   private void give(Column[] rows, int from, int count, int piece, Role role, Receiver receiver) {
-    if (count > 0) {
-      receiver.accept(slicer.slice(rows, from, count), piece, role);
+    for (int done = 0; done < count; done += Batch.MAX_ROWS) {
+      int length = Math.min(Batch.MAX_ROWS, count - done);
+      receiver.accept(slicer.slice(rows, from + done, length), piece, role);
     }
   }
 

@@ -71,7 +71,7 @@ public sealed interface Sink {
    * the hash of a partition's values, and its weight is exactly the rows that have it.
    */
   record Counted(Sink by, List<Symbol> partition) implements Sink {
-    public static final int MAX_PARTITIONS = StageSummary.MAX_SAMPLES / 2;
+    public static final int MAX_PARTITIONS = Samples.MAX_COUNT / 2;
 
     @Override
     public int buckets() {
@@ -108,7 +108,7 @@ public sealed interface Sink {
   /**
    * By order: a row's bucket is the number of bounds that are not after it.
    *
-   * @param bounds ascending values of the order's keys
+   * @param bounds ascending values of the order's first keys. A key that one lacks counts as null
    */
   record Range(List<SortKey> order, List<List<Literal>> bounds) implements Sink {
     @Override

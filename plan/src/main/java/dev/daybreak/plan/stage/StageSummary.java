@@ -5,11 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * What some runs of one stage hold. Merged over an exact cover, it describes the stage.
@@ -28,7 +26,6 @@ public record StageSummary(
     List<Sample> samples,
     List<HotKey> hotKeys,
     List<Result> results) {
-  static final int MAX_SAMPLES = 1 << 16;
   private static final int MAX_HOT_KEYS = 4;
 
   /** No value of a column that is held in a long, and is not floating, lies outside these. */
@@ -37,7 +34,7 @@ public record StageSummary(
     public static final Bounds NO_VALUES = new Bounds(Long.MAX_VALUE, Long.MIN_VALUE);
   }
 
-  /** A row's sampled columns, and the number of rows that it stands for. */
+  /** The {@link Samples#start} of a row's sampled columns, and how many rows it stands for. */
   public record Sample(List<Literal> values, double weight) {}
 
   /** A key that has a large share of the rows, as people would write it. */
@@ -73,7 +70,7 @@ public record StageSummary(
         rows,
         bytes,
         mergeBounds(parts),
-        thinned(parts.stream().flatMap(part -> part.samples.stream()).toList()),
+        Samples.fitted(parts.stream().flatMap(part -> part.samples.stream()).toList()),
         mergeHotKeys(parts),
         parts.stream()
             .flatMap(part -> part.results.stream())
@@ -92,26 +89,6 @@ public record StageSummary(
       }
     }
     return merged;
-  }
-
-  /** Equal samples are added up first, so counts of few values stay exact. */
-  private static List<Sample> thinned(List<Sample> all) {
-    List<Sample> samples = all.size() > MAX_SAMPLES ? addedUp(all) : all;
-    int step = Math.ceilDiv(samples.size(), MAX_SAMPLES);
-    if (step <= 1) {
-      return samples;
-    }
-    return IntStream.iterate(0, i -> i < samples.size(), i -> i + step)
-        .mapToObj(i -> new Sample(samples.get(i).values, samples.get(i).weight * step))
-        .toList();
-  }
-
-  private static List<Sample> addedUp(List<Sample> samples) {
-    Map<List<Literal>, Double> weights = new LinkedHashMap<>();
-    samples.forEach(sample -> weights.merge(sample.values, sample.weight, Double::sum));
-    return weights.entrySet().stream()
-        .map(entry -> new Sample(entry.getKey(), entry.getValue()))
-        .toList();
   }
 
   private static List<HotKey> mergeHotKeys(List<StageSummary> parts) {

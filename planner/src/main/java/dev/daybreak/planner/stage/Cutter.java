@@ -142,6 +142,11 @@ public final class Cutter {
     return Objects.requireNonNull(complete.get(read.stage()));
   }
 
+  /** Whether stages that only spread work may be added, with room for those that they lead to. */
+  boolean hasStagesToSpare() {
+    return nextStage < MAX_STAGES / 4;
+  }
+
   /** Whether the subtree is too little work to share among splits. */
   boolean isSmall(Node node) {
     return costs.micros(node) <= sizing.minSplitMicros();
@@ -228,11 +233,16 @@ public final class Cutter {
         .reduce(0, Math::max);
   }
 
+  /** How many splits the flow would have as a stage. */
+  int splits(Flow flow, Sink sink) {
+    double micros = costs.micros(flow.node(), sink);
+    return new SplitLayout(this, flow.node(), micros).splits(flow.isSingle()).size();
+  }
+
   /** The fewest tasks that the flow would take as a stage. */
   int tasks(Flow flow, Sink sink) {
-    double micros = costs.micros(flow.node(), sink);
-    int splits = new SplitLayout(this, flow.node(), micros).splits(flow.isSingle()).size();
-    return Math.ceilDiv(splits, maxRange(splits, micros));
+    int splits = splits(flow, sink);
+    return Math.ceilDiv(splits, maxRange(splits, costs.micros(flow.node(), sink)));
   }
 
   /** Makes the flow a stage, and returns the read that takes its place. */

@@ -14,9 +14,11 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.WindowPieces;
+import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.StageSummary.Sample;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,9 +37,11 @@ final class HotWindows {
   private static final int MIN_HOT_LANES = 8;
 
   private static final int SAMPLES_PER_SLOT = 128;
-  private static final int MAX_SAMPLES = 1 << 16;
   private static final int SAMPLES_PER_PIECE = 4;
   private static final int MAX_PIECES = 1024;
+
+  /** Each may take stages of its own. */
+  private static final int MAX_HOT_PARTITIONS = 128;
 
   /** A piece has at least this many rows of its own for each neighbour. */
   private static final int ROWS_PER_NEIGHBOUR = 4;
@@ -73,7 +77,7 @@ final class HotWindows {
           (int)
               Math.min(
                   Math.max(SAMPLES_PER_SLOT * cutter.pool().slots(), SAMPLES_PER_PIECE * lanes),
-                  MAX_SAMPLES);
+                  Samples.MAX_COUNT);
       int perTask = Math.clamp(wanted / cutter.tasks(input, sink), 8, 1024);
       sink =
           sink instanceof Sink.Hash hash
@@ -88,7 +92,7 @@ final class HotWindows {
    * were sampled, only the hot buckets move.
    */
   @Nullable Node apart(Flow input) {
-    if (!canShare || input.isWaiting() || input.isPart()) {
+    if (!canShare || input.isWaiting() || input.isPart() || !cutter.hasStagesToSpare()) {
       return null;
     }
     if (input.node() instanceof Node.Read read && isSampled(cutter.input(read).sink())) {
@@ -148,6 +152,9 @@ final class HotWindows {
     List<Node> branches = new ArrayList<>();
     int next = 0;
     for (var entry : hot.entrySet()) {
+      if (!cutter.hasStagesToSpare()) {
+        break;
+      }
       addCold(branches, read, next, entry.getKey());
       next = entry.getKey() + 1;
       Node.Read bucket = cutter.only(read, entry.getKey(), next);
@@ -181,11 +188,14 @@ final class HotWindows {
     Map<List<Literal>, List<Sample>> byKey = new LinkedHashMap<>();
     for (Sample sample : cutter.summary(read).samples()) {
       List<Literal> values = sample.values();
-      byKey
-          .computeIfAbsent(values.subList(0, width), _ -> new ArrayList<>())
-          .add(new Sample(values.subList(width, values.size()), sample.weight()));
+      // A sample that ends within the partition's columns does not say which it is of.
+      if (values.size() > width) {
+        byKey
+            .computeIfAbsent(values.subList(0, width), _ -> new ArrayList<>())
+            .add(new Sample(values.subList(width, values.size()), sample.weight()));
+      }
     }
-    double leastRows = leastHotRows(read);
+    double leastRows = Math.max(leastHotRows(read), aboveTheCrowd(byKey.values()));
     int senders = Math.ceilDiv(cutter.input(read).splits(), cutter.input(read).maxRange());
     // Each sender gives a piece up to four times the reach in neighbours.
     long neighbours =
@@ -194,7 +204,7 @@ final class HotWindows {
     SortedMap<Integer, List<WindowPieces.Hot>> hot = new TreeMap<>();
     byKey.forEach(
         (key, samples) -> {
-          double rows = samples.stream().mapToDouble(Sample::weight).sum();
+          double rows = rows(samples);
           if (rows < leastRows) {
             return;
           }
@@ -212,6 +222,16 @@ final class HotWindows {
           }
         });
     return hot;
+  }
+
+  /** Cutting a partition gains little unless it is twice as large as those that must stay whole. */
+  private static double aboveTheCrowd(Collection<List<Sample>> partitions) {
+    double[] rows = partitions.stream().mapToDouble(HotWindows::rows).sorted().toArray();
+    return rows.length > MAX_HOT_PARTITIONS ? 2 * rows[rows.length - 1 - MAX_HOT_PARTITIONS] : 0;
+  }
+
+  private static double rows(List<Sample> samples) {
+    return samples.stream().mapToDouble(Sample::weight).sum();
   }
 
   private static double mostPeers(List<Sample> samples) {

@@ -5,6 +5,7 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
@@ -86,12 +87,14 @@ public final class OutputStages {
       return cutter.step(cutter.cut(flow, ranges));
     }
     List<Symbol> sampled = order.stream().map(SortKey::symbol).toList();
-    int samples =
-        (int)
-            Math.clamp(
-                cutter.estimator().rows(node) / (double) cutter.sizing().rangeRows(),
-                MIN_SAMPLES_PER_TASK,
-                MAX_SAMPLES_PER_TASK);
+    // The leader may be sent the samples of all tasks at once.
+    int busySlots =
+        Math.min(cutter.splits(flow, new Sink.Single(sampled, 0)), cutter.pool().slots());
+    double wanted =
+        Math.min(
+            cutter.estimator().rows(node) / (double) cutter.sizing().rangeRows(),
+            Samples.MAX_COUNT / (double) busySlots);
+    int samples = (int) Math.clamp(wanted, MIN_SAMPLES_PER_TASK, MAX_SAMPLES_PER_TASK);
     return cutter.step(
         cutter.cut(
             flow, new Sink.Single(sampled, flow.isSingle() ? MAX_SAMPLES_PER_TASK : samples)));

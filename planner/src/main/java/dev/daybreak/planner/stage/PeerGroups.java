@@ -113,10 +113,12 @@ final class PeerGroups {
     return Call.of(Function.CAST, Type.BIGINT, combined(sum, AggregateFunction.SUM, count, frame));
   }
 
+  /** A group has no peers. A frame of rows says so, and keeps groups from being grouped again. */
   private Symbol combined(
       Symbol output, AggregateFunction function, Symbol total, WindowCall.Frame frame) {
+    var byRows = new WindowCall.Frame(true, frame.start(), frame.end());
     overGroups.add(
-        new WindowCall(output, WindowFunction.AGGREGATE, function, List.of(total), frame, false));
+        new WindowCall(output, WindowFunction.AGGREGATE, function, List.of(total), byRows, false));
     return output;
   }
 
