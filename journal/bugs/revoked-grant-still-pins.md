@@ -14,4 +14,4 @@ Each try used the grants of the first.
 
 ## Fix
 
-Each try takes the current grants, and a pin is logged only if its team has lost none since. Otherwise it is made again, which costs one more listing.
+Each try takes the current grants, and a pin is logged only if its team has lost none since. Otherwise it is made again, which costs one more listing. A job that still waits for others now fails at the revocation, and not only when it comes to pin.

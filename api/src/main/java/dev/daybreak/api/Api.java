@@ -63,7 +63,7 @@ public final class Api {
   /** GET gives a map from team to {@link JobLimits}. A team's token sees only its own. */
   public static final String LIMITS = "/v1/limits";
 
-  /** PUT {@link JobLimits} replaces all of a team's. */
+  /** PUT {@link JobLimits} replaces all of a team's, and POST only those that it has. */
   public static final String TEAM_LIMITS = "/v1/teams/{team}/limits";
 
   /** PUT {@link OperatorToken}, with a token that only the pool's secret gives. */

@@ -12,4 +12,12 @@ import org.jspecify.annotations.Nullable;
 public record JobLimits(
     @Nullable Double timeS, @Nullable Double slotS, @Nullable Long writtenBytes) {
   public static final JobLimits NONE = new JobLimits(null, null, null);
+
+  /** These, but for those that the other has. */
+  public JobLimits with(JobLimits some) {
+    return new JobLimits(
+        some.timeS == null ? timeS : some.timeS,
+        some.slotS == null ? slotS : some.slotS,
+        some.writtenBytes == null ? writtenBytes : some.writtenBytes);
+  }
 }

@@ -5,16 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.Api;
 import dev.daybreak.api.Grants;
+import dev.daybreak.api.JobLimits;
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Rates;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.Token;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.wire.Link;
 import dev.daybreak.wire.NodeCredentials;
+import dev.daybreak.wire.Transport;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -44,7 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RequestsTest {
   @TempDir private static Path root;
   private static final Member MEMBER = TestCluster.newMember("only");
-  private static volatile Consumer<String> beforeStoreCall = _ -> {};
+  private static volatile Consumer<String> afterStoreCall = _ -> {};
   private static Coordinator coordinator;
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static Client operator;
@@ -72,8 +80,9 @@ class RequestsTest {
         FaultyStore.of(
             ObjectStores.fromEnvironment(),
             (_, url, real) -> {
-              beforeStoreCall.accept(url);
-              return real.get();
+              Object result = real.get();
+              afterStoreCall.accept(url);
+              return result;
             });
     coordinator = Coordinator.start(config, store, new FakePlanning());
     operator = client(TestCluster.TOKEN);
@@ -171,7 +180,7 @@ class RequestsTest {
     operator.grant(team, grants);
     var preparing = new CountDownLatch(1);
     var go = new CompletableFuture<Boolean>();
-    beforeStoreCall =
+    afterStoreCall =
         url -> {
           if (url.startsWith(folder.toString())) {
             preparing.countDown();
@@ -188,6 +197,73 @@ class RequestsTest {
     go.complete(true);
     assertThat(reply.join().statusCode()).isEqualTo(revoked.equals("token") ? 401 : 403);
     assertThat(operator.jobs(Map.of("team", team)).jobs()).isEmpty();
+  }
+
+  @Test
+  void aChangeOfOneLimitLeavesTheOthers() {
+    operator.amendLimits(team, new JobLimits(1.0, 2.0, null));
+    operator.amendLimits(team, new JobLimits(null, 3.0, 4L));
+    assertThat(operator.limits()).containsEntry(team, new JobLimits(1.0, 3.0, 4L));
+  }
+
+  @Test
+  void aJobLooksAgainAtAnOutputThatWasPublishedWhileItWasPrepared() throws Exception {
+    Path output = Path.of(job().output());
+    var looked = new CountDownLatch(1);
+    var go = new CompletableFuture<Boolean>();
+    var second =
+        new Submission(
+            "SELECT 2",
+            Map.of(),
+            Map.of(),
+            output.toString(),
+            true,
+            null,
+            null,
+            null,
+            null,
+            List.of());
+    try (var _ = startWorker()) {
+      afterStoreCall =
+          url -> {
+            if (url.equals(output.toString()) && looked.getCount() > 0) {
+              looked.countDown();
+              go.join();
+            }
+          };
+      var later = CompletableFuture.supplyAsync(() -> operator.submit(second));
+      looked.await();
+      assertSucceeds(operator.submit(job().withKey(team)));
+      go.complete(true);
+      assertSucceeds(later.join());
+    }
+  }
+
+  private static void assertSucceeds(JobStatus job) {
+    TestCluster.await(() -> operator.status(job.id()).state().ended());
+    assertThat(operator.status(job.id()).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  private static Transport startWorker() {
+    var fake = new FakeWorker(ObjectStores.fromEnvironment());
+    var worker =
+        new Transport(NodeCredentials.load(root.resolve("credentials")), FakeWorker.NAME, 1);
+    worker.keepConnected(
+        new InetSocketAddress(MEMBER.host(), MEMBER.workerPort()),
+        ToWorker.class,
+        new Link.Listener<ToWorker, ToLeader>() {
+          @Override
+          public void opened(Link<ToLeader> link) {}
+
+          @Override
+          public void received(Link<ToLeader> link, ToWorker message) {
+            fake.answer(message).forEach(link::send);
+          }
+
+          @Override
+          public void closed(Link<ToLeader> link) {}
+        });
+    return worker;
   }
 
   /** Sends the head of a request, and none of its body. */

@@ -141,6 +141,11 @@ public final class Client {
     send("PUT", route(Api.TEAM_LIMITS, team), limits);
   }
 
+  /** Sets the limits that are not null, and leaves the others. */
+  public void amendLimits(String team, JobLimits some) {
+    send("POST", route(Api.TEAM_LIMITS, team), some);
+  }
+
   public void replaceOperator(OperatorToken token) {
     send("PUT", Api.OPERATOR, token);
   }

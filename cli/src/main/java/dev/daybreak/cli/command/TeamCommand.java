@@ -105,14 +105,15 @@ public final class TeamCommand {
       @Mixin ClusterOption cluster,
       @Mixin JsonOption json) {
     Client client = cluster.connect();
-    JobLimits old = clear ? JobLimits.NONE : client.limits().getOrDefault(team, JobLimits.NONE);
-    var limits =
+    var named =
         new JobLimits(
-            timeS == null ? old.timeS() : timeS,
-            slotS == null ? old.slotS() : slotS,
-            written == null ? old.writtenBytes() : Long.valueOf(Size.parse(written).bytes()));
-    client.setLimits(team, limits);
-    printLimits(Map.of(team, limits), json);
+            timeS, slotS, written == null ? null : Long.valueOf(Size.parse(written).bytes()));
+    if (clear) {
+      client.setLimits(team, named);
+    } else {
+      client.amendLimits(team, named);
+    }
+    printLimits(Map.of(team, client.limits().getOrDefault(team, JobLimits.NONE)), json);
   }
 
   @Command(name = "limits", description = "List the limits on the teams' jobs.")

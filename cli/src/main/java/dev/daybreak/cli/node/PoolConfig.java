@@ -8,6 +8,7 @@ import dev.daybreak.api.Rates;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.coordinator.CoordinatorConfig;
+import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.store.ObjectStores;
@@ -130,6 +131,7 @@ public record PoolConfig(
             "The allowed or denied folder %s must be an absolute path.".formatted(folder));
       }
     }
+    denied.forEach(PathGuard::checkDenied);
   }
 
   public static void checkCoordinatorCount(int count) {

@@ -86,6 +86,7 @@ class PoolConfigTest {
           "allowed": []  | "allowed": ["dat"] | absolute path
           "denied": []   | "denied": [        | pool.json
           "denied": []   | "denied": ["dat"]  | absolute path
+          "denied": []   | "denied": ["/d/*"] | would close nothing
           "allowed": []  | "denied": ["/dat"] | Duplicate
           """)
   void aMistakeIsNamed(String right, String wrong, String message) throws IOException {

@@ -58,7 +58,10 @@ final class TeamRoutes {
             .by(this::setWeight),
         Route.of("PUT", Api.TEAM_LIMITS, OPERATOR, "Sets what each of a team's jobs may use")
             .takes(JobLimits.class)
-            .by(this::setLimits),
+            .by(request -> log(request, new Change.LimitsSet(team(request), limits(request)))),
+        Route.of("POST", Api.TEAM_LIMITS, OPERATOR, "Sets some of those, and leaves the others")
+            .takes(JobLimits.class)
+            .by(request -> log(request, new Change.LimitsAmended(team(request), limits(request)))),
         Route.of("GET", Api.LIMITS, TOKEN, "Lists the limits of the teams that the token acts for")
             .gives(Map.class, String.class, JobLimits.class)
             .by(request -> request.own(settings().limits())),
@@ -95,7 +98,7 @@ final class TeamRoutes {
     return log(request, new Change.WeightSet(team(request), weight));
   }
 
-  private Object setLimits(Request request) {
+  private static JobLimits limits(Request request) {
     JobLimits limits = request.body(JobLimits.class);
     if (!Stream.<@Nullable Number>of(limits.timeS(), limits.slotS(), limits.writtenBytes())
         .allMatch(
@@ -105,7 +108,7 @@ final class TeamRoutes {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT, "A limit must be above zero. Leave it out to have none.");
     }
-    return log(request, new Change.LimitsSet(team(request), limits));
+    return limits;
   }
 
   private Object setTable(Request request) {

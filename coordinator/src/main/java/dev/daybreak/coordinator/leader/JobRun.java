@@ -8,6 +8,7 @@ import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.StageProfile;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Ending;
@@ -307,6 +308,23 @@ final class JobRun implements Commit.Context {
           runAfter(cleanup.nextPauseMicros(leader.now().micros()), call);
       case BlockingCall.Cleaned() -> log(new Change.Cleaned(id));
       case BlockingCall.Failed failed -> callFailed(job, call, failed);
+    }
+  }
+
+  /** Fails the job if it has yet to pin a table there. Links are judged only when it pins. */
+  void revoked(Grants some) {
+    LoggedJob job = logged();
+    if (job.submitted().confined() && job.query() == null) {
+      job.submission().tables().values().stream()
+          .map(TableDefinition::path)
+          .filter(path -> IcebergUrl.catalogName(path) == null)
+          .filter(path -> Grants.anyHolds(some.read(), IcebergUrl.place(path)))
+          .findFirst()
+          .ifPresent(
+              path ->
+                  fail(
+                      ErrorCode.ACCESS_DENIED,
+                      "The team's grant to read %s has been revoked.".formatted(path)));
     }
   }
 

@@ -274,7 +274,14 @@ public final class LeaderCore {
         forecasts.forget();
         witnessWanted = log.position().version();
       }
-      case Change.GrantsRevoked _ when accepted -> toDrive.addAll(runs.values());
+      case Change.GrantsRevoked(String team, Grants some) when accepted -> {
+        for (JobRun run : runs.values()) {
+          if (run.logged().team().equals(team)) {
+            run.revoked(some);
+            toDrive.add(run);
+          }
+        }
+      }
       case Change.DrainSet(String worker, boolean draining) when accepted ->
           pool.tell(new Event.Drain(worker, draining));
       default -> {}

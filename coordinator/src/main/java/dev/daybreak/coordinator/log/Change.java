@@ -145,6 +145,9 @@ public sealed interface Change {
 
   record LimitsSet(String team, JobLimits limits) implements OfSettings {}
 
+  /** Sets the limits that are not null, and leaves the others. */
+  record LimitsAmended(String team, JobLimits limits) implements OfSettings {}
+
   record DrainSet(String worker, boolean draining) implements OfSettings {}
 
   /** The pool's record so far, which the next leader adds to. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -238,8 +239,7 @@ public final class JobLog {
 
   /** What has changed after the given version. */
   public Snapshot since(long version) {
-    List<LoggedJob> changed =
-        jobs.reversed().values().stream().takeWhile(job -> job.version() > version).toList();
+    List<LoggedJob> changed = changedSince(version).toList();
     return new Snapshot(
         position,
         changed.reversed(),
@@ -285,6 +285,19 @@ public final class JobLog {
   /** A job that is known to be here. */
   public LoggedJob get(String id) {
     return requireNonNull(jobs.get(id), id);
+  }
+
+  /** Whether a job that has since ended may have published this object after the given version. */
+  public boolean mayHavePublished(String output, long version) {
+    return changedSince(version)
+        .anyMatch(
+            job ->
+                job.ending() != null && job.upload().committing() && claimOf(job).equals(output));
+  }
+
+  /** The latest first. */
+  private Stream<LoggedJob> changedSince(long version) {
+    return jobs.reversed().values().stream().takeWhile(job -> job.version() > version);
   }
 
   /** The unfinished job that writes to this URL. */

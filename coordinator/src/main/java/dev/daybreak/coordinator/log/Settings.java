@@ -77,6 +77,8 @@ public record Settings(
       case Change.GrantsRevoked(String team, Grants some) ->
           newGrants.put(team, grantsOf(team).minus(some));
       case Change.LimitsSet(String team, JobLimits set) -> newLimits.put(team, set);
+      case Change.LimitsAmended(String team, JobLimits some) ->
+          newLimits.put(team, limitsOf(team).with(some));
       case Change.PlanningBegun(String subject) -> {
         newPlanning.merge(subject, 1, Integer::sum);
         if (newPlanning.size() > MAX_SUBJECTS) {

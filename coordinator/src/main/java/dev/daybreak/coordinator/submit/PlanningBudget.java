@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public final class PlanningBudget {
           Duration.ofSeconds(Long.getLong("daybreak.planningSeconds", 20)).toNanos(),
           Long.getLong("daybreak.planningBytes", HEAP_BYTES / 8));
   private final Attempts attempts;
+  private final ThreadFactory threads;
   private final Turns shared = new Turns(QUICK_AT_ONCE);
   private final Map<String, Turns> byTeam = new ConcurrentHashMap<>();
   private final Semaphore asideTurns = new Semaphore(QUICK_AT_ONCE, true);
@@ -76,6 +78,11 @@ public final class PlanningBudget {
   private final AtomicLong othersBytes = new AtomicLong();
 
   public PlanningBudget(Attempts attempts) {
+    this(attempts, Thread.ofPlatform().name("planner").daemon().factory());
+  }
+
+  PlanningBudget(Attempts attempts, ThreadFactory threads) {
+    this.threads = threads;
     this.attempts = attempts;
   }
 
@@ -107,7 +114,7 @@ public final class PlanningBudget {
       Semaphore own, Allowance allowance, Supplier<T> work) {
     own.acquireUninterruptibly();
     shared.quick().acquireUninterruptibly();
-    var run = new PlanningRun<>(work, othersBytes::addAndGet);
+    var run = new PlanningRun<>(work, othersBytes::addAndGet, threads);
     // Work that does not stop keeps its team's turn, and so no team can pile up such threads.
     run.whenEnded(own::release);
     try {
@@ -133,7 +140,7 @@ public final class PlanningBudget {
             "was under way, alone, each time that %d leaders were lost"
                 .formatted(MAX_LEADERS_LOST));
       }
-      run = new PlanningRun<>(work, _ -> {});
+      run = new PlanningRun<>(work, _ -> {}, threads);
       return watch(run, whole.plus(files, new Allowance(OF_FILE.cpuNanos(), 0)));
     } finally {
       try {
@@ -175,7 +182,7 @@ public final class PlanningBudget {
   <T> T aside(Supplier<T> work) {
     asideTurns.acquireUninterruptibly();
     try {
-      return new PlanningRun<>(work, othersBytes::addAndGet).result();
+      return new PlanningRun<>(work, othersBytes::addAndGet, threads).result();
     } finally {
       asideTurns.release();
     }

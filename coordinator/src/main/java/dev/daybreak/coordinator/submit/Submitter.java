@@ -111,7 +111,7 @@ public final class Submitter {
         }
         case Verdict.Refused(ErrorCode code, String message) ->
             throw new JobException(code, message);
-        // A grant was revoked while it was prepared.
+        // A grant was revoked, or its output was written, while it was prepared.
         case Verdict.TooLate(), Verdict.Accepted() -> {}
       }
     }
@@ -133,11 +133,15 @@ public final class Submitter {
     Precondition stands = isOpen.and(Precondition.stillGranted(team, sender.grants()));
     String job = "j" + HexFormat.of().formatHex(randomBytes());
     Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
+    long looked = leader.ask(reports -> reports.log().position().version());
     Verdict verdict;
     try {
       Change[] changes =
           turnstile.pass(team, () -> prepare(leader, job, sender, request, fingerprint, now));
-      verdict = leader.propose(stands, changes);
+      String output = ((Change.Submitted) changes[0]).submission().output();
+      Precondition isAsSeen =
+          (log, _) -> log.mayHavePublished(output, looked) ? Verdict.TOO_LATE : null;
+      verdict = leader.propose(stands.and(isAsSeen), changes);
       if (!(verdict instanceof Verdict.Accepted)
           && changes[changes.length - 1] instanceof Change.Pinned(_, Blob query)
           && query.bytes() == null) {

@@ -31,10 +31,9 @@ final class Turnstile {
     turns.acquireUninterruptibly();
     head.release();
     var over = new CompletableFuture<Boolean>();
-    var _ =
-        over.completeOnTimeout(false, lapse.toNanos(), TimeUnit.NANOSECONDS)
-            .thenRun(turns::release);
+    var _ = over.thenRun(turns::release);
     try {
+      var _ = over.completeOnTimeout(false, lapse.toNanos(), TimeUnit.NANOSECONDS);
       return work.get();
     } finally {
       over.complete(true);

@@ -159,6 +159,21 @@ class LogRoomTest {
   }
 
   @Test
+  void aJobThatWaitsForAnotherFailsAsSoonAsItsGrantToReadIsRevoked() {
+    var read = new Grants(List.of("/in"), List.of());
+    world.propose(new Change.Granted("a", new Grants(read.read(), List.of(root.toString()))));
+    world.propose(job("a", 1));
+    var tables = Map.of("t", TableDefinition.of("/in/t"));
+    var job =
+        new Submission(
+            "", tables, Map.of(), root + "/b.csv", false, "a", null, null, null, List.of("j0"));
+    world.propose(new Change.Submitted("b", job, "", null, Instant.EPOCH, true));
+    world.propose(new Change.GrantsRevoked("a", read));
+    world.runUntil(() -> world.reported.containsKey("b"));
+    assertThat(world.status("b").errorCode()).isEqualTo("ACCESS_DENIED");
+  }
+
+  @Test
   void aRequestActsOnceUnderEveryLeader() {
     var first =
         new Change.Requested(new Receipt("r", "", null, null), new Change.WeightSet("a", 2));

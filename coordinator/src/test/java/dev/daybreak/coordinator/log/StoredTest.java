@@ -248,6 +248,13 @@ class StoredTest {
   }
 
   @Test
+  void aSavedAmendmentOfLimitsStillMeansTheSame() throws IOException {
+    var batch = new Batch(7, List.of(new Change.LimitsAmended("a", new JobLimits(1.5, null, 3L))));
+    Path saved = SAMPLES.resolveSibling("stored-v2").resolve("batch-amended");
+    assertThat(Stored.decode(Files.readAllBytes(saved), Batch.class)).isEqualTo(batch);
+  }
+
+  @Test
   void aRecordWithAVeryLongNameIsReadBack() {
     var table = new TableDefinition("/t", null, Map.of("é".repeat(26_000), "INT"), Map.of());
     var batch = new Batch(1, List.of(new Change.TableSet("a", "t", table)));
