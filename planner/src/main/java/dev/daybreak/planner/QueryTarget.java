@@ -19,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record QueryTarget(
     OutputFormat format, @Nullable TableWrite write, @Nullable TargetTable table) {
+  /** How many of the query's columns do not fit the table that is there. */
+  public int misfits(Select select) {
+    return table == null ? 0 : TableFit.misfits(select, table);
+  }
+
   /** The query, optimised, with the tables as its scans will read them. */
-  public Query queryOf(Select select, Map<String, PinnedTable> pinned) {
+  public Query queryOf(Select select, Map<String, PinnedTable> tables) {
+    Map<String, PinnedTable> pinned = EmptyRows.guard(select, tables);
     TableFit fit = write == null ? null : TableFit.of(select, write, table);
     return StrayFiles.setApart(
         fit == null

@@ -144,15 +144,31 @@ record TableFit(Select select, TableOutput output) {
           "The table's column \"%s\" is of a type that cannot be written."
               .formatted(column.name()));
     }
-    if (!onlyNull
-        && (!Widening.keepsValues(storedType(field), type)
-            || (type.floating() && field.type().exact()))) {
+    if (!onlyNull && !fits(field, type)) {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH,
           "Column \"%s\" is %s in the query, and %s in the table. Cast it."
               .formatted(field.name(), field.type(), type));
     }
     return new TableOutput.Column(column.id(), column.name(), type, column.required());
+  }
+
+  private static boolean fits(Field field, Type type) {
+    return Widening.keepsValues(storedType(field), type) && !(type.floating() && field.type().exact());
+  }
+
+  /** How many of the query's columns the table would refuse. */
+  static int misfits(Select select, TargetTable table) {
+    int misfits = 0;
+    List<Field> fields = select.fields();
+    for (int i = 0; i < fields.size(); i++) {
+      try {
+        var _ = columnFor(fields.get(i), isNull(select.root(), select.columns().get(i)), table);
+      } catch (JobException _) {
+        misfits++;
+      }
+    }
+    return misfits;
   }
 
   private static int positionOf(String column, Select select, String ifMissing) {

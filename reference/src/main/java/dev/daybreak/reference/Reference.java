@@ -216,7 +216,7 @@ public final class Reference {
       schemas.put(name, table.schema());
     }
     return target.queryOf(
-        SqlCompiler.compile(sql, schemas, environment),
+        SqlCompiler.compile(sql, schemas, environment, target::misfits),
         PartialStars.guard(sql, pinned, environment));
   }
 

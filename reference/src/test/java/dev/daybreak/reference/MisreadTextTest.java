@@ -34,7 +34,7 @@ class MisreadTextTest {
   private List<Field> partitions = List.of();
 
   private static TextOptions options(Boolean header, String delimiter, String decimalMark) {
-    return new TextOptions(header, delimiter, null, null, List.of(), null, decimalMark);
+    return new TextOptions(header, delimiter, null, null, List.of(), null, decimalMark, null);
   }
 
   private void write(String name, String text) throws IOException {

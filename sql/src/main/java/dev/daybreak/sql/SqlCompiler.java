@@ -1,9 +1,10 @@
 package dev.daybreak.sql;
 
+import java.util.function.ToIntFunction;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
-import dev.daybreak.sql.bind.QueryBinder;
+import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.SqlText;
@@ -42,11 +43,17 @@ public final class SqlCompiler {
   /** Checks a query against its tables, and builds its operator tree. */
   public static Select compile(
       String sql, Map<String, TableSchema> tables, Environment environment) {
+    return compile(sql, tables, environment, _ -> 0);
+  }
+
+  /** The same. Columns with no value get the types with which the fewest outputs are misfits. */
+  public static Select compile(
+      String sql, Map<String, TableSchema> tables, Environment environment, ToIntFunction<Select> misfits) {
     SqlText text = new SqlText(sql);
     SqlNode query = Parser.parse(text, environment.parameters());
     LocalDateTime now = LocalDateTime.ofInstant(environment.now(), environment.zone());
     try {
-      Select select = QueryBinder.bindStatement(query, text, tables, now);
+      Select select = new ValuelessColumns(query, text, tables, now, misfits).bind();
       DoubtfulHeaders.check(query, text, tables);
       return DoubtfulColumns.check(select, tables);
     } catch (SqlException e) {

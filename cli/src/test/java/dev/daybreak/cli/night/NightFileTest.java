@@ -37,7 +37,7 @@ class NightFileTest {
     assertThat(tables.get("b").format()).isEqualTo(TableFormat.CSV);
     assertThat(tables.get("b").columns().keySet()).containsExactly("z", "y");
     assertThat(tables.get("b").options())
-        .isEqualTo(new TextOptions(false, null, null, null, List.of("NA"), null, null));
+        .isEqualTo(new TextOptions(false, null, null, null, List.of("NA"), null, null, null));
     assertThat(tables.get("b").partitionColumns()).containsEntry("day", "DATE");
     assertThat(night.jobs())
         .containsExactly(new NightFile.Job("j", "t", "j.sql", 1.5, 9.0, List.of()));

@@ -93,7 +93,7 @@ public final class SqlPlanning implements Planning {
       String sql, Map<String, PinnedTable> pinned, QueryTarget target, Environment environment) {
     Map<String, TableSchema> schemas = new TreeMap<>();
     pinned.forEach((name, table) -> schemas.put(name, table.schema()));
-    Select select = SqlCompiler.compile(sql, schemas, environment);
+    Select select = SqlCompiler.compile(sql, schemas, environment, target::misfits);
     Query query = target.queryOf(select, PartialStars.guard(sql, pinned, environment));
     var _ = PlanSize.check(query.select());
     // Each leader explains it as it loads it, and all jobs wait for that.

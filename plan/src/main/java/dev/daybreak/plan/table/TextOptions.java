@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param nullText the ways in which null is written
  * @param dateOrder how to read a date such as 01/02/2026
  * @param decimalMark a point or a comma; the other may then group thousands
+ * @param emptyRows what a CSV record of only delimiters is
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TextOptions(
@@ -26,14 +27,21 @@ public record TextOptions(
     @Nullable String escape,
     @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY) List<String> nullText,
     @Nullable DateOrder dateOrder,
-    @Nullable String decimalMark) {
+    @Nullable String decimalMark,
+    @Nullable EmptyRows emptyRows) {
   public static final TextOptions NONE =
-      new TextOptions(null, null, null, null, List.of(), null, null);
+      new TextOptions(null, null, null, null, List.of(), null, null, null);
 
   /** Whether the month or the day comes first. */
   public enum DateOrder {
     MDY,
     DMY
+  }
+
+  /** A spreadsheet's padding, or a row of nulls. */
+  public enum EmptyRows {
+    SKIP,
+    KEEP
   }
 
   /** A tab is hard to type, so it may be written {@code \t}. */
@@ -43,7 +51,7 @@ public record TextOptions(
   }
 
   public TextOptions withEscape(String character) {
-    return new TextOptions(header, delimiter, quote, character, nullText, dateOrder, decimalMark);
+    return new TextOptions(header, delimiter, quote, character, nullText, dateOrder, decimalMark, emptyRows);
   }
 
   /** Refuses options by which no file could be read. */

@@ -1,5 +1,7 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param versionLike the columns of numbers whose samples could be versions, and have none like
  *     1.10
  * @param headerDoubt why a query must name a column, to show that the first line is a header
+ * @param refusesEmptyEnd whether the answer depends on what the empty rows at a CSV file's end are
  */
 public record TextSchema(
     TextOptions options,
@@ -22,9 +25,10 @@ public record TextSchema(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> dateSeparators,
     Map<String, Doubt> doubts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> versionLike,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String headerDoubt) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String headerDoubt,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean refusesEmptyEnd) {
   public static final TextSchema PLAIN =
-      new TextSchema(TextOptions.NONE, Map.of(), Map.of(), Map.of(), List.of(), null);
+      new TextSchema(TextOptions.NONE, Map.of(), Map.of(), Map.of(), List.of(), null, false);
 
   public TextSchema {
     dateSeparators = Objects.requireNonNullElse(dateSeparators, Map.of());
@@ -32,7 +36,11 @@ public record TextSchema(
   }
 
   public TextSchema withDoubts(Map<String, Doubt> others) {
-    return new TextSchema(options, dateOrders, dateSeparators, others, versionLike, headerDoubt);
+    return new TextSchema(options, dateOrders, dateSeparators, others, versionLike, headerDoubt, refusesEmptyEnd);
+  }
+
+  public TextSchema refusingEmptyEnd() {
+    return new TextSchema(options, dateOrders, dateSeparators, doubts, versionLike, headerDoubt, true);
   }
 
   /** Tells Jackson which value to leave out. */

@@ -1,5 +1,9 @@
 package dev.daybreak.sql.bind;
 
+import java.util.Set;
+import java.util.ArrayList;
+import dev.daybreak.plan.Type;
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -21,12 +25,32 @@ final class Context {
   final LocalDateTime now;
   final Ids ids = new Ids(0);
   final Subqueries subqueries = new Subqueries(this);
+
+  /** For the columns with no value that are not bound as the keyword NULL. */
+  final Map<ValuelessColumns.Name, Type> valuelessTypes;
+
+  /** Each untyped column that was named outside an aggregate. Its value shows no input. */
+  final List<Column> nullsNamed = new ArrayList<>();
+
+  /** The parameters whose values are written as numbers are, by identity. */
+  final Set<Expr> numberParameters = Sets.newIdentityHashSet();
+
+  int expressionsBound;
   private long size;
 
-  Context(SqlText text, Map<String, TableSchema> tables, LocalDateTime now) {
+  Context(SqlText text, Map<String, TableSchema> tables, LocalDateTime now, Map<ValuelessColumns.Name, Type> valuelessTypes) {
+    this.valuelessTypes = valuelessTypes;
     this.text = text;
     this.tables = tables;
     this.now = now;
+  }
+
+  boolean hasDigitColumns() {
+    return tables.values().stream().anyMatch(table -> !table.digits().isEmpty());
+  }
+
+  long size() {
+    return size;
   }
 
   /** A new symbol with the name and type of a value. */

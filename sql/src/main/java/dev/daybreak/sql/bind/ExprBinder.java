@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Sets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.plan.ErrorCode;
@@ -74,7 +75,6 @@ final class ExprBinder {
   private boolean mayUnnest;
   private @Nullable Table unnested;
   private boolean afterGrouping;
-  private int columnsNamed;
   private int ownColumnsNamed;
   private int aggregateDepth;
   private int depth;
@@ -168,9 +168,13 @@ final class ExprBinder {
     return context.subqueries.inputsOf(expr).stream().anyMatch(aggregation::isResult);
   }
 
-  /** How often a column has been named outside an aggregate so far. */
-  int columnsNamed() {
-    return columnsNamed;
+  /** Runs a step, and says whether it named a column of FROM that has no type, and so no symbol. */
+  boolean namesNullColumn(Runnable step) {
+    int before = context.nullsNamed.size();
+    step.run();
+    Set<Column> named = Sets.newIdentityHashSet();
+    named.addAll(context.nullsNamed.subList(before, context.nullsNamed.size()));
+    return !named.isEmpty() && scope.columns().stream().anyMatch(named::contains);
   }
 
   boolean usesWindow(Expr expr) {
@@ -224,13 +228,14 @@ final class ExprBinder {
                                 .toList());
                     case SqlCall query when query.isA(SqlKind.QUERY) ->
                         context.subqueries.scalar(subquery(query));
-                    case SqlCall call -> call(call);
+                    case SqlCall call -> DigitColumns.besideParameters(context, call(call));
                     default -> throw text.unsupported(node, "This expression");
                   };
               context.charge(bound);
               return bound;
             });
     depth--;
+    context.expressionsBound++;
     return expr;
   }
 
@@ -276,7 +281,9 @@ final class ExprBinder {
                             .toList()));
     if (aggregateDepth == 0) {
       mentions.putIfAbsent(value, name);
-      columnsNamed++;
+      if (Literals.isUntypedNull(value)) {
+        (alias.isPresent() ? own : scope.find(name, text)).ifPresent(context.nullsNamed::add);
+      }
     }
     return value;
   }
@@ -303,7 +310,11 @@ final class ExprBinder {
       throw text.error(
           ErrorCode.SYNTAX_ERROR, literal, "An escape here is not a whole Unicode character.");
     }
-    return Literal.of(value);
+    Literal string = Literal.of(value);
+    if (DigitColumns.isNumber(value) && context.hasDigitColumns() && text.isParameter(literal)) {
+      context.numberParameters.add(string);
+    }
+    return string;
   }
 
   private Expr call(SqlCall call) {

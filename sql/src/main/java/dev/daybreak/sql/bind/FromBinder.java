@@ -1,5 +1,7 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -187,17 +189,19 @@ final class FromBinder {
         fields.stream().map(field -> context.ids.symbol(field.name(), field.type())).toList();
     var scan = new Node.Scan(context.ids.fresh(), table, columns, List.of(), columns);
     var unseen = new UnseenColumns(scan, schema, context);
-    return new Table(
-        unseen.node(),
-        columns.stream()
-            .map(
-                column ->
-                    Column.of(
-                        column.name(),
-                        schema.valueless().contains(column.name())
-                            ? Literals.NULL
-                            : unseen.valueOf(column)))
-            .toList());
+    Map<Symbol, Expr> nulls = new LinkedHashMap<>();
+    List<Column> bound = new ArrayList<>();
+    for (Symbol column : columns) {
+      Expr value =
+          schema.valueless().contains(column.name()) ? Literals.NULL : unseen.valueOf(column);
+      if (context.valuelessTypes.get(new ValuelessColumns.Name(table, column.name())) instanceof Type type) {
+        Symbol typed = context.ids.symbol(column.name(), type);
+        nulls.put(typed, new Literal.Null(type));
+        value = typed;
+      }
+      bound.add(Column.of(column.name(), value));
+    }
+    return new Table(Nodes.extend(unseen.node(), nulls), bound);
   }
 
   /**
@@ -340,7 +344,7 @@ final class FromBinder {
                 switch (kind) {
                   case RIGHT -> partner.value();
                   case FULL ->
-                      rows.compute(
+ Literals.isUntypedNull(column.value()) ? partner.value() :                     rows.compute(
                               List.of(
                                   Functions.call(
                                       "coalesce", List.of(column.value(), partner.value()))))

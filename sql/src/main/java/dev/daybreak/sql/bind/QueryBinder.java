@@ -47,10 +47,8 @@ public final class QueryBinder {
   }
 
   /** Binds the query that a job runs. */
-  public static Select bindStatement(
-      SqlNode query, SqlText text, Map<String, TableSchema> tables, LocalDateTime now) {
-    Context context = new Context(text, tables, now);
-    return text.at(
+  static Select bindStatement(SqlNode query, Context context) {
+    return context.text.at(
         query,
         () -> {
           Table table = new QueryBinder(context).bind(query, Scope.EMPTY);

@@ -179,8 +179,7 @@ final class SelectBinder {
     if (isEveryColumn(items)) {
       return List.of(
           IntStream.range(0, outputs.columns().size())
-              .mapToObj(outputs::key)
-              .filter(key -> isKeyOfAll(key.value()))
+              .filter(this::isKeyOfAll).mapToObj(outputs::key)
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
     return new GroupingSets(
@@ -192,12 +191,11 @@ final class SelectBinder {
         .of(items);
   }
 
-  private boolean isKeyOfAll(Expr output) {
-    return Literals.isUntypedNull(output)
-        ? outputs.hasNullOfColumns()
-        : !exprs.usesAggregate(output)
-            && !exprs.usesWindow(output)
-            && !context.subqueries.inputsOf(output).isEmpty();
+  private boolean isKeyOfAll(int output) {
+    Expr value = outputs.columns().get(output).value();
+    return !exprs.usesAggregate(value)
+        && !exprs.usesWindow(value)
+        && (outputs.isOfNullColumn(output) || !context.subqueries.inputsOf(value).isEmpty());
   }
 
   /** Groups the rows, and gives what turns an expression over rows into one over groups. */

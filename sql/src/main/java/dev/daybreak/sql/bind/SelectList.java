@@ -44,7 +44,7 @@ final class SelectList {
   /** The same list over single rows, if this one is over the groups of several grouping sets. */
   private final @Nullable SelectList overRows;
 
-  private boolean hasNullOfColumns;
+  private final BitSet ofNullColumns = new BitSet();
 
   SelectList(SqlText text, List<Column> from, ExprBinder exprs, @Nullable SelectList overRows) {
     this.overRows = overRows;
@@ -57,19 +57,16 @@ final class SelectList {
     return columns;
   }
 
-  /** Whether an output is written in terms of columns, though it is bound to a plain null. */
-  boolean hasNullOfColumns() {
-    return hasNullOfColumns;
+  /** Whether an output is written in terms of a column that is bound as a constant null. */
+  boolean isOfNullColumn(int output) {
+    return ofNullColumns.get(output);
   }
 
   void add(SqlNode item) {
     int first = columns.size();
-    int named = exprs.columnsNamed();
-    bind(item);
-    hasNullOfColumns |=
-        columns.subList(first, columns.size()).stream()
-            .filter(column -> Literals.isUntypedNull(column.value()))
-            .anyMatch(column -> exprs.columnsNamed() > named || from.contains(column));
+    if (exprs.namesNullColumn(() -> bind(item))) {
+      ofNullColumns.set(first, columns.size());
+    }
   }
 
   private void bind(SqlNode item) {
@@ -132,6 +129,7 @@ final class SelectList {
   }
 
   private void pass(Column column) {
+    ofNullColumns.set(columns.size(), Literals.isUntypedNull(column.value()));
     put(column.with(exprs.valueOf(column)), exprs.shapes.of(column));
   }
 

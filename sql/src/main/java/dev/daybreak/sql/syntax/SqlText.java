@@ -83,6 +83,13 @@ public record SqlText(String sql) {
     }
   }
 
+  /** Whether a literal stands where the text has {@code $name}. */
+  public boolean isParameter(SqlNode literal) {
+    SqlParserPos at = literal.getParserPosition();
+    return characterAt(at.getLineNum(), at.getColumnNum()) == '$'
+        && characterAt(at.getLineNum(), at.getColumnNum() + 1) != '$';
+  }
+
   /** Or a space, if the line is shorter. */
   char characterAt(int line, int column) {
     String text = sql.lines().skip(Math.max(0, line - 1)).findFirst().orElse("");

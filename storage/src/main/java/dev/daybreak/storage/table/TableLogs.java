@@ -57,6 +57,10 @@ final class TableLogs {
           "(ducklake-%1$s(-delete)?|(?<=/bucket-\\d{1,6}/)data-%1$s-\\d+)\\.parquet"
               .formatted(UUID));
 
+  /** Hudi names each version of a file by the file's id, the task and the time of the commit. */
+  private static final Pattern HUDI_DATA =
+      Pattern.compile(UUID + "(-\\d+)?_\\d+-\\d+-\\d+_\\d{14,17}\\.parquet");
+
   private enum Format {
     DELTA("Delta Lake", "_delta_log/", ".+", "00000000000000000000.json", "_last_checkpoint"),
     HUDI("Hudi", ".hoodie/", ".+", "hoodie.properties"),
@@ -149,6 +153,7 @@ final class TableLogs {
     if (!tables.isEmpty()) {
       fileByFolder.forEach((folder, file) -> refuseIfBelow(tables, folder, file));
     }
+    DatabricksCommits.refuseDeadFiles(store, named, listed);
   }
 
   /** For files above which no log was found, since a table may keep its data anywhere. */
@@ -157,6 +162,7 @@ final class TableLogs {
       refuseIfNamed(file.url(), ICEBERG_DATA, "an Iceberg", "Name that table as iceberg:URL");
       refuseIfNamed(file.url(), OWN_DATA, "an Iceberg", "Name that table as iceberg:URL");
       refuseIfNamed(file.url(), OTHER_DATA, "a DuckLake or Paimon", "Export that table");
+      refuseIfNamed(file.url(), HUDI_DATA, "a Hudi", "Export that table");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.table;
 
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.File;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -123,6 +125,7 @@ public final class Tables {
     } catch (StoreException e) {
       throw e.asJobException();
     }
+    listing.files().forEach(Tables::requireSpellable);
     listing.files().forEach(beforeReading);
     if (listing.files().isEmpty() && spec.columns().isEmpty()) {
       throw new JobException(
@@ -134,6 +137,16 @@ public final class Tables {
     }
     return BackgroundReads.await(
         recent.get(new Listed(spec, listing), () -> describe(spec, listing)), null);
+  }
+
+  /** Bytes of a local name that are not UTF-8 are listed as U+FFFD, which opens no file. */
+  private static void requireSpellable(PinnedFile file) {
+    String url = file.url();
+    if (url.contains("\uFFFD") && ObjectStores.isLocal(url) && !new File(url).exists()) {
+      throw new JobException(
+          ErrorCode.BAD_DATA,
+          "Cannot read %s: its name, or a folder's, is not UTF-8. Rename it.".formatted(url));
+    }
   }
 
   /** A client takes a bare NAMESPACE.TABLE for a path, and puts its working folder before it. */

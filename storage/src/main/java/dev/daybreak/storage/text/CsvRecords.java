@@ -1,5 +1,6 @@
 package dev.daybreak.storage.text;
 
+import dev.daybreak.plan.table.TextOptions;
 import static dev.daybreak.storage.text.CsvTokenizer.INCOMPLETE;
 import static dev.daybreak.storage.text.CsvTokenizer.MAX_RECORD_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -37,6 +38,8 @@ final class CsvRecords implements Records {
   private final boolean checksQuotes;
   private final boolean checksRepeats;
   private final boolean sampling;
+  private final boolean skipsEmpty;
+  private final boolean refusesEmptyEnd;
   private boolean endChecked;
 
   /** The text of the last record so far that is not empty. */
@@ -44,6 +47,9 @@ final class CsvRecords implements Records {
 
   /** Whether empty rows follow it, which may go on to the end of the file. */
   private boolean endsEmpty;
+
+  /** Where the last record starts if it has only delimiters, and otherwise -1. */
+  private long bareRow = -1;
 
   CsvRecords(TextFile file, long start, long end, TextWindow text, Columns columns) {
     this.file = file;
@@ -64,6 +70,9 @@ final class CsvRecords implements Records {
     spelling = new Spelling(file.options().nullText());
     checksQuotes = QuoteCheck.appliesTo(file, header);
     sampling = columns.sampling();
+    skipsEmpty = file.options().emptyRows() == TextOptions.EmptyRows.SKIP;
+    // In a file of one column, a blank line is the usual way to write a null.
+    refusesEmptyEnd = columns.refusesEmptyEnd() && header.names().size() > 1;
     names = header.names().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
     for (int field = 0; field < names.length; field++) {
       unnamed.set(field, header.names().get(field).equals(CsvHeader.unnamed(field)));
@@ -122,8 +131,11 @@ final class CsvRecords implements Records {
         if (next != INCOMPLETE) {
           if (header.isRow(tokens)) {
             check(next);
-            store(cells, rows++);
             endsEmpty = isEmpty();
+            bareRow = endsEmpty && !tokens.anyQuoted() ? text.offset() : -1;
+            if (bareRow < 0 || !skipsEmpty) {
+              store(cells, rows++);
+            }
             if (!endsEmpty) {
               lastStart = text.position();
               lastEnd = next;
@@ -148,6 +160,9 @@ final class CsvRecords implements Records {
       last = new String(cells.bytes, lastStart, lastEnd - lastStart, UTF_8);
     } else if (rows == 0) {
       checkLastRow();
+    }
+    if (rows == 0 && refusesEmptyEnd && bareRow >= 0) {
+      requireAnotherRow();
     }
     return rows;
   }
@@ -233,14 +248,39 @@ final class CsvRecords implements Records {
       return;
     }
     while (text.offset() < end + 4L * CsvBoundary.LOOKAHEAD_BYTES && !text.exhausted()) {
-      int after = tokens.read(text, text.position(), false);
-      if (after == INCOMPLETE) {
-        text.fill(MAX_RECORD_BYTES);
-      } else {
-        header.isRow(tokens);
-        text.moveTo(after);
-      }
+      passRow();
     }
     throw new MalformedException("the quotes before this line do not pair up");
+  }
+
+  /** The next piece may hold only blank lines, so the piece with the last record must tell. */
+  private void requireAnotherRow() {
+    try {
+      while (!text.exhausted()) {
+        if (passRow()) {
+          bareRow = -1;
+          return;
+        }
+      }
+    } catch (MalformedException e) {
+      throw file.located(e, text.offset(), "");
+    }
+    String problem =
+        """
+        the file ends in an empty row, and the answer depends on whether that counts. Declare the \
+        option empty_rows=skip if a spreadsheet left it, or empty_rows=keep if it is a row of nulls""";
+    throw file.located(new MalformedException(problem), bareRow, "");
+  }
+
+  /** Takes a step beyond the piece, and says whether that passed a row. */
+  private boolean passRow() {
+    int after = tokens.read(text, text.position(), false);
+    if (after == INCOMPLETE) {
+      text.fill(MAX_RECORD_BYTES);
+      return false;
+    }
+    boolean isRow = header.isRow(tokens);
+    text.moveTo(after);
+    return isRow;
   }
 }

@@ -16,6 +16,11 @@ sealed interface Records permits CsvRecords, JsonRecords {
     /** Hears of a CSV file's header, before any of its names. */
     void sawHeader(CsvHeader header);
 
+    /** Whether a CSV file that ends in an empty row is an error. */
+    default boolean refusesEmptyEnd() {
+      return false;
+    }
+
     /** Whether no query asked for these columns, so that a fault of just one is let pass. */
     default boolean sampling() {
       return false;

@@ -109,6 +109,11 @@ public final class TextSource implements RowSource {
       return column;
     }
 
+    @Override
+    public boolean refusesEmptyEnd() {
+      return request.schema().text().refusesEmptyEnd();
+    }
+
     /** Pinning compares the first lines of only some files, and of none if columns are declared. */
     @Override
     public void sawHeader(CsvHeader header) {

@@ -120,6 +120,8 @@ class DoubtfulFootersTest {
     "Polars, BIGINT",
     "Polars, 'DECIMAL(38, 0)'",
     "Arrow2 - Native Rust implementation of Arrow, BIGINT",
+    "fastparquet-python version 2025.12.0 (build 0), BIGINT",
+    "unheard of, BIGINT",
     "unheard of, 'DECIMAL(38, 0)'"
   })
   void aFalseMinimumHidesNoRow(String writer, String type) throws IOException {

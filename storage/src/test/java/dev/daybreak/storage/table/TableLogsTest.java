@@ -101,4 +101,49 @@ class TableLogsTest {
           }
         };
   }
+
+  private void mark(String name, String text) {
+    store.put("s3://b/" + name, text.getBytes(UTF_8), Condition.ALWAYS);
+  }
+
+  @Test
+  void filesThatDatabricksRemovedOrNeverCommittedAreRefused() {
+    write("t/d=1/part-0-tid-11-a.csv");
+    write("t/d=1/part-0-tid-22-a.csv");
+    mark("t/d=1/_started_22", "");
+    assertThatThrownBy(() -> readRemote("t"))
+        .hasMessageContainingAll("tid-22-a.csv", "never committed");
+
+    mark("t/d=1/_committed_22", "{\"added\":[\"part-0-tid-22-a.csv\"],\"removed\":[]}");
+    assertThat(readRemote("t")).hasLineCount(3);
+
+    mark("t/d=1/_committed_22", "{\"added\":[],\"removed\":[\"part-0-tid-11-a.csv\"]}");
+    for (String url : List.of("t", "t/d=1", "t/*/*.csv")) {
+      assertThatThrownBy(() -> readRemote(url), url)
+          .hasMessageContainingAll("tid-11-a.csv", "_committed_22", "replaced");
+    }
+    assertThat(readRemote("t/*/*-22-*")).hasLineCount(2);
+
+    mark("t/d=1/_committed_22", "{\"added\":[");
+    assertThatThrownBy(() -> readRemote("t")).hasMessageContaining("_committed_22");
+  }
+
+  @Test
+  void hudisFilesAreKnownByTheirNames() {
+    write("t/5c3f1e2a-1111-2222-3333-444455556666-0_0-21-34_20260101120000000.parquet");
+    assertThatThrownBy(() -> readRemote("t")).hasMessageContaining("Hudi");
+  }
+
+  @Test
+  void aNameThatIsNotUtf8IsGivenAsTheCause() throws IOException, InterruptedException {
+    write("t/a.csv");
+    // Java has no way to spell such a name.
+    Process copy =
+        new ProcessBuilder("sh", "-c", "cp a.csv \"$(printf 'caf\\351.csv')\"")
+            .directory(folder.resolve("t").toFile())
+            .start();
+    assertThat(copy.waitFor()).isZero();
+    assertThatThrownBy(() -> Reading.of(folder + "/t")).hasMessageContainingAll("caf", "UTF-8");
+    assertThat(Reading.of(folder + "/t/a*").csv()).isEqualTo(ROWS);
+  }
 }

@@ -92,7 +92,7 @@ class SplitEdgeTest {
       Reading reading =
           Reading.of(
               Files.writeString(folder.resolve("t.csv"), written),
-              new TextOptions(false, ",", quotes ? null : "", "\\", List.of(), null, null),
+              new TextOptions(false, ",", quotes ? null : "", "\\", List.of(), null, null, null),
               new Field("a", Type.VARCHAR),
               new Field("b", Type.VARCHAR));
       for (int step : new int[] {1, 7, 10_000}) {

@@ -27,7 +27,7 @@ class TextOptionsTest {
   }
 
   private static TextOptions header(boolean header) {
-    return new TextOptions(header, null, null, null, List.of(), null, null);
+    return new TextOptions(header, null, null, null, List.of(), null, null, null);
   }
 
   @Test
@@ -90,10 +90,10 @@ class TextOptionsTest {
 
   @Test
   void otherDelimitersAndQuotes() throws IOException {
-    var spaces = new TextOptions(null, " ", "'", null, List.of(), null, null);
+    var spaces = new TextOptions(null, " ", "'", null, List.of(), null, null, null);
     assertThat(Reading.of(file("a.csv", "id s t\n1 'a b''s' \n2  \"\n"), spaces).csv())
         .isEqualTo("id,s,t\n1,a b's,\n2,,\"\"\"\"\n");
-    var bare = new TextOptions(null, "\\t", "", null, List.of(), null, null);
+    var bare = new TextOptions(null, "\\t", "", null, List.of(), null, null, null);
     assertThat(Reading.of(file("b.csv", "id\ts\n1\t\"Big\n2\t5\"\n"), bare).csv())
         .isEqualTo("id,s\n1,\"\"\"Big\"\n2,\"5\"\"\"\n");
     assertThat(Reading.of(file("c.tsv", "kg,net\tid\n1,5\t2\n")).columns())
@@ -102,7 +102,7 @@ class TextOptionsTest {
 
   @Test
   void nullTextInQuotesIsNullOnlyWhereItCannotBeText() throws IOException {
-    var options = new TextOptions(null, null, null, null, List.of("NA", "-999"), null, null);
+    var options = new TextOptions(null, null, null, null, List.of("NA", "-999"), null, null, null);
     Path csv = file("t.csv", "n,s\nNA,NA\n\"-999\",\"NA\"\n7,x\n");
     assertThat(Reading.of(csv, options).csv()).isEqualTo("n,s\n,\n,NA\n7,x\n");
     Reading json = Reading.of(file("t.jsonl", "{\"n\": \"NA\"}\n{\"n\": 7}\n"), options);
@@ -121,7 +121,7 @@ class TextOptionsTest {
 
   @Test
   void localNumbersAndDates() throws IOException {
-    var german = new TextOptions(null, null, null, null, List.of(), DateOrder.DMY, ",");
+    var german = new TextOptions(null, null, null, null, List.of(), DateOrder.DMY, ",", null);
     Path csv = file("a.csv", "n;d\n1.200;01.02.2026\n-2,5;3.4.2026 8:05\n");
     assertThat(Reading.of(csv, german).csv())
         .isEqualTo("n,d\n1200.0,2026-02-01 00:00:00\n-2.5,2026-04-03 08:05:00\n");
@@ -129,7 +129,7 @@ class TextOptionsTest {
     assertThatThrownBy(() -> Reading.of(point, german, new Field("n", Type.DOUBLE)).csv())
         .hasMessageContaining("\"1.5\" is not a DOUBLE");
     assertThat(Reading.of(file("c.jsonl", "{\"n\": 1.200}"), german).csv()).isEqualTo("n\n1.2\n");
-    var english = new TextOptions(null, null, null, null, List.of(), null, ".");
+    var english = new TextOptions(null, null, null, null, List.of(), null, ".", null);
     assertThat(Reading.of(file("d.csv", "id,n\n1,\"1,200\"\n2,7\n"), english).csv())
         .isEqualTo("id,n\n1,1200\n2,7\n");
   }

@@ -5,10 +5,11 @@ import java.util.regex.Pattern;
 /** Which of its statistics a writer gets right. */
 public record StatisticsTrust(boolean any, boolean countOfNoNulls, boolean decimalBytes) {
   /**
-   * Releases of Polars have had false bounds of integers, decimals and floats, and null counts that
-   * are multiplied by the pages. Its files do not say which release wrote them.
+   * No other writer is believed. Polars has had false bounds and null counts, and fastparquet gives
+   * a categorical column's first and last category for its bounds.
    */
-  private static final Pattern POLARS = Pattern.compile("Polars|Arrow2 ");
+  private static final Pattern SOUND =
+      Pattern.compile("parquet-mr|parquet-cpp|parquet-rs|impala |DuckDB|daybreak ");
 
   /** Arrow before 6.0 counted no nulls in a categorical column. */
   private static final Pattern MISSES_NULLS =
@@ -20,7 +21,7 @@ public record StatisticsTrust(boolean any, boolean countOfNoNulls, boolean decim
 
   /** Of the writer that signs its files so. */
   public static StatisticsTrust of(String createdBy) {
-    boolean any = !POLARS.matcher(createdBy).lookingAt();
+    boolean any = SOUND.matcher(createdBy).lookingAt();
     return new StatisticsTrust(
         any,
         any && !MISSES_NULLS.matcher(createdBy).lookingAt(),

@@ -1,0 +1,122 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.syntax.Limits;
+import dev.daybreak.sql.syntax.SqlText;
+import java.time.LocalDateTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds types for the columns that have no value, as on a night with no rows. Each starts as the
+ * keyword NULL, of which {@code day + 1} is an integer. While the query is refused, or does not fit
+ * its target, one column at a time gets a type that takes it further.
+ */
+public final class ValuelessColumns {
+  private static final List<Type> TYPES =
+      List.of(
+          Type.DOUBLE,
+          Type.DATE,
+          Type.TIMESTAMP,
+          Type.VARCHAR,
+          Type.BIGINT,
+          Type.TIMESTAMPTZ,
+          Type.TIME,
+          Type.BOOLEAN);
+  private static final Set<ErrorCode> MAY_BE_OF_TYPES =
+      Set.of(ErrorCode.TYPE_MISMATCH, ErrorCode.BAD_CAST, ErrorCode.INVALID_ARGUMENT);
+
+  /** The parts that all attempts together may bind. */
+  private static final long MAX_WORK = 10L * Limits.PLAN_SIZE;
+
+  record Name(String table, String column) {}
+
+  /**
+   * @param progress the expressions that were bound before a failure; without one, more than any
+   *     such count, less the outputs that do not fit
+   */
+  private record Attempt(
+      Map<Name, Type> types, @Nullable Select select, @Nullable JobException failure, long progress) {
+    boolean isFinal() {
+      return progress == Long.MAX_VALUE
+          || (failure != null && !MAY_BE_OF_TYPES.contains(failure.code()));
+    }
+  }
+
+  private final SqlNode query;
+  private final SqlText text;
+  private final Map<String, TableSchema> tables;
+  private final LocalDateTime now;
+  private final ToIntFunction<Select> misfits;
+  private long work;
+
+  public ValuelessColumns(
+      SqlNode query,
+      SqlText text,
+      Map<String, TableSchema> tables,
+      LocalDateTime now,
+      ToIntFunction<Select> misfits) {
+    this.query = query;
+    this.text = text;
+    this.tables = tables;
+    this.now = now;
+    this.misfits = misfits;
+  }
+
+  /** Binds the query, or throws the failure of the attempt that went furthest. */
+  public Select bind() {
+    List<Name> names =
+        tables.keySet().stream()
+            .sorted()
+            .flatMap(
+                table ->
+                    Objects.requireNonNull(tables.get(table)).valueless().stream()
+                        .map(column -> new Name(table, column)))
+            .toList();
+    Attempt best = attempt(Map.of());
+    for (int next = 0, inVain = 0; inVain < names.size() && !best.isFinal(); next++) {
+      Attempt retyped = retyped(best, names.get(next % names.size()));
+      inVain = retyped.progress > best.progress ? 0 : inVain + 1;
+      best = retyped;
+    }
+    if (best.failure != null) {
+      throw best.failure;
+    }
+    return Objects.requireNonNull(best.select);
+  }
+
+  private Attempt retyped(Attempt start, Name name) {
+    Attempt best = start;
+    for (Type type : TYPES) {
+      if (work < MAX_WORK && best.progress < Long.MAX_VALUE) {
+        Map<Name, Type> types = new HashMap<>(start.types);
+        types.put(name, type);
+        Attempt other = attempt(types);
+        best = other.progress > best.progress ? other : best;
+      }
+    }
+    return best;
+  }
+
+  private Attempt attempt(Map<Name, Type> types) {
+    Context context = new Context(text, tables, now, types);
+    try {
+      Select select = QueryBinder.bindStatement(query, context);
+      return new Attempt(types, select, null, Long.MAX_VALUE - misfits.applyAsInt(select));
+    } catch (JobException e) {
+      return new Attempt(types, null, e, context.expressionsBound);
+    } finally {
+      work += context.size();
+    }
+  }
+}
