@@ -14,4 +14,4 @@ A column with no value is bound as the keyword NULL, so an expression of it read
 
 ## Fix
 
-An output is a key if its text names such a column of its own FROM, also from within a subquery. That holds for `SELECT NULL AS hub` in a subquery too.
+An output is a key if its text names a column of its own FROM outside an aggregate, also from within a subquery. That holds for `SELECT NULL AS hub` in a subquery too.

@@ -16,6 +16,8 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.WindowCall;
+import dev.daybreak.plan.WindowFunction;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSchema;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class EmptyRows {
   private static final Symbol NULL = new Symbol(-1, "null", Type.BOOLEAN);
+  private static final Set<WindowFunction> LOOK_BACK =
+      Set.of(
+          WindowFunction.ROW_NUMBER,
+          WindowFunction.RANK,
+          WindowFunction.DENSE_RANK,
+          WindowFunction.LAG);
 
   /**
    * The rows that an empty row adds or changes.
@@ -50,7 +59,10 @@ final class EmptyRows {
       List<Symbol> symbols = Exprs.symbols(expr).stream().filter(known::containsKey).toList();
       Expr value =
           Constants.fold(
-              Exprs.substitute(expr, symbols, symbols.stream().map(known::get).toList()));
+              Exprs.substitute(
+                  expr,
+                  symbols,
+                  symbols.stream().map(each -> requireNonNull(known.get(each))).toList()));
       return isNeverTrue(Exprs.test(Function.IS_NOT_NULL, value))
           ? new Literal.Null(expr.type())
           : value;
@@ -114,8 +126,23 @@ final class EmptyRows {
 
   private static PinnedTable refusing(PinnedTable table) {
     TableSchema schema = table.schema();
-    return new PinnedTable(new TableSchema(schema.columns(), schema.partitionColumnCount(), schema.url(), schema.format(), schema.origin(),
-      schema.unusable(), schema.valueless(), schema.digits(), schema.folderChecks(), schema.text().refusingEmptyEnd(), schema.fieldIds()), table.files(), table.rows(), table.stats(), table.layout());
+    return new PinnedTable(
+        new TableSchema(
+            schema.columns(),
+            schema.partitionColumnCount(),
+            schema.url(),
+            schema.format(),
+            schema.origin(),
+            schema.unusable(),
+            schema.valueless(),
+            schema.digits(),
+            schema.folderChecks(),
+            schema.text().refusingEmptyEnd(),
+            schema.fieldIds()),
+        table.files(),
+        table.rows(),
+        table.stats(),
+        table.layout());
   }
 
   private static boolean isDoubtful(PinnedTable table) {
@@ -163,7 +190,7 @@ final class EmptyRows {
       case Node.Union n -> Stream.of(trace.projected(n.inputs().get(input).outputs(), n.outputs()));
       case Node.Join n -> joined(n, input == 0 ? n.kind() : n.kind().flipped(), trace);
       case Node.Aggregate n -> aggregated(n, trace);
-      case Node.Window n -> Stream.of(trace.spreadOver(n.partition()));
+      case Node.Window n -> Stream.of(windowed(n, trace));
       default -> Stream.of(trace.spreadOver(List.of()));
     };
   }
@@ -205,6 +232,30 @@ final class EmptyRows {
     return Stream.of(new Trace(trace.table, values, null));
   }
 
+  /** Quantiles are made of such counts and ranks. */
+  private static Trace windowed(Node.Window node, Trace trace) {
+    List<WindowCall> affected =
+        node.calls().stream().filter(call -> !ignores(call, trace)).toList();
+    if (affected.isEmpty()) {
+      return new Trace(trace.table, trace.known, null);
+    }
+    List<Symbol> keys = new ArrayList<>(node.partition());
+    if (affected.stream().allMatch(call -> LOOK_BACK.contains(call.function()))) {
+      node.order().stream()
+          .limit(1)
+          .filter(key -> !key.nullsFirst() && trace.known.get(key.symbol()) instanceof Literal.Null)
+          .forEach(key -> keys.add(key.symbol()));
+    }
+    return trace.spreadOver(keys);
+  }
+
+  private static boolean ignores(WindowCall call, Trace trace) {
+    return call.aggregate() != null
+        && (call.seesWholePartition() || !call.frame().rows())
+        && !call.args().isEmpty()
+        && trace.valueOf(call.args().getFirst()) instanceof Literal.Null;
+  }
+
   private static boolean ignores(AggregateCall call, Trace trace, boolean hasRealRow) {
     if (call.args().isEmpty()) {
       return false;
@@ -229,6 +280,7 @@ final class EmptyRows {
   private static Expr withNullsAsColumn(Expr expr) {
     return switch (expr) {
       case Literal.Null _ -> NULL;
+      case Call call when call.function() == Function.CASE && hasOnlyNullResults(call) -> NULL;
       case Call call ->
           new Call(
               call.function(),
@@ -236,5 +288,12 @@ final class EmptyRows {
               call.type());
       default -> expr;
     };
+  }
+
+  private static boolean hasOnlyNullResults(Call choice) {
+    List<Expr> args = choice.args();
+    return IntStream.range(0, args.size())
+        .filter(i -> i % 2 == 1 || i == args.size() - 1)
+        .allMatch(i -> args.get(i) instanceof Literal.Null);
   }
 }

@@ -154,7 +154,8 @@ record TableFit(Select select, TableOutput output) {
   }
 
   private static boolean fits(Field field, Type type) {
-    return Widening.keepsValues(storedType(field), type) && !(type.floating() && field.type().exact());
+    return Widening.keepsValues(storedType(field), type)
+        && !(type.floating() && field.type().exact());
   }
 
   /** How many of the query's columns the table would refuse. */

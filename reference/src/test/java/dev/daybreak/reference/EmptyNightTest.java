@@ -51,6 +51,7 @@ class EmptyNightTest {
   @ValueSource(
       strings = {
         "SELECT coalesce(hub, 'unknown') k, count(*) c FROM n GROUP BY ALL",
+        "SELECT coalesce(CASE WHEN hub > 'A' THEN NULL END, 'x') k, count(*) c FROM n GROUP BY ALL",
         "SELECT upper(hub) k, count(*) c FROM n GROUP BY ALL",
         "SELECT hub IS NULL k, count(*) c FROM (FROM n) GROUP BY ALL",
         "SELECT date_trunc('month', day) k, count(*) c FROM n GROUP BY ALL",

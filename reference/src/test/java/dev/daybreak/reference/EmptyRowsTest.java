@@ -62,6 +62,7 @@ class EmptyRowsTest {
         "SELECT count(*) FROM t LEFT JOIN range(3) ON kg = range",
         "SELECT count(*) FROM range(3) WHERE EXISTS (FROM t WHERE kg IS NULL OR kg = range)",
         "SELECT sum(kg) FROM (FROM t ORDER BY kg NULLS FIRST LIMIT 1)",
+        "FROM (SELECT kg, rank() OVER (ORDER BY kg NULLS FIRST) FROM t) WHERE kg > 0",
         "SELECT n FROM (SELECT kg, count(*) OVER () n FROM t) WHERE kg = 2",
         "WITH w AS (FROM t) SELECT count(*) FROM (FROM w WHERE kg > 0 UNION ALL FROM w)"
       })
@@ -79,6 +80,8 @@ class EmptyRowsTest {
       strings = {
         "SELECT sum(kg), avg(kg * 2), count(city), count(DISTINCT city), stddev(kg) FROM t",
         "SELECT sum(CASE WHEN city = 'Oslo' THEN 1 ELSE 0 END), max(day) FROM t",
+        "SELECT median(kg), quantile_disc(kg, 0.9) FROM t",
+        "FROM (SELECT kg, rank() OVER (ORDER BY kg), sum(kg) OVER () FROM t) WHERE kg > 0",
         "SELECT count(*) FILTER (WHERE kg > 2) FROM t",
         "SELECT count(*) FROM t WHERE upper(city) LIKE 'O%' OR kg > 3",
         "FROM t WHERE city IS NOT NULL",

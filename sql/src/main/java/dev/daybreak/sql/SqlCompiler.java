@@ -1,6 +1,5 @@
 package dev.daybreak.sql;
 
-import java.util.function.ToIntFunction;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
@@ -12,6 +11,7 @@ import dev.daybreak.sql.syntax.TableNames;
 import java.time.LocalDateTime;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.apache.calcite.sql.SqlNode;
 
 /**
@@ -48,7 +48,10 @@ public final class SqlCompiler {
 
   /** The same. Columns with no value get the types with which the fewest outputs are misfits. */
   public static Select compile(
-      String sql, Map<String, TableSchema> tables, Environment environment, ToIntFunction<Select> misfits) {
+      String sql,
+      Map<String, TableSchema> tables,
+      Environment environment,
+      ToIntFunction<Select> misfits) {
     SqlText text = new SqlText(sql);
     SqlNode query = Parser.parse(text, environment.parameters());
     LocalDateTime now = LocalDateTime.ofInstant(environment.now(), environment.zone());

@@ -24,7 +24,14 @@ class TableOptionsTest {
     assertThat(query.tables().get("t").options())
         .isEqualTo(
             new TextOptions(
-                false, "\t", "", null, List.of("\\N", "a=b"), TextOptions.DateOrder.DMY, null, null));
+                false,
+                "\t",
+                "",
+                null,
+                List.of("\\N", "a=b"),
+                TextOptions.DateOrder.DMY,
+                null,
+                null));
     assertThat(query.tables().get("u").options()).isNull();
   }
 

@@ -51,7 +51,8 @@ public record TextOptions(
   }
 
   public TextOptions withEscape(String character) {
-    return new TextOptions(header, delimiter, quote, character, nullText, dateOrder, decimalMark, emptyRows);
+    return new TextOptions(
+        header, delimiter, quote, character, nullText, dateOrder, decimalMark, emptyRows);
   }
 
   /** Refuses options by which no file could be read. */

@@ -1,8 +1,8 @@
 package dev.daybreak.plan.table;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +26,8 @@ public record TextSchema(
     Map<String, Doubt> doubts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> versionLike,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String headerDoubt,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) boolean refusesEmptyEnd) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean refusesEmptyEnd) {
   public static final TextSchema PLAIN =
       new TextSchema(TextOptions.NONE, Map.of(), Map.of(), Map.of(), List.of(), null, false);
 
@@ -36,11 +37,13 @@ public record TextSchema(
   }
 
   public TextSchema withDoubts(Map<String, Doubt> others) {
-    return new TextSchema(options, dateOrders, dateSeparators, others, versionLike, headerDoubt, refusesEmptyEnd);
+    return new TextSchema(
+        options, dateOrders, dateSeparators, others, versionLike, headerDoubt, refusesEmptyEnd);
   }
 
   public TextSchema refusingEmptyEnd() {
-    return new TextSchema(options, dateOrders, dateSeparators, doubts, versionLike, headerDoubt, true);
+    return new TextSchema(
+        options, dateOrders, dateSeparators, doubts, versionLike, headerDoubt, true);
   }
 
   /** Tells Jackson which value to leave out. */

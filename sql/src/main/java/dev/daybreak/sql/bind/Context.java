@@ -1,8 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import java.util.Set;
-import java.util.ArrayList;
-import dev.daybreak.plan.Type;
 import com.google.common.collect.Sets;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
@@ -11,12 +8,15 @@ import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.SqlText;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What all parts of one statement share while it is bound. */
 final class Context {
@@ -29,8 +29,8 @@ final class Context {
   /** For the columns with no value that are not bound as the keyword NULL. */
   final Map<ValuelessColumns.Name, Type> valuelessTypes;
 
-  /** Each untyped column that was named outside an aggregate. Its value shows no input. */
-  final List<Column> nullsNamed = new ArrayList<>();
+  /** Each column of an outer query that a subquery has named outside an aggregate. */
+  final List<Column> outerColumnsNamed = new ArrayList<>();
 
   /** The parameters whose values are written as numbers are, by identity. */
   final Set<Expr> numberParameters = Sets.newIdentityHashSet();
@@ -38,7 +38,11 @@ final class Context {
   int expressionsBound;
   private long size;
 
-  Context(SqlText text, Map<String, TableSchema> tables, LocalDateTime now, Map<ValuelessColumns.Name, Type> valuelessTypes) {
+  Context(
+      SqlText text,
+      Map<String, TableSchema> tables,
+      LocalDateTime now,
+      Map<ValuelessColumns.Name, Type> valuelessTypes) {
     this.valuelessTypes = valuelessTypes;
     this.text = text;
     this.tables = tables;

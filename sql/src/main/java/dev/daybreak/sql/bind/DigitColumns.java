@@ -1,16 +1,16 @@
 package dev.daybreak.sql.bind;
 
-import java.util.regex.Pattern;
-import java.util.Set;
 import dev.daybreak.plan.Call;
-import dev.daybreak.plan.Function;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Coercion;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Lets a column such as that of the folders {@code month=01} to {@code month=12} be a number where
@@ -19,7 +19,15 @@ import java.util.List;
 final class DigitColumns {
   private static final Pattern NUMBER = Pattern.compile("0|[1-9]\\d{0,17}");
   private static final Set<Function> COMPARISONS =
-      Set.of(Function.EQUAL, Function.NOT_EQUAL, Function.NOT_DISTINCT, Function.IN, Function.LESS, Function.LESS_EQUAL, Function.GREATER, Function.GREATER_EQUAL);
+      Set.of(
+          Function.EQUAL,
+          Function.NOT_EQUAL,
+          Function.NOT_DISTINCT,
+          Function.IN,
+          Function.LESS,
+          Function.LESS_EQUAL,
+          Function.GREATER,
+          Function.GREATER_EQUAL);
 
   private DigitColumns() {}
 
@@ -54,7 +62,8 @@ final class DigitColumns {
             .noneMatch(table -> table.text().doubts().containsKey(((Symbol) value).name()));
   }
 
-  static Expr call(Context context, List<Expr> args, java.util.function.Function<List<Expr>, Expr> function) {
+  static Expr call(
+      Context context, List<Expr> args, java.util.function.Function<List<Expr>, Expr> function) {
     try {
       return function.apply(args);
     } catch (JobException asText) {

@@ -1,8 +1,8 @@
 package dev.daybreak.sql.bind;
 
-import com.google.common.collect.Sets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
@@ -75,6 +75,7 @@ final class ExprBinder {
   private boolean mayUnnest;
   private @Nullable Table unnested;
   private boolean afterGrouping;
+  private int columnsNamed;
   private int ownColumnsNamed;
   private int aggregateDepth;
   private int depth;
@@ -168,13 +169,15 @@ final class ExprBinder {
     return context.subqueries.inputsOf(expr).stream().anyMatch(aggregation::isResult);
   }
 
-  /** Runs a step, and says whether it named a column of FROM that has no type, and so no symbol. */
-  boolean namesNullColumn(Runnable step) {
-    int before = context.nullsNamed.size();
+  /** Runs a step, and says whether it named a column of FROM outside an aggregate. */
+  boolean namesColumn(Runnable step) {
+    int own = columnsNamed;
+    int outer = context.outerColumnsNamed.size();
     step.run();
     Set<Column> named = Sets.newIdentityHashSet();
-    named.addAll(context.nullsNamed.subList(before, context.nullsNamed.size()));
-    return !named.isEmpty() && scope.columns().stream().anyMatch(named::contains);
+    named.addAll(context.outerColumnsNamed.subList(outer, context.outerColumnsNamed.size()));
+    return columnsNamed > own
+        || (!named.isEmpty() && scope.columns().stream().anyMatch(named::contains));
   }
 
   boolean usesWindow(Expr expr) {
@@ -281,8 +284,10 @@ final class ExprBinder {
                             .toList()));
     if (aggregateDepth == 0) {
       mentions.putIfAbsent(value, name);
-      if (Literals.isUntypedNull(value)) {
-        (alias.isPresent() ? own : scope.find(name, text)).ifPresent(context.nullsNamed::add);
+      if (own.isPresent()) {
+        columnsNamed++;
+      } else if (alias.isEmpty()) {
+        scope.find(name, text).ifPresent(context.outerColumnsNamed::add);
       }
     }
     return value;

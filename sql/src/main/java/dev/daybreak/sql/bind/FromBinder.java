@@ -1,7 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.Type;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -10,10 +8,12 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Functions;
@@ -194,7 +194,8 @@ final class FromBinder {
     for (Symbol column : columns) {
       Expr value =
           schema.valueless().contains(column.name()) ? Literals.NULL : unseen.valueOf(column);
-      if (context.valuelessTypes.get(new ValuelessColumns.Name(table, column.name())) instanceof Type type) {
+      if (context.valuelessTypes.get(new ValuelessColumns.Name(table, column.name()))
+          instanceof Type type) {
         Symbol typed = context.ids.symbol(column.name(), type);
         nulls.put(typed, new Literal.Null(type));
         value = typed;
@@ -344,11 +345,13 @@ final class FromBinder {
                 switch (kind) {
                   case RIGHT -> partner.value();
                   case FULL ->
- Literals.isUntypedNull(column.value()) ? partner.value() :                     rows.compute(
-                              List.of(
-                                  Functions.call(
-                                      "coalesce", List.of(column.value(), partner.value()))))
-                          .getFirst();
+                      Literals.isUntypedNull(column.value())
+                          ? partner.value()
+                          : rows.compute(
+                                  List.of(
+                                      Functions.call(
+                                          "coalesce", List.of(column.value(), partner.value()))))
+                              .getFirst();
                   default -> column.value();
                 }));
       }

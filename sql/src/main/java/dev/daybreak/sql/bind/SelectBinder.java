@@ -179,7 +179,8 @@ final class SelectBinder {
     if (isEveryColumn(items)) {
       return List.of(
           IntStream.range(0, outputs.columns().size())
-              .filter(this::isKeyOfAll).mapToObj(outputs::key)
+              .filter(this::isKeyOfAll)
+              .mapToObj(outputs::key)
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
     return new GroupingSets(
@@ -195,7 +196,7 @@ final class SelectBinder {
     Expr value = outputs.columns().get(output).value();
     return !exprs.usesAggregate(value)
         && !exprs.usesWindow(value)
-        && (outputs.isOfNullColumn(output) || !context.subqueries.inputsOf(value).isEmpty());
+        && (outputs.isOfColumns(output) || !context.subqueries.inputsOf(value).isEmpty());
   }
 
   /** Groups the rows, and gives what turns an expression over rows into one over groups. */

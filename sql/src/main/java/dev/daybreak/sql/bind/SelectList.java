@@ -3,7 +3,6 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.sql.bind.Keys.Key;
-import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.ColumnNames;
 import dev.daybreak.sql.syntax.Dialect;
@@ -44,7 +43,7 @@ final class SelectList {
   /** The same list over single rows, if this one is over the groups of several grouping sets. */
   private final @Nullable SelectList overRows;
 
-  private final BitSet ofNullColumns = new BitSet();
+  private final BitSet ofColumns = new BitSet();
 
   SelectList(SqlText text, List<Column> from, ExprBinder exprs, @Nullable SelectList overRows) {
     this.overRows = overRows;
@@ -57,15 +56,15 @@ final class SelectList {
     return columns;
   }
 
-  /** Whether an output is written in terms of a column that is bound as a constant null. */
-  boolean isOfNullColumn(int output) {
-    return ofNullColumns.get(output);
+  /** Whether an output is written in terms of columns, though it may be bound to a constant. */
+  boolean isOfColumns(int output) {
+    return ofColumns.get(output);
   }
 
   void add(SqlNode item) {
     int first = columns.size();
-    if (exprs.namesNullColumn(() -> bind(item))) {
-      ofNullColumns.set(first, columns.size());
+    if (exprs.namesColumn(() -> bind(item))) {
+      ofColumns.set(first, columns.size());
     }
   }
 
@@ -129,7 +128,7 @@ final class SelectList {
   }
 
   private void pass(Column column) {
-    ofNullColumns.set(columns.size(), Literals.isUntypedNull(column.value()));
+    ofColumns.set(columns.size());
     put(column.with(exprs.valueOf(column)), exprs.shapes.of(column));
   }
 

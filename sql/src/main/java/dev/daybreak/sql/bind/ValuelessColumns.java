@@ -46,7 +46,10 @@ public final class ValuelessColumns {
    *     such count, less the outputs that do not fit
    */
   private record Attempt(
-      Map<Name, Type> types, @Nullable Select select, @Nullable JobException failure, long progress) {
+      Map<Name, Type> types,
+      @Nullable Select select,
+      @Nullable JobException failure,
+      long progress) {
     boolean isFinal() {
       return progress == Long.MAX_VALUE
           || (failure != null && !MAY_BE_OF_TYPES.contains(failure.code()));

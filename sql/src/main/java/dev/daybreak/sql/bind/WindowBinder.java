@@ -167,7 +167,9 @@ final class WindowBinder {
         args.expect(1, 3);
         Expr given = args.size() > 2 ? typedBeside(args.get(0), args.get(2)) : Literals.NULL;
         Expr value =
-            args.size() > 2 && (Literals.isUntypedNull(args.get(0)) || wouldChange(args.get(0).type(), given))
+            args.size() > 2
+                    && (Literals.isUntypedNull(args.get(0))
+                        || wouldChange(args.get(0).type(), given))
                 ? Coercion.unify(List.of(args.get(0), given)).getFirst()
                 : args.get(0);
         Type type = value.type();
@@ -200,7 +202,9 @@ final class WindowBinder {
 
   /** A default that is written as text keeps its fraction, or its time of day. */
   private static Expr typedBeside(Expr value, Expr otherwise) {
-    return otherwise instanceof Literal.Text && !Literals.isUntypedNull(value) && (value.type().exact() || value.type().moment())
+    return otherwise instanceof Literal.Text
+            && !Literals.isUntypedNull(value)
+            && (value.type().exact() || value.type().moment())
         ? Coercion.unify(List.of(value, otherwise)).getLast()
         : otherwise;
   }

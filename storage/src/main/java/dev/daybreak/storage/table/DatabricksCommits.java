@@ -4,13 +4,14 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.Partitions;
+import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.storage.store.ObjectContent;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -112,7 +113,7 @@ final class DatabricksCommits {
   /** Empty for a file of another writer. */
   private static String writeOf(String url) {
     Matcher write = WRITE.matcher(nameOf(url));
-    return write.find() ? write.group(1) : "";
+    return write.find() ? Objects.requireNonNull(write.group(1)) : "";
   }
 
   private static String nameOf(String url) {

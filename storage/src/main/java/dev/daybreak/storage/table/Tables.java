@@ -1,7 +1,5 @@
 package dev.daybreak.storage.table;
 
-import dev.daybreak.storage.store.ObjectStores;
-import java.io.File;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -16,9 +14,11 @@ import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.FileMemo;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.text.TextDeclaration;
 import dev.daybreak.storage.text.TextSample;
+import java.io.File;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package dev.daybreak.storage.text;
 
-import dev.daybreak.plan.table.TextOptions;
 import static dev.daybreak.storage.text.CsvTokenizer.INCOMPLETE;
 import static dev.daybreak.storage.text.CsvTokenizer.MAX_RECORD_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.source.MalformedException;
 import java.util.Arrays;
 import java.util.BitSet;
