@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), connectors
-- **Test:** `CatalogCommitTest.aCommitWaitsWhileTheGatewayHasNoRouteOrTheSecretIsOld`
+- **Test:** `CatalogCommitTest.aCommitWaitsWhileTheGatewayHasNoRoute`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), commits
-- **Test:** `CatalogCommitTest.aCommitWaitsWhileTheGatewayHasNoRouteOrTheSecretIsOld`
+- **Test:** `CatalogCommitTest.aCommitWaitsWhileThePoolsSecretIsRefused`
 
 ## How it showed
 

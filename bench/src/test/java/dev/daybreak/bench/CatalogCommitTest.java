@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.bench.cluster.EmbeddedCatalog;
 import dev.daybreak.bench.cluster.RealCluster;
@@ -23,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -143,10 +145,15 @@ class CatalogCommitTest {
         });
   }
 
-  /** The gateway itself answers the next few requests. */
-  private static void beAway(int status, String body) {
+  /** From then on, the gateway itself answers the next few requests. */
+  private static void beAway(int status, BooleanSupplier from) {
+    String body = "{\"error\": {\"code\": %d, \"message\": \"No\"}}".formatted(status);
     var left = new AtomicInteger(12);
-    others = request -> left.getAndDecrement() > 0 ? request.reply(status, body) : request.pass();
+    others =
+        request ->
+            from.getAsBoolean() && left.getAndDecrement() > 0
+                ? request.reply(status, body)
+                : request.pass();
   }
 
   @ParameterizedTest
@@ -214,17 +221,25 @@ class CatalogCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"404,false", "404,true", "401,false"})
-  void aCommitWaitsWhileTheGatewayHasNoRouteOrTheSecretIsOld(int status, boolean lands)
-      throws Exception {
+  @ValueSource(booleans = {false, true})
+  void aCommitWaitsWhileTheGatewayHasNoRoute(boolean lands) throws Exception {
     append(1);
     NEXT_COMMIT.set(
         request -> {
-          beAway(status, "{\"error\": {\"code\": %d, \"message\": \"No\"}}".formatted(status));
+          beAway(404, () -> true);
           return lands && request.pass().length > 0
               ? request.reply(503, "No server", "Retry-After: 1")
               : others.answer(request);
         });
+    append(2);
+    assertThat(rows(name)).containsExactly("1", "2");
+  }
+
+  @Test
+  void aCommitWaitsWhileThePoolsSecretIsRefused() throws Exception {
+    append(1);
+    Path data = Path.of(table().location(), "data");
+    beAway(401, () -> data.toFile().list().length > 1);
     append(2);
     assertThat(rows(name)).containsExactly("1", "2");
   }
@@ -273,16 +288,28 @@ class CatalogCommitTest {
   }
 
   @Test
+  void nothingButItsOwnFolderMayFollowATablesName() {
+    String output = write(1, Mode.CREATE).output();
+    assertSucceeded(Waiting.finish(client, copying(output)));
+    for (String other : List.of("catalog:" + name + "@test", "catalog:" + name + "@" + folder)) {
+      assertThatThrownBy(() -> client.submit(copying(other)))
+          .hasMessageContaining("catalog:NAMESPACE.TABLE");
+      assertThatThrownBy(() -> client.submit(writing("SELECT 3 AS n", other, Mode.OVERWRITE)))
+          .hasMessageContaining("catalog:NAMESPACE.TABLE");
+    }
+  }
+
+  private static Submission copying(String table) {
+    Path copy = folder.resolve(UUID.randomUUID() + ".csv");
+    return Submission.of("FROM t", Map.of("t", TableDefinition.of(table)), copy.toString());
+  }
+
+  @Test
   void oneNameMeansOneTable() throws Exception {
     append(1);
     String upper = name.replace("lake.t", "lake.T");
     assertSucceeded(
         Waiting.finish(client, writing("SELECT n + 1 AS n FROM " + upper, upper, Mode.OVERWRITE)));
     assertThat(rows(name)).containsExactly("2");
-    assertThatThrownBy(
-            () ->
-                client.submit(
-                    writing("SELECT 3 AS n", "catalog:" + name + "@test", Mode.OVERWRITE)))
-        .hasMessageContaining("write catalog:NAMESPACE.TABLE");
   }
 }

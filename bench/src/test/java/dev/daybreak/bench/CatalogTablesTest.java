@@ -294,7 +294,7 @@ class CatalogTablesTest {
               () ->
                   team.submit(
                       Submission.of("FROM t", Map.of("t", TableDefinition.of(path)), "ours.u")))
-          .hasMessageContaining(path.contains("@") ? MALFORMED : "may not read lake.")
+          .hasMessageContaining("may not read lake.")
           .hasMessageNotContaining(warehouse.toString());
     }
     assertThatThrownBy(() -> team.submit(writing("FROM lake.theirs", "ours.u", Mode.CREATE)))

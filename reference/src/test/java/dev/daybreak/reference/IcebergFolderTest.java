@@ -241,6 +241,7 @@ class IcebergFolderTest {
     t.write("SELECT 1 AS \"sinir\", 2 AS \"sınır\"", APPEND);
     t.write("SELECT 4 AS \"sınır\", 3 AS \"SINIR\"", APPEND);
     assertThat(t.query("FROM t")).containsExactly("1,2", "3,4");
+    assertThat(t.query("SELECT \"sınır\" FROM t")).containsExactly("2", "4");
   }
 
   @Test

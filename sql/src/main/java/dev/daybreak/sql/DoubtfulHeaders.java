@@ -2,6 +2,7 @@ package dev.daybreak.sql;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
@@ -41,7 +42,7 @@ final class DoubtfulHeaders {
   }
 
   private static Set<String> namesIn(SqlNode query) {
-    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    Set<String> names = new TreeSet<>(NameCase.ORDER);
     query.accept(
         new SqlBasicVisitor<Boolean>() {
           @Override

@@ -2,6 +2,7 @@ package dev.daybreak.sql;
 
 import com.google.common.collect.Maps;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableSchema;
@@ -27,7 +28,7 @@ final class UnusableColumns {
   /** Throws why a column that the query names is unusable, if that may explain the failure. */
   static void blame(
       SqlException failure, SqlNode query, SqlText text, Collection<TableSchema> tables) {
-    Map<String, Unusable> unusable = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    Map<String, Unusable> unusable = new TreeMap<>(NameCase.ORDER);
     tables.forEach(table -> unusable.putAll(table.unusable()));
     if (failure.code() == ErrorCode.TYPE_MISMATCH
         && String.valueOf(failure.getMessage()).contains(Type.VARCHAR.toString())) {

@@ -20,6 +20,7 @@ public final class IcebergUrl {
   private static final int MAX_NAME_LENGTH = 512;
   private static final Pattern NAME = Pattern.compile("[-\\p{L}\\p{N}_]+(\\.[-\\p{L}\\p{N}_]+)+");
   private static final Pattern OF_FILE = Pattern.compile("(?i).*\\.(parquet|csv|jsonl?|gz)");
+  private static final Pattern FOLDER = Pattern.compile("/|\\w+://");
   private static final Pattern HADOOP_SCHEME = Pattern.compile("^s3[an]://");
 
   private IcebergUrl() {}
@@ -50,25 +51,36 @@ public final class IcebergUrl {
     return isName(output) && !OF_FILE.matcher(output).matches() ? inCatalog(output) : output;
   }
 
-  /** The {@code namespace.table} of a table in the catalog; null for any other URL. */
+  /**
+   * The {@code namespace.table} of a table in the catalog; null for any other URL. A folder may
+   * follow it, as in a job's status.
+   */
   public static @Nullable String catalogName(String url) {
     if (!isInCatalog(url)) {
       return null;
     }
-    String name = url.substring(IN_CATALOG.length());
-    if (!isName(name)) {
-      throw new JobException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Cannot use %s: write catalog:NAMESPACE.TABLE, in at most %d letters, digits, '_' and '-'."
-              .formatted(url.replaceFirst("(?s)@.+", "@..."), MAX_NAME_LENGTH));
+    int start = startOfFolder(url);
+    String name = url.substring(IN_CATALOG.length(), start == 0 ? url.length() : start - 1);
+    if (!isName(name) || (start > 0 && !FOLDER.matcher(url.substring(start)).lookingAt())) {
+      throw malformed(name);
     }
     return name;
   }
 
-  /** The same for an output as it is logged, with its folder. No user's text may have one. */
-  public static @Nullable String loggedName(String url) {
-    int start = isInCatalog(url) ? startOfFolder(url) : 0;
-    return catalogName(start == 0 ? url : url.substring(0, start - 1));
+  /** The same for an output that a user gives. The catalog alone says where that lies. */
+  public static @Nullable String bareName(String url) {
+    String name = catalogName(url);
+    if (name != null && startOfFolder(url) > 0) {
+      throw malformed(name);
+    }
+    return name;
+  }
+
+  private static JobException malformed(String name) {
+    return new JobException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Cannot use the name that begins %s: write catalog:NAMESPACE.TABLE, in at most %d letters, digits, '_' and '-'."
+            .formatted(inCatalog(name), MAX_NAME_LENGTH));
   }
 
   /** Where a table or any other URL lies in the store. A bare name in the catalog is left as is. */

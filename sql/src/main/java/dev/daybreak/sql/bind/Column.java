@@ -1,6 +1,7 @@
 package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.Names;
 
 /**
@@ -25,7 +26,7 @@ record Column(String table, String name, Expr value, boolean qualifiedOnly) {
 
   /** A table's name may be given with or without its namespace. */
   boolean isIn(String qualifier) {
-    return table.equalsIgnoreCase(qualifier)
+    return NameCase.same(table, qualifier)
         || Names.fold(table).endsWith("." + Names.fold(qualifier));
   }
 }

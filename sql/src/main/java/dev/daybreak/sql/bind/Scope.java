@@ -2,6 +2,7 @@ package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.SqlText;
 import java.util.HashMap;
@@ -81,7 +82,7 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
   }
 
   private static boolean matches(Column column, List<String> name) {
-    return column.name().equalsIgnoreCase(name.getLast())
+    return NameCase.same(column.name(), name.getLast())
         && (name.size() == 1
             ? !column.qualifiedOnly()
             : column.isIn(String.join(".", name.subList(0, name.size() - 1))));

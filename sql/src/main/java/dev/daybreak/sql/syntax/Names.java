@@ -1,10 +1,10 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.NameCase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -14,7 +14,7 @@ public final class Names {
 
   /** The form under which equal names are equal strings. */
   public static String fold(String name) {
-    return name.toLowerCase(Locale.ROOT);
+    return NameCase.fold(name);
   }
 
   /** The names, with a suffix on each that repeats an earlier one: a, a_1, a_2. */

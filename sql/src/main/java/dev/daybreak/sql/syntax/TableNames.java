@@ -2,6 +2,7 @@ package dev.daybreak.sql.syntax;
 
 import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.NameCase;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class TableNames {
       return wanted;
     }
     return known.stream()
-        .filter(wanted::equalsIgnoreCase)
+        .filter(NameCase.sameAs(wanted))
         .sorted()
         .findFirst()
         .orElseThrow(() -> text.unknown(name, "table", wanted, Sets.union(known, withNames)));
@@ -74,7 +75,7 @@ public final class TableNames {
   private String tableOf(SqlIdentifier name, Set<String> withNames) {
     String wanted = String.join(".", name.names);
     boolean inCatalog =
-        hasCatalog && !name.isSimple() && known.stream().noneMatch(wanted::equalsIgnoreCase);
+        hasCatalog && !name.isSimple() && known.stream().noneMatch(NameCase.sameAs(wanted));
     return inCatalog ? wanted : resolve(name, known, withNames, text);
   }
 
@@ -99,7 +100,7 @@ public final class TableNames {
 
   /** How often a name stands for a table, in the query and its subqueries. */
   public static long timesRead(SqlNode node, String table) {
-    return tablesOf(node).filter(name -> name.toString().equalsIgnoreCase(table)).count()
+    return tablesOf(node).filter(name -> NameCase.same(name.toString(), table)).count()
         + Parser.children(node).stream().mapToLong(child -> timesRead(child, table)).sum();
   }
 

@@ -34,7 +34,7 @@ public final class Catalog {
   /** Adds to an output in the catalog the folder where the table lies, or would be created. */
   public String locate(String output) {
     String url = IcebergUrl.ofOutput(output);
-    if (!(IcebergUrl.catalogName(url) instanceof String name)) {
+    if (!(IcebergUrl.bareName(url) instanceof String name)) {
       return url;
     }
     if (!exists()) {
@@ -76,7 +76,7 @@ public final class Catalog {
       return check.get();
     } catch (JobException e) {
       if (e.code() != ErrorCode.ACCESS_DENIED
-          || !(IcebergUrl.loggedName(url) instanceof String name)) {
+          || !(IcebergUrl.catalogName(url) instanceof String name)) {
         throw e;
       }
       throw new JobException(
@@ -89,7 +89,7 @@ public final class Catalog {
   }
 
   TableHome homeOf(String url, StoreIo io) {
-    return IcebergUrl.loggedName(url) instanceof String name
+    return IcebergUrl.catalogName(url) instanceof String name
         ? entry(name)
         : new TableFolder(io, IcebergUrl.place(url));
   }

@@ -3,13 +3,13 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.parquet.FileReport;
-import dev.daybreak.storage.source.ScanRequest;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -126,8 +126,7 @@ final class NextVersion {
           ? base == null || !column.omissible()
           : !own.type().equals(column.type())
               || (column.required() && !own.required())
-              || (base == null
-                  && !ScanRequest.keyOf(own.name()).equals(ScanRequest.keyOf(column.name())))) {
+              || (base == null && !NameCase.same(own.name(), column.name()))) {
         throw changed("column \"%s\"".formatted(column.name()));
       }
     }

@@ -13,6 +13,7 @@ import dev.daybreak.plan.table.SnapshotEntry;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -81,6 +82,7 @@ public final class SnapshotReader {
             // The catalog gives the metadata to anyone who asks through the pool.
             String folder = IcebergUrl.place(IcebergUrl.of(StoreIo.plain(table.location())));
             var _ = Catalog.checkFolder(url, "read", () -> io.urlOf(folder + "/metadata"));
+            requireFolder(url, name, folder);
             return new SnapshotReader(io, table, url).read(folder, beforeFiles);
           }
           TableMetadata table =
@@ -100,6 +102,18 @@ public final class SnapshotReader {
                     "The catalog has no table %s. Correct the name, or create the table first."
                         .formatted(name)))
         .table();
+  }
+
+  /** An input may be a job's output as its status gives it. Nothing else may follow the name. */
+  private static void requireFolder(String url, String name, String folder) {
+    if (!url.equals(IcebergUrl.inCatalog(name))
+        && !ObjectStores.real(IcebergUrl.place(url) + "/metadata")
+            .equals(ObjectStores.real(folder + "/metadata"))) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot use %s: the table lies in another folder. Write catalog:NAMESPACE.TABLE."
+              .formatted(url));
+    }
   }
 
   private static JobException noTable(String root) {

@@ -70,7 +70,7 @@ public final class Targets {
 
   /** A job that waited for others may find that its inputs of this name now mean another table. */
   private static void requireNoOtherSpelling(Catalog catalog, String url) {
-    if (IcebergUrl.loggedName(url) instanceof String name
+    if (IcebergUrl.catalogName(url) instanceof String name
         && catalog.find(name).orElse(null) instanceof Catalog.Found found
         && !found.name().equals(name)) {
       throw new JobException(

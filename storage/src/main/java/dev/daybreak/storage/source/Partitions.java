@@ -10,6 +10,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.net.URLDecoder;
@@ -56,7 +57,7 @@ public final class Partitions {
   public static Literal valueOf(Symbol column, String folder) {
     String text = NULL;
     for (var entry : in(folder).entrySet()) {
-      text = entry.getKey().equalsIgnoreCase(column.name()) ? entry.getValue() : text;
+      text = NameCase.same(entry.getKey(), column.name()) ? entry.getValue() : text;
     }
     if (text.equals(NULL)) {
       return new Literal.Null(column.type());

@@ -4,10 +4,10 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.TableSchema;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * What a scan wants from the inside of files.
@@ -25,7 +25,7 @@ public record ScanRequest(
 
   /** The form in which column names are matched: without regard to case. */
   public static String keyOf(String name) {
-    return name.toLowerCase(Locale.ROOT);
+    return NameCase.fold(name);
   }
 
   /** Whether the types were inferred, and so must not change any value. */
@@ -43,7 +43,7 @@ public record ScanRequest(
   /** Fails if a column that the sample missed would otherwise be dropped in silence. */
   public void checkKnown(String column, String url) {
     if (mustSeeEveryColumn()
-        && schema.columns().stream().map(Field::name).noneMatch(column::equalsIgnoreCase)) {
+        && schema.columns().stream().map(Field::name).noneMatch(NameCase.sameAs(column))) {
       throw new JobException(
           ErrorCode.BAD_DATA,
           """

@@ -3,6 +3,7 @@ package dev.daybreak.storage.table;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.FolderCheck;
@@ -94,7 +95,7 @@ final class SchemaBuilder {
     Optional<String> near =
         survey.columns().keySet().stream()
             .filter(
-                name -> spec.columns().stream().map(Field::name).noneMatch(name::equalsIgnoreCase))
+                name -> spec.columns().stream().map(Field::name).noneMatch(NameCase.sameAs(name)))
             .filter(
                 name -> typos.apply(ScanRequest.keyOf(name), ScanRequest.keyOf(column.name())) >= 0)
             .findFirst();
@@ -128,7 +129,7 @@ final class SchemaBuilder {
     add(column.name, inferred, true);
     String contradicting = survey.contradicting(column.name);
     boolean checked =
-        spec.partitionColumns().stream().map(Field::name).noneMatch(column.name::equalsIgnoreCase);
+        spec.partitionColumns().stream().map(Field::name).noneMatch(NameCase.sameAs(column.name));
     if (checked) {
       folderChecks.compute(column.name, (_, _) -> survey.folderCheck(column.name));
     }
