@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 public class JobException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** Ends the message of an {@code INPUT_CHANGED} that another node might not report. */
+  public static final String UNSEEN_HERE = "If it is there, check the worker's mounts.";
+
   private final ErrorCode code;
 
   public JobException(ErrorCode code, String message) {

@@ -1,5 +1,6 @@
 package dev.daybreak.reference;
 
+import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.Sink;
@@ -33,6 +34,7 @@ final class LocalCommit {
     var sweep = new TableSweep(store, catalog, url, job, _ -> {});
     List<StageSummary.Result> results;
     try {
+      new JudgedFiles(store, _ -> {}).makeFolder(TableOutput.dataFolder(url, job));
       results = stages.run(last.forUpload(last.id(), new Sink.Target(url, job))).results();
     } catch (RuntimeException e) {
       stages.stop();

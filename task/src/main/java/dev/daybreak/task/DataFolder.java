@@ -1,5 +1,7 @@
 package dev.daybreak.task;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.plan.Use;
 import dev.daybreak.storage.store.Condition;
@@ -22,6 +24,10 @@ record DataFolder(ObjectStore store, String url) {
     String file = url + "/" + name;
     long startNanos = System.nanoTime();
     try {
+      // The leader has made it. Below a bare mount point a write would make another.
+      if (ObjectStores.isLocal(url) && !Files.isDirectory(Path.of(url))) {
+        throw StoreException.unmounted(url);
+      }
       Optional<ObjectContent> old = look(file);
       if (old.isEmpty() && !put(file, content)) {
         old = Optional.of(store.get(file).orElseThrow(() -> vanished(file)));

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
+import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableOutput;
@@ -29,7 +30,9 @@ final class TablePublishing {
   }
 
   BlockingCall.Opened open(BlockingCall.Open open) {
-    outputCheck.accept(TableOutput.dataFolder(open.url(), open.job()));
+    String folder = TableOutput.dataFolder(open.url(), open.job());
+    outputCheck.accept(folder);
+    new JudgedFiles(store, outputCheck).makeFolder(folder);
     return new BlockingCall.Opened(open.job());
   }
 

@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler.blame;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Command;
@@ -52,7 +53,8 @@ public final class Blame {
       return;
     }
     ErrorCode code = failure.code();
-    if (code == ErrorCode.ACCESS_DENIED) {
+    if (code == ErrorCode.ACCESS_DENIED
+ || (code == ErrorCode.INPUT_CHANGED && isUnseen(failure.message()))) {
       storeBlame.failed(attempt, true, failure.message());
       return;
     }
@@ -77,11 +79,20 @@ public final class Blame {
   public void review() {
     diskPressure.review();
     for (StoreAccess.Fault denial : storeBlame.review()) {
+      if (isUnseen(denial.message())) {
+        fail(denial.attempt().stage, ErrorCode.INPUT_CHANGED, denial.message());
+      } else {
       fail(
           denial.attempt().stage,
           ErrorCode.ACCESS_DENIED,
           "Every worker was denied. " + denial.message());
+      }
     }
+  }
+
+  /** A worker that lacks a mount is tried against the others, as one with old keys is. */
+  private static boolean isUnseen(String message) {
+    return message.endsWith(JobException.UNSEEN_HERE);
   }
 
   private void blameEnvironment(Attempt attempt, ToLeader.TaskFailed failure) {

@@ -1,5 +1,8 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.storage.store.ObjectInfo;
+import java.util.HashMap;
+import java.util.Map;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -193,10 +196,11 @@ public final class TableCommit {
 
   private void requireFiles(WrittenFiles written) {
     String folder = TableOutput.dataFolder(root, job) + "/";
-    if (written
-        .files()
-        .limit(1)
-        .anyMatch(file -> io.store().head(folder + file.name()).isEmpty())) {
+    Map<String, Long> sizes = new HashMap<>();
+    for (ObjectInfo file : io.store().list(folder, Integer.MAX_VALUE)) {
+      sizes.put(file.url().substring(file.url().lastIndexOf('/') + 1), file.size());
+    }
+    if (written.files().anyMatch(file -> sizes.getOrDefault(file.name(), -1L) != file.bytes())) {
       throw deleted();
     }
   }

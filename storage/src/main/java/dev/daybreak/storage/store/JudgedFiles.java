@@ -35,6 +35,13 @@ public record JudgedFiles(ObjectStore store, Consumer<String> check) {
     judged(url, file -> store.put(file, content, condition));
   }
 
+  /** A bucket needs none. */
+  public void makeFolder(String url) {
+    if (ObjectStores.isLocal(url)) {
+      judged(url, LocalStore::makeFolder);
+    }
+  }
+
   public void delete(String url) {
     if (!ObjectStores.isLocal(url) || Files.isDirectory(LocalFiles.folderOf(Path.of(url)))) {
       judged(url, store::delete);

@@ -186,7 +186,7 @@ final class LocalStore implements ObjectStore {
         throw StoreException.changed(url);
       }
     } catch (NoSuchFileException e) {
-      throw StoreException.changed(url);
+      throw StoreException.missing(url);
     } catch (IOException e) {
       throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
@@ -233,8 +233,7 @@ final class LocalStore implements ObjectStore {
     try (HeldFile folder = holdWithoutLinks(LocalFiles.folderOf(target).normalize())) {
       return LocalUpload.create(folder, target, owner);
     } catch (IOException e) {
-      boolean lasting = LocalFailures.says(e, "Read-only file system", "Invalid argument");
-      throw LocalFailures.of(url, e, lasting ? Kind.REFUSED : Kind.TRY_AGAIN);
+      throw failureToOpen(url, e);
     }
   }
 
@@ -247,8 +246,15 @@ final class LocalStore implements ObjectStore {
       PartPermit permit) {
     try (HeldFile folder = holdFolderOf(url)) {
       return new LocalUpload(folder, pathOf(url), uploadId).writePart(creator, partNumber, content);
+    } catch (LocalUpload.Foreign e) {
+      throw new StoreException(
+          Kind.REFUSED,
+          "Cannot write %s: its upload belongs to another user. Run every node under the same uid."
+              .formatted(url),
+          e);
     } catch (NoSuchFileException e) {
-      throw StoreException.uploadGone(url);
+      String folder = LocalFiles.folderOf(pathOf(url)).toString();
+      throw isFolder(folder) ? StoreException.uploadGone(url) : StoreException.unmounted(folder);
     } catch (IOException e) {
       throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
@@ -301,6 +307,20 @@ final class LocalStore implements ObjectStore {
     } catch (IOException e) {
       throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
+  }
+
+  /** Makes a folder at a real path that has been judged. */
+  static void makeFolder(String place) {
+    try {
+      holdWithoutLinks(pathOf(place)).close();
+    } catch (IOException e) {
+      throw failureToOpen(place, e);
+    }
+  }
+
+  private static StoreException failureToOpen(String url, IOException cause) {
+    boolean lasting = LocalFailures.says(cause, "Read-only file system", "Invalid argument");
+    return LocalFailures.of(url, cause, lasting ? Kind.REFUSED : Kind.TRY_AGAIN);
   }
 
   private static Path within(@Nullable HeldFile folder, String url) {

@@ -42,6 +42,15 @@ final class LocalUpload {
   private static final int NOBODY = 65_534;
   private static final int MAX_EMPTYINGS = 8;
 
+  /** Another user's folder has the upload's name, so this node takes the upload to be missing. */
+  static final class Foreign extends NoSuchFileException {
+    private static final long serialVersionUID = 1;
+
+    Foreign(Path folder) {
+      super(folder.toString());
+    }
+  }
+
   /** The output as messages name it. The other two paths go by way of its held folder. */
   private final Path named;
 
@@ -66,7 +75,7 @@ final class LocalUpload {
       int self = HeldFile.ON_LINUX ? Libc.user() : maker;
       // A network file system may take root for nobody.
       if (maker != self && !(self == 0 && maker == NOBODY)) {
-        throw new NoSuchFileException(folder.toString());
+        throw new Foreign(folder);
       }
       return held;
     } catch (IOException e) {

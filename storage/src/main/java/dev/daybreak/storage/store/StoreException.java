@@ -63,6 +63,18 @@ public final class StoreException extends RuntimeException {
         "%s was replaced or deleted after the job pinned it. Submit the job again.".formatted(url));
   }
 
+  /** A local file may also be missing because this node lacks its mount. */
+  static StoreException missing(String url) {
+    return new StoreException(
+        Kind.CHANGED, changed(url).getMessage() + " " + JobException.UNSEEN_HERE);
+  }
+
+  /** For a folder that the leader has made. */
+  public static StoreException unmounted(String folder) {
+    return new StoreException(
+        Kind.TRY_AGAIN, "This node has no folder %s. Check its mounts.".formatted(folder));
+  }
+
   static StoreException conditionFailed(String url) {
     return new StoreException(
         Kind.CONDITION_FAILED, "Cannot write %s: another writer got there first.".formatted(url));

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.table;
 
+import java.io.IOException;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
@@ -79,6 +80,9 @@ record Listing(String root, List<PinnedFile> files) {
       var matcher = new Glob(url.substring(root.length()), Glob.MAX_STEPS);
       all = list(store, root, beforeLongListing);
       named = matching(matcher, root, all, searched, lost);
+    }
+    if (all.isEmpty() && single.isEmpty() && ObjectStores.isLocal(root) && !spec.columns().isEmpty()) {
+      refuseIfUnmounted(Path.of(root));
     }
     int from = root.length();
     named = named.stream().filter(file -> !isHidden(file.url(), from)).toList();
@@ -161,6 +165,25 @@ record Listing(String root, List<PinnedFile> files) {
   private static String visiblePartOf(String folder, int from) {
     int hidden = startOfHidden(folder, from);
     return hidden < 0 ? folder : folder.substring(0, hidden);
+  }
+
+  /** A missing folder can be a day with no rows, but only if there is something beside it. */
+  private static void refuseIfUnmounted(Path folder) {
+    Path parent = folder.getParent();
+    if (parent == null || Files.exists(folder)) {
+      return;
+    }
+    try (var others = Files.newDirectoryStream(parent)) {
+      if (others.iterator().hasNext()) {
+        return;
+      }
+    } catch (IOException _) {
+      // Then nothing shows that its disk is there.
+    }
+    throw new JobException(
+        ErrorCode.TABLE_NOT_FOUND,
+        "There is no file with data at %s, and nothing beside it. Check the path, and that its disk is mounted. If the table is empty, make its folder."
+            .formatted(folder));
   }
 
   private static void refuseIfAlsoAFile(ObjectStore store, String url) {

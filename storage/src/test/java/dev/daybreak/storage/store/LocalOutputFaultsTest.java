@@ -1,5 +1,8 @@
 package dev.daybreak.storage.store;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import dev.daybreak.plan.JobException;
+import java.util.UUID;
 import static dev.daybreak.storage.store.ObjectStoresTest.failureOf;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -154,6 +157,28 @@ class LocalOutputFaultsTest {
             });
     assertThat(failureOf(() -> sticky.completeUpload(url, id, parts, Condition.IF_ABSENT)))
         .isEqualTo(Kind.REFUSED);
+  }
+
+  @Test
+  void aWorkerWithoutTheOutputsFolderDoesNotCallTheUploadGone() {
+    url = folder + "/unmounted/out.csv";
+    assertThat(failureOf(() -> parts(UUID.randomUUID().toString()))).isEqualTo(Kind.TRY_AGAIN);
+  }
+
+  @Test
+  void aMissingInputIsOnlyThisNodesWord() {
+    assertThatThrownBy(() -> store.read(url, "1", 0, new byte[1], 0, 1))
+        .hasMessageEndingWith(JobException.UNSEEN_HERE);
+  }
+
+  @Test
+  void anotherUsersUploadIsRefusedWithTheReason() throws IOException {
+    assumeTrue(Libc.user() == 0, "only root can give a folder away");
+    String id = store.createUpload(url, "job");
+    try (var uploads = Files.list(folder)) {
+      Files.setAttribute(uploads.findFirst().orElseThrow(), "unix:uid", 4242);
+    }
+    assertThat(failureOf(() -> parts(id))).isEqualTo(Kind.REFUSED);
   }
 
   /** An interrupt stands for any fault of the machine: it fails the sync of a new folder. */

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.table;
 
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.Field;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +34,10 @@ class ListingTest {
     for (String key : keys) {
       store.put(LAKE + key, "n\n1\n".getBytes(UTF_8), Condition.ALWAYS);
     }
+  }
+
+  private static TableSpec declared(String url) {
+    return new TableSpec(url, null, List.of(new Field("n", Type.BIGINT)), List.of());
   }
 
   private List<String> files(String url) {
@@ -92,6 +98,21 @@ class ListingTest {
             .hasMessageContainingAll("day=1", "leads nowhere");
       }
       assertThat(tables.pin(TableSpec.of(table + "/*2/*.csv")).files()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aFolderBelowABareMountPointIsNotAnEmptyTable(@TempDir Path mountPoint) throws IOException {
+    try (var local = ObjectStores.fromEnvironment()) {
+      var tables = new Tables(local);
+      for (String missing : List.of("/scans", "/scans/*.csv", "/lake/scans/day=1")) {
+        assertThatThrownBy(() -> tables.pin(declared(mountPoint + missing)))
+            .hasMessageContaining("mounted");
+      }
+      Files.createDirectory(mountPoint.resolve("day=1"));
+      for (String empty : List.of("/day=1", "/day=1/*.csv", "/day=2", "/day=2/*.csv")) {
+        assertThat(tables.pin(declared(mountPoint + empty)).files()).isEmpty();
+      }
     }
   }
 

@@ -1,0 +1,30 @@
+package dev.daybreak.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+  @Test
+  void aWorkerThatDoesNotSeeTheLeadersFolderWritesNothing(@TempDir Path mountPoint)
+      throws IOException {
+    Path made = mountPoint.resolve("table/data/job");
+    try (var store = ObjectStores.fromEnvironment()) {
+      var folder = new DataFolder(store, made.toString());
+      assertThatThrownBy(() -> folder.keep("0.parquet", new byte[1]))
+          .isInstanceOfSatisfying(
+              JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.STORE_UNAVAILABLE));
+      assertThat(mountPoint).isEmptyDirectory();
+      Files.createDirectories(made);
+      assertThat(folder.keep("0.parquet", new byte[1])).isTrue();
+    }
+  }
+}
