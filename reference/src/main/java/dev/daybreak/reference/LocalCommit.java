@@ -1,6 +1,5 @@
 package dev.daybreak.reference;
 
-import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.Sink;
@@ -11,6 +10,7 @@ import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableCommit;
 import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.util.Collections;

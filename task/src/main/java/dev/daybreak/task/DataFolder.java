@@ -1,7 +1,5 @@
 package dev.daybreak.task;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.plan.Use;
 import dev.daybreak.storage.store.Condition;
@@ -9,6 +7,8 @@ import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 

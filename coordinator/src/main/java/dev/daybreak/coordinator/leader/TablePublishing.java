@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator.leader;
 
-import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableOutput;
@@ -8,6 +7,7 @@ import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableCommit;
 import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.util.function.Consumer;

@@ -8,6 +8,7 @@ import dev.daybreak.coordinator.FakePlanning;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -70,6 +71,19 @@ class HopelessCommitTest {
   void soDoesAStoreThatFindsNoUploadForAnyPart() {
     World world = runFor(200 * SECOND, store, failing(Kind.UPLOAD_GONE, "uploadPart"));
     assertFailed(world, ErrorCode.UPLOAD_GONE);
+  }
+
+  @Test
+  void soDoesAFolderThatHasNoRoomForTheParts() {
+    ObjectStore full =
+        FaultyStore.of(
+            store,
+            (_, _, _) -> {
+              throw new StoreException(Kind.TRY_AGAIN, "It is full. " + JobException.NO_ROOM);
+            });
+    World world = runFor(200 * SECOND, store, full);
+    assertFailed(world, ErrorCode.DISK_FULL);
+    assertThat(world.micros()).isGreaterThan(60 * SECOND);
   }
 
   @Test

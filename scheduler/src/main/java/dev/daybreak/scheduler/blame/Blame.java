@@ -1,7 +1,7 @@
 package dev.daybreak.scheduler.blame;
 
-import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.Command;
 import dev.daybreak.scheduler.LeaderHandoff;
@@ -54,7 +54,7 @@ public final class Blame {
     }
     ErrorCode code = failure.code();
     if (code == ErrorCode.ACCESS_DENIED
- || (code == ErrorCode.INPUT_CHANGED && isUnseen(failure.message()))) {
+        || (code == ErrorCode.INPUT_CHANGED && isUnseen(failure.message()))) {
       storeBlame.failed(attempt, true, failure.message());
       return;
     }
@@ -82,10 +82,10 @@ public final class Blame {
       if (isUnseen(denial.message())) {
         fail(denial.attempt().stage, ErrorCode.INPUT_CHANGED, denial.message());
       } else {
-      fail(
-          denial.attempt().stage,
-          ErrorCode.ACCESS_DENIED,
-          "Every worker was denied. " + denial.message());
+        fail(
+            denial.attempt().stage,
+            ErrorCode.ACCESS_DENIED,
+            "Every worker was denied. " + denial.message());
       }
     }
   }
@@ -125,7 +125,9 @@ public final class Blame {
         && state.now - job.failingSinceMicros >= Tuning.PATIENCE_MICROS) {
       // An upload that has taken no part for so long may be damaged.
       job.failingSinceMicros = state.now;
-      fail(attempt.stage, ErrorCode.UPLOAD_GONE, failure.message());
+      // Another upload would only need more room.
+      boolean full = failure.message().endsWith(JobException.NO_ROOM);
+      fail(attempt.stage, full ? ErrorCode.DISK_FULL : ErrorCode.UPLOAD_GONE, failure.message());
     }
     job.pause(
         state.now

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.store;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -17,7 +18,8 @@ final class LocalFailures {
     String lasting = lastingReason(cause);
     return new StoreException(
         lasting == null ? otherwise : Kind.REFUSED,
-        "Cannot use %s: %s.".formatted(url, lasting == null ? cause.toString() : lasting),
+        "Cannot use %s: %s.".formatted(url, lasting == null ? cause.toString() : lasting)
+            + (isFull(cause) ? " " + JobException.NO_ROOM : ""),
         cause);
   }
 

@@ -1,6 +1,5 @@
 package dev.daybreak.storage.table;
 
-import java.io.IOException;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
@@ -11,6 +10,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -81,7 +81,10 @@ record Listing(String root, List<PinnedFile> files) {
       all = list(store, root, beforeLongListing);
       named = matching(matcher, root, all, searched, lost);
     }
-    if (all.isEmpty() && single.isEmpty() && ObjectStores.isLocal(root) && !spec.columns().isEmpty()) {
+    if (all.isEmpty()
+        && single.isEmpty()
+        && ObjectStores.isLocal(root)
+        && !spec.columns().isEmpty()) {
       refuseIfUnmounted(Path.of(root));
     }
     int from = root.length();

@@ -1,16 +1,15 @@
 package dev.daybreak.storage.store;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import dev.daybreak.plan.JobException;
-import java.util.UUID;
 import static dev.daybreak.storage.store.ObjectStoresTest.failureOf;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
@@ -22,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

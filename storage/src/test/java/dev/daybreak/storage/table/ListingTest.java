@@ -1,12 +1,12 @@
 package dev.daybreak.storage.table;
 
-import dev.daybreak.plan.Type;
-import dev.daybreak.plan.Field;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.MemoryStore;
