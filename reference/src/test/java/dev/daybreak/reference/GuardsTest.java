@@ -112,10 +112,15 @@ class GuardsTest extends StagedQueries {
             i ->
                 ", (SELECT max(CAST(body AS INT) + %d) FROM events e WHERE e.device = d.device) AS x%d"
                     .formatted(i, i));
-    check(
-        "SELECT device%s FROM %s d WHERE device IN (SELECT device FROM devices WHERE used)"
-            .formatted(columns, devices),
-        Sizing.DEFAULT);
+    String sql =
+        "SELECT device%s FROM %s d WHERE device IN (SELECT device FROM devices WHERE used)";
+    // Over the LIMIT, DuckDB 1.5 loses rows in one run of seven.
+    String same = devices.replace("ORDER BY device LIMIT 500", "WHERE device < 500");
+    assertGives(
+        sql.formatted(columns, devices),
+        sql.formatted(columns.replace("CAST(", "TRY_CAST("), same),
+        Sizing.DEFAULT,
+        new ArrayList<>());
   }
 
   @Test
