@@ -126,23 +126,7 @@ final class EmptyRows {
 
   private static PinnedTable refusing(PinnedTable table) {
     TableSchema schema = table.schema();
-    return new PinnedTable(
-        new TableSchema(
-            schema.columns(),
-            schema.partitionColumnCount(),
-            schema.url(),
-            schema.format(),
-            schema.origin(),
-            schema.unusable(),
-            schema.valueless(),
-            schema.digits(),
-            schema.folderChecks(),
-            schema.text().refusingEmptyEnd(),
-            schema.fieldIds()),
-        table.files(),
-        table.rows(),
-        table.stats(),
-        table.layout());
+    return table.with(schema.withText(schema.text().refusingEmptyEnd()));
   }
 
   private static boolean isDoubtful(PinnedTable table) {

@@ -120,14 +120,18 @@ public record TableSchema(
   }
 
   public TableSchema withOrigin(Origin other) {
-    return with(other, ofFirstVersion);
+    return with(other, text, ofFirstVersion);
+  }
+
+  public TableSchema withText(TextSchema other) {
+    return with(origin, other, ofFirstVersion);
   }
 
   public TableSchema asOfFirstVersion() {
-    return with(origin, true);
+    return with(origin, text, true);
   }
 
-  private TableSchema with(Origin other, boolean first) {
+  private TableSchema with(Origin other, TextSchema otherText, boolean first) {
     return new TableSchema(
         columns,
         partitionColumnCount,
@@ -138,7 +142,7 @@ public record TableSchema(
         valueless,
         digits,
         folderChecks,
-        text,
+        otherText,
         fieldIds,
         first);
   }

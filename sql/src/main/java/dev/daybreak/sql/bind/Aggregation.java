@@ -207,9 +207,9 @@ final class Aggregation {
                 calls.values().stream().flatMap(call -> call.args.stream()),
                 ranks.inputs().stream())
             .toList();
-    rows.joinSubqueries(read);
+    List<Expr> guarded = read.stream().map(value -> withSubqueries(rows, value)).toList();
     List<Symbol> carried =
-        Exprs.symbols(read).stream().filter(rows.node().outputs()::contains).toList();
+        Exprs.symbols(guarded).stream().filter(rows.node().outputs()::contains).toList();
     List<List<Expr>> projections = new ArrayList<>();
     List<List<Literal>> fillers = new ArrayList<>();
     for (Set<Expr> set : sets) {
@@ -245,7 +245,9 @@ final class Aggregation {
     Symbol real = columns.getLast();
     UnaryOperator<Expr> rewrite =
         arg -> {
-          Expr copy = Exprs.substitute(arg, carried, copies);
+          Expr copy =
+              Exprs.substitute(
+                  read.contains(arg) ? guarded.get(read.indexOf(arg)) : arg, carried, copies);
           return fillers.isEmpty() || (arg instanceof Symbol symbol && carried.contains(symbol))
               ? copy
               : Build.onlyIf(real, copy);
@@ -254,6 +256,16 @@ final class Aggregation {
         columns.subList(0, keys.size() + 1),
         rewrite,
         fillers.isEmpty() ? List.of() : List.of(real));
+  }
+
+  /** Ranks come after the rows are repeated, so a condition on one can guard no subquery. */
+  private Expr withSubqueries(Relation rows, Expr value) {
+    return value instanceof Call call && Exprs.symbols(call).stream().anyMatch(ranks::isResult)
+        ? new Call(
+            call.function(),
+            call.args().stream().map(arg -> withSubqueries(rows, arg)).toList(),
+            call.type())
+        : rows.withSubqueries(List.of(value)).getFirst();
   }
 
   /**

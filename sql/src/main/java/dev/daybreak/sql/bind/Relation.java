@@ -128,7 +128,7 @@ final class Relation {
   }
 
   /** Joins the values' subqueries in, and gives the values in terms of the tree's columns. */
-  private List<Expr> withSubqueries(List<? extends Expr> values) {
+  List<Expr> withSubqueries(List<? extends Expr> values) {
     List<Expr> replaced =
         values.stream()
             .map(

@@ -68,17 +68,12 @@ final class ForeignTimeFunctions {
         "add_months",
         2,
         2,
-        args ->
-            Call.of(
-                Function.ADD_MONTHS,
-                Type.DATE,
-                call("date", args.coarseInstant(0)),
-                args.integer(1)));
+        args -> Call.of(Function.ADD_MONTHS, Type.DATE, dayOf(args, 0), args.integer(1)));
     functions.define("timestampdiff", 3, 3, ForeignTimeFunctions::wholeUnits);
     functions.overload(
         "date_add",
         args -> args.size() == 2 && args.get(1).type().whole(),
-        args -> Arithmetic.add(call("date", args.coarseInstant(0)), args.get(1)));
+        args -> Arithmetic.add(dayOf(args, 0), args.get(1)));
     functions.define("months_between", 2, 2, ForeignTimeFunctions::monthsBetween);
     functions.define(
         "from_utc_timestamp",
@@ -102,12 +97,12 @@ final class ForeignTimeFunctions {
         2,
         args ->
             Arithmetic.subtract(
-                args.get(1).type().interval()
-                    ? args.instant(0)
-                    : call("date", args.coarseInstant(0)),
-                args.get(1)));
+                args.get(1).type().interval() ? args.instant(0) : dayOf(args, 0), args.get(1)));
     functions.overload(
-        "datediff", 2, args -> call("date_diff", Literal.of("day"), args.get(1), args.get(0)));
+        "datediff",
+        2,
+        args ->
+            call("date_diff", Literal.of("day"), asWritten(args.get(1)), asWritten(args.get(0))));
   }
 
   private static void defineEpochs(Functions functions) {
@@ -170,6 +165,7 @@ final class ForeignTimeFunctions {
     functions.define(
         "parse_datetime", 2, 2, args -> Timestamps.withZone(true, parse(Function.STRPTIME, args)));
     functions.overload("to_timestamp", 2, args -> parse(Function.STRPTIME, args));
+    functions.define("to_date", 1, 1, args -> call("date", asWritten(args.get(0))));
     functions.overload("to_date", 2, args -> call("date", parse(Function.STRPTIME, args)));
     functions.overload(
         "unix_timestamp", 2, args -> call("unix_timestamp", parse(Function.STRPTIME, args)));
@@ -219,6 +215,21 @@ final class ForeignTimeFunctions {
     return Functions.choose(conditions, results);
   }
 
+  private static Expr dayOf(Arguments args, int index) {
+    return call(
+        "date",
+        args.get(index).type().bytes() ? asWritten(args.get(index)) : args.coarseInstant(index));
+  }
+
+  /** Where Spark wants a date, it reads no further than the day, so an offset moves nothing. */
+  private static Expr asWritten(Expr value) {
+    return value.type().equals(Type.VARCHAR)
+        ? Coercion.explicit(
+            call("regexp_replace", value, Literal.of("(\\d)[T ]\\d\\d?:.*"), Literal.of("\\1")),
+            Type.DATE)
+        : value;
+  }
+
   /** In microseconds, and without a zone. */
   private static Expr plain(Arguments args, int index) {
     return Coercion.to(Type.TIMESTAMP, args.coarseTimestamp(index));
@@ -230,7 +241,7 @@ final class ForeignTimeFunctions {
           ErrorCode.NOT_SUPPORTED,
           "trunc takes 'YEAR', 'QUARTER', 'MONTH' or 'WEEK'. For other units, use date_trunc.");
     }
-    return call("date", call("date_trunc", args.get(1), args.get(0)));
+    return call("date", call("date_trunc", args.get(1), asWritten(args.get(0))));
   }
 
   /**

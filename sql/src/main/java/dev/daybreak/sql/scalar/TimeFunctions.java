@@ -147,7 +147,7 @@ public final class TimeFunctions {
   }
 
   private static void defineConversions(Functions functions) {
-    functions.define("date,to_date", 1, 1, args -> Coercion.explicit(args.get(0), Type.DATE));
+    functions.define("date", 1, 1, args -> Coercion.explicit(args.get(0), Type.DATE));
     functions.define(
         "make_date",
         3,

@@ -8,7 +8,9 @@ import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Gives a file's columns the names that its table now has for their field ids. */
 final class ColumnsById {
@@ -40,7 +42,30 @@ final class ColumnsById {
       // A dropped column must not be taken for a later one of the same name.
       renamed.add(column.withName(name == null ? "\0" + renamed.size() : name));
     }
-    return footer.withColumns(renamed);
+    Footer result = footer.withColumns(renamed);
+    if (!hasIds
+        && request.columns().stream()
+            .anyMatch(
+                used -> result.positionOf(used.name()) < 0 || result.isAmbiguous(used.name()))) {
+      requireOneNameForEachId(footer, ids, url);
+    }
+    return result;
+  }
+
+  /** A name that a rename gave to another column has left its first column without one. */
+  private static void requireOneNameForEachId(Footer footer, FieldIds ids, String url) {
+    Map<Integer, String> names = new HashMap<>();
+    for (FileColumn column : footer.columns()) {
+      Integer id = ids.mapping().get(column.name());
+      if (id != null && names.putIfAbsent(id, column.name()) instanceof String other) {
+        throw new MalformedException(
+                """
+                it has no field ids, and its table's schema.name-mapping.default takes "%s" and "%s" \
+                for one column, as after a rename to another's old name. Correct that property"""
+                    .formatted(other, column.name()))
+            .at(url);
+      }
+    }
   }
 
   /** No string of an Iceberg table has a fixed width. */
