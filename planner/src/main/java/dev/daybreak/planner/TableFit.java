@@ -1,5 +1,6 @@
 package dev.daybreak.planner;
 
+import dev.daybreak.plan.NameCase;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.Call;
@@ -73,15 +74,10 @@ record TableFit(Select select, TableOutput output) {
             TableKeys.of(select, partition)));
   }
 
-  /** As SQL and scans match names. {@code equalsIgnoreCase} takes a dotless i for an i. */
-  private static boolean isSame(String name, String other) {
-    return ScanRequest.keyOf(name).equals(ScanRequest.keyOf(other));
-  }
-
   private static void requireDistinct(List<String> names) {
     Set<String> seen = new HashSet<>();
     for (String name : names) {
-      if (!seen.add(ScanRequest.keyOf(name))) {
+      if (!seen.add(NameCase.fold(name))) {
         throw invalid("\"%s\" is named twice as a partition column.".formatted(name));
       }
     }
@@ -94,7 +90,7 @@ record TableFit(Select select, TableOutput output) {
             // No query can give a column of a type that cannot be written.
             .filter(column -> column.type() != null || !column.omissible())
             .filter(
-                column -> select.names().stream().noneMatch(name -> isSame(name, column.name())))
+                column -> select.names().stream().noneMatch(name -> NameCase.same(name, column.name())))
             .map(
                 column ->
                     column.type() == null ? column.name() : column.name() + " " + column.type())
@@ -127,7 +123,7 @@ record TableFit(Select select, TableOutput output) {
   private static TableOutput.Column columnFor(Field field, boolean onlyNull, TargetTable table) {
     TargetTable.Column column =
         table.columns().stream()
-            .filter(each -> isSame(each.name(), field.name()))
+            .filter(each -> NameCase.same(each.name(), field.name()))
             .findFirst()
             .orElseThrow(
                 () ->
@@ -174,7 +170,7 @@ record TableFit(Select select, TableOutput output) {
 
   private static int positionOf(String column, Select select, String ifMissing) {
     return IntStream.range(0, select.names().size())
-        .filter(i -> isSame(select.names().get(i), column))
+        .filter(i -> NameCase.same(select.names().get(i), column))
         .findFirst()
         .orElseThrow(
             () ->

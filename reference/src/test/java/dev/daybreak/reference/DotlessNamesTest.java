@@ -21,7 +21,8 @@ class DotlessNamesTest {
         "FROM t | 7,1,2",
         "SELECT sınır, SINIR FROM t WHERE sınır = 2 | 2,1",
         "SELECT (SELECT sınır FROM (SELECT 5 AS sinir)) FROM t | 2",
-        "SELECT sınır.* FROM (SELECT 1 AS a) sinir, (SELECT 2 AS b) sınır | 2"
+        "SELECT sınır.* FROM (SELECT 1 AS a) sinir, (SELECT 2 AS b) sınır | 2",
+        "FROM (SELECT 7 AS x, 1 AS sinir) NATURAL JOIN (SELECT 7 AS x, 2 AS sınır) | 7,1,2"
       })
   void twoNamesThatDifferInADotAreNeverTakenForEachOther(String sql, String row, @TempDir Path top)
       throws IOException {

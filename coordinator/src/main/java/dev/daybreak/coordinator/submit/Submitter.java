@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.submit;
 
+import dev.daybreak.plan.NameCase;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.Api;
@@ -259,7 +260,7 @@ public final class Submitter {
       String sql,
       Map<String, TableDefinition> given,
       Map<String, String> parameters) {
-    Map<String, TableDefinition> known = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    Map<String, TableDefinition> known = new TreeMap<>(NameCase.ORDER);
     known.putAll(leader.ask(reports -> reports.log().settings().tablesOf(sender.team())));
     given.keySet().forEach(known::remove);
     Map<String, TableDefinition> used = new TreeMap<>(given);

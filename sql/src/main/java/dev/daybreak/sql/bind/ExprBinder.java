@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.NameCase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Sets;
@@ -259,7 +260,7 @@ final class ExprBinder {
         && scope.columns().stream()
             .noneMatch(
                 column ->
-                    column.name().equalsIgnoreCase(folded)
+                    NameCase.same(column.name(), folded)
                         && aggregation.keys().values().contains(column.value()))) {
       return alias.get();
     }

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.NameCase;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -309,7 +310,7 @@ final class FromBinder {
     List<SqlNode> names =
         left.columns().stream()
             .filter(column -> !column.qualifiedOnly())
-            .filter(column -> right.names().stream().anyMatch(column.name()::equalsIgnoreCase))
+            .filter(column -> right.names().stream().anyMatch(NameCase.sameAs(column.name())))
             .<SqlNode>map(column -> new SqlIdentifier(column.name(), join.getParserPosition()))
             .toList();
     if (names.isEmpty()) {

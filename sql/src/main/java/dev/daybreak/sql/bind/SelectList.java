@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.sql.bind.Keys.Key;
@@ -94,7 +95,7 @@ final class SelectList {
             Column.of(
                 from.stream()
                     .map(Column::name)
-                    .filter(name::equalsIgnoreCase)
+                    .filter(NameCase.sameAs(name))
                     .findFirst()
                     .orElse(name),
                 value),
@@ -192,7 +193,7 @@ final class SelectList {
   private IntStream named(SqlNode node) {
     return node instanceof SqlIdentifier name && name.isSimple()
         ? IntStream.range(0, columns.size())
-            .filter(i -> columns.get(i).name().equalsIgnoreCase(name.getSimple()))
+            .filter(i -> NameCase.same(columns.get(i).name(), name.getSimple()))
         : IntStream.empty();
   }
 

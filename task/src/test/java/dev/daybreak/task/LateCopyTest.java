@@ -1,0 +1,48 @@
+package dev.daybreak.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectStore;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Any request to write a data file may reach the store after another has written it. */
+class LateCopyTest {
+  private static final String MD5_OF_NOTHING = "\"d41d8cd98f00b204e9800998ecf8427e\"";
+
+  private static List<Object> conditionsOfTwoFiles(String bucket, String etag) {
+    List<Object> conditions = new ArrayList<>();
+    var store =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  if (!method.getName().equals("put")) {
+                    return Optional.empty();
+                  }
+                  conditions.add(arguments[2]);
+                  return etag;
+                });
+    var folder = new DataFolder(store, "s3://" + bucket + "/t/data/job");
+    assertThat(folder.keep("0.parquet", new byte[0])).isTrue();
+    assertThat(folder.keep("1.parquet", new byte[0])).isTrue();
+    return conditions;
+  }
+
+  @Test
+  void whereACopyWouldGetAnotherEtagNoneCanReplaceTheFile() {
+    assertThat(conditionsOfTwoFiles("encrypted", "\"0123\""))
+        .containsExactly(Condition.IF_ABSENT, Condition.IF_ABSENT);
+  }
+
+  @Test
+  void whereItWouldNotOnlyTheFirstWriteCanLockItsKey() {
+    assertThat(conditionsOfTwoFiles("plain", MD5_OF_NOTHING))
+        .containsExactly(Condition.IF_ABSENT, Condition.ALWAYS);
+  }
+}
