@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), in the first review of 0.2.0
-- **Test:** `IcebergFolderTest.namesThatSqlTellsApartAreTwoColumns`
+- **Test:** `IcebergFolderTest.namesThatSqlTellsApartAreTwoColumns`, `DotlessNamesTest`
 
 ## How it showed
 
@@ -14,4 +14,6 @@ Columns were matched by `equalsIgnoreCase`, which takes a dotless i for an i. SQ
 
 ## Fix
 
-They are matched as scans match them, and an output with one field id twice is refused.
+`NameCase` is the one way to match names, and an output with one field id twice is refused. The same mistake gave wrong
+answers elsewhere: partition folders of both names got one value, a subquery took its own `sinir` for the outer `sınır`,
+and a natural join joined on them. A query that named the column `İL` as `il` must now write `İL`.

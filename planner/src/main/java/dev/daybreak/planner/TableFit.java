@@ -1,6 +1,5 @@
 package dev.daybreak.planner;
 
-import dev.daybreak.plan.NameCase;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.Call;
@@ -12,6 +11,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Symbol;
@@ -19,7 +19,6 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
-import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.source.Widening;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -90,7 +89,8 @@ record TableFit(Select select, TableOutput output) {
             // No query can give a column of a type that cannot be written.
             .filter(column -> column.type() != null || !column.omissible())
             .filter(
-                column -> select.names().stream().noneMatch(name -> NameCase.same(name, column.name())))
+                column ->
+                    select.names().stream().noneMatch(name -> NameCase.same(name, column.name())))
             .map(
                 column ->
                     column.type() == null ? column.name() : column.name() + " " + column.type())

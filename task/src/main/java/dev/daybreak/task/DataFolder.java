@@ -2,7 +2,6 @@ package dev.daybreak.task;
 
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.plan.Use;
-import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -54,9 +53,7 @@ record DataFolder(ObjectStore store, String url) {
 
   private boolean put(String file, byte[] content) {
     try {
-      // A local file that is written again is another version, which would fail those that read it.
-      // In a bucket it keeps its ETag, and a condition may lock the key while a sender is frozen.
-      store.put(file, content, ObjectStores.isLocal(file) ? Condition.IF_ABSENT : Condition.ALWAYS);
+      RewriteGuard.put(store, file, content);
       return true;
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {

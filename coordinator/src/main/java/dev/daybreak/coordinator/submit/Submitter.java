@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator.submit;
 
-import dev.daybreak.plan.NameCase;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.Api;
@@ -17,6 +16,7 @@ import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;

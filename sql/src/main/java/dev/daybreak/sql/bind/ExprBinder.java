@@ -1,6 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.NameCase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Sets;
@@ -9,6 +8,7 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Aggregates;

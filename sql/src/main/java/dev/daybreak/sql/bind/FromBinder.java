@@ -1,6 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.NameCase;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -10,6 +9,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;

@@ -1,8 +1,8 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.bind.Keys.Key;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.ColumnNames;

@@ -3,11 +3,15 @@ package dev.daybreak.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class RoomTest {
@@ -76,6 +80,16 @@ class RoomTest {
     new Holder("blue", POOL * 3 / 8).has.join();
     assertThat(fits("green", POOL / 8)).isFalse();
     assertThat(fits("red", POOL / 128)).isTrue();
+  }
+
+  @Test
+  void aLocalListingCountsToo(@TempDir Path folder) throws IOException {
+    Files.createFile(folder.resolve("a.csv"));
+    try (var store = ObjectStores.fromEnvironment()) {
+      assertThatThrownBy(
+              () -> new Room(1, 1).keeping("red", () -> store.list(folder.toString(), 10)))
+          .hasMessageContaining("need over");
+    }
   }
 
   @Test
