@@ -89,6 +89,11 @@ public final class Reading {
     return this;
   }
 
+  public Reading refusingEmptyEnd() {
+    table = table.with(table.schema().withText(table.schema().text().refusingEmptyEnd()));
+    return this;
+  }
+
   public Reading withMemory(long bytes) {
     memoryBytes = bytes;
     return this;

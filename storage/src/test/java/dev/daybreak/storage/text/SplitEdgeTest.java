@@ -72,6 +72,20 @@ class SplitEdgeTest {
   }
 
   @Test
+  void anEmptyLastRowIsSeenWhereverTheFileIsCut() throws IOException {
+    String rows = "id,kg\n1,2\n,\n,\r\n" + "\n".repeat(100);
+    Reading padded =
+        Reading.of(Files.writeString(folder.resolve("a.csv"), rows)).refusingEmptyEnd();
+    Reading full =
+        Reading.of(Files.writeString(folder.resolve("b.csv"), rows + "3,4\n")).refusingEmptyEnd();
+    for (int step = 1; step < 20; step++) {
+      List<FilePiece> pieces = cutEvery(padded, step);
+      assertThatThrownBy(() -> padded.csv(pieces)).hasMessageContaining("empty_rows");
+      assertThat(full.csv(cutEvery(full, step))).isEqualTo("id,kg\n1,2\n,\n,\n3,4\n");
+    }
+  }
+
+  @Test
   void csvWithEscapesAndNoHeader() throws IOException {
     for (int seed = 0; seed < 40; seed++) {
       Random random = new Random(seed);
