@@ -40,6 +40,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlPivot;
 import org.apache.calcite.sql.SqlUnpivot;
@@ -119,10 +120,7 @@ final class FromBinder {
         int apart = drawnIn;
         done = lateral ? null : done;
         Table joined = text.at(join, () -> join(left, apart, right, lateral, join, scope));
-        item =
-            lateral || join.getJoinType() == JoinType.CROSS
-                ? inOrderOfItems(joined, left, right)
-                : joined;
+        item = lateral || pairsAllRows(join) ? inOrderOfItems(joined, left, right) : joined;
       }
     }
     return cross(done, item);
@@ -139,10 +137,17 @@ final class FromBinder {
             right);
   }
 
-  /** Where each left row gets the items of a list, or other ordered rows, they keep that order. */
+  private static boolean pairsAllRows(SqlJoin join) {
+    return join.getJoinType() == JoinType.CROSS
+        || (join.getCondition() instanceof SqlLiteral on && Boolean.TRUE.equals(on.getValue()));
+  }
+
+  /**
+   * Where each row of one side gets all rows of the other, such as a list's, they keep their order.
+   */
   private static Table inOrderOfItems(Table joined, Table left, Table right) {
     List<SortKey> order = Nodes.concat(left.order(), right.orderBeside(left.node()));
-    return !right.order().isEmpty()
+    return !(left.order().isEmpty() && right.order().isEmpty())
             && order.stream().map(SortKey::symbol).allMatch(joined.node().outputs()::contains)
         ? new Table(joined.node(), joined.columns(), order)
         : joined;

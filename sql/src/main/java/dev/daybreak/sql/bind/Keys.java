@@ -3,6 +3,7 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.sql.scalar.Literals;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,8 +25,13 @@ final class Keys {
   /**
    * @param shape as {@link Shapes} gives it
    * @param output the place of the output column that it is, or -1
+   * @param spelledOut whether it repeats that column's expression, and does not name the column
    */
-  record Key(int shape, int output, Expr value) {}
+  record Key(int shape, int output, boolean spelledOut, Expr value) {
+    Key asNamed() {
+      return new Key(shape, output, false, value);
+    }
+  }
 
   private final List<Set<Expr>> sets;
   private final Map<Expr, Expr> values = new LinkedHashMap<>();
@@ -37,11 +43,20 @@ final class Keys {
   }
 
   static Keys of(List<Set<Key>> sets, Context context) {
+    // An alias and its expression are one key, unless a set has both.
+    Set<Key> apart = new HashSet<>();
+    for (Set<Key> set : sets) {
+      set.stream().filter(key -> key.spelledOut && set.contains(key.asNamed())).forEach(apart::add);
+    }
+    Map<Key, Expr> distinct = new HashMap<>();
     Map<Key, Expr> standIns = new LinkedHashMap<>();
     for (Set<Key> set : sets) {
       for (Key key : set) {
-        standIns.computeIfAbsent(
-            key, _ -> sets.size() == 1 ? key.value : context.symbolLike(key.value));
+        standIns.put(
+            key,
+            distinct.computeIfAbsent(
+                apart.contains(key) ? key : key.asNamed(),
+                _ -> sets.size() == 1 ? key.value : context.symbolLike(key.value)));
       }
     }
     Keys keys =
@@ -56,8 +71,11 @@ final class Keys {
     standIns.forEach(
         (key, standIn) -> {
           keys.values.put(standIn, key.value);
-          keys.byShape.putIfAbsent(key.shape, standIn);
-          keys.byOutput.put(key.output, standIn);
+          // As in DuckDB, any other expression of this shape is the last such key.
+          keys.byShape.put(key.shape, standIn);
+          if (!apart.contains(key)) {
+            keys.byOutput.put(key.output, standIn);
+          }
         });
     return keys;
   }

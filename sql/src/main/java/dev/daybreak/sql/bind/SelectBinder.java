@@ -132,6 +132,10 @@ final class SelectBinder {
             select,
             "UNNEST beside a grouping, a window or a filter on its items (put it in a subquery)");
       }
+      // Rows that have equal lists may differ in what else they give.
+      Exprs.symbols(outputs.columns().stream().map(Column::value).toList()).stream()
+          .filter(rows.node().outputs()::contains)
+          .forEach(symbol -> fromOrder.add(new Ordering(symbol, false, false)));
       unnested
           .orderBeside(rows.node())
           .forEach(

@@ -160,18 +160,18 @@ final class SelectList {
       return key(output);
     }
     int shape = text.at(node, () -> exprs.shapes.of(node));
-    output =
-        named(node)
-            .filter(each -> shapes.get(each) == shape)
-            .findFirst()
-            .orElse(shapes.indexOf(shape));
+    OptionalInt named = named(node).filter(each -> shapes.get(each) == shape).findFirst();
+    if (named.isPresent()) {
+      return key(named.getAsInt());
+    }
+    output = shapes.indexOf(shape);
     return output >= 0
-        ? key(output)
-        : otherKeys.computeIfAbsent(shape, _ -> new Key(shape, -1, exprs.bind(node)));
+        ? new Key(shape, output, true, columns.get(output).value())
+        : otherKeys.computeIfAbsent(shape, _ -> new Key(shape, -1, false, exprs.bind(node)));
   }
 
   Key key(int output) {
-    return new Key(shapes.get(output), output, columns.get(output).value());
+    return new Key(shapes.get(output), output, false, columns.get(output).value());
   }
 
   /** The place of the output column that a number stands for, or -1 for any other node. */
