@@ -146,6 +146,21 @@ class OperatingTest {
   }
 
   @Test
+  void theNodesOfADeletedFolderAreStoppedAndNotAdopted() throws Exception {
+    up();
+    List<Node> old = nodes();
+    try {
+      Files.delete(dir.resolve("pool.json"));
+      Files.delete(cluster.clusterFile());
+      assertThat(cluster.run("up", "--dir", dir, "--workers", 1).err()).contains("Run down first");
+      cluster.run("down", "--dir", dir).orThrow();
+      assertThat(old).allMatch(node -> node.process().isEmpty());
+    } finally {
+      old.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+    }
+  }
+
+  @Test
   void noCommandReplacesAnotherPoolsFiles() throws Exception {
     Path other = Files.createDirectories(root.resolve("other"));
     Path config =

@@ -1,5 +1,8 @@
 package dev.daybreak.coordinator;
 
+import java.io.RandomAccessFile;
+import java.time.Duration;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -247,6 +250,17 @@ class JoiningTest {
     wipe(2);
     cluster.start(2);
     assertThat(cluster.generation().members()).as("taken back on purpose").isEqualTo(old);
+  }
+
+  @Test
+  void coordinatorsMayBeRemovedDuringAnUpgrade() throws IOException {
+    String job = cluster.submit("job");
+    cluster.stopAll();
+    Files.delete(filesOf(0, "note").getFirst());
+    list(List.of(cluster.members.getFirst()));
+    cluster.start(0);
+    assertThat(cluster.generation().members()).hasSize(1);
+    assertThat(cluster.submit("job")).isEqualTo(job);
   }
 
   @Test

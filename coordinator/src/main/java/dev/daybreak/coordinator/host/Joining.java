@@ -129,7 +129,12 @@ final class Joining {
     if (note instanceof DiskNote found) {
       return !found.lists(configured);
     }
-    return disk.isEmpty() && !(current.members().contains(self) && witness.wereMembers(configured));
+    if (!current.members().contains(self)) {
+      return disk.isEmpty();
+    }
+    // An older version's disk cannot tell. A list that adds a member comes in with that member.
+    return (disk.isEmpty() || current.members().containsAll(configured))
+        && !witness.wereMembers(configured);
   }
 
   private boolean canStayIn(Testimony last) {

@@ -120,7 +120,11 @@ public final class Supervisor implements AutoCloseable {
       RaftNode node = closing;
       seconds = node != null && node.equals(stuck) ? seconds + 1 : 0;
       stuck = node;
-      if ((seconds > MOST_SECONDS_CLOSING || !thread.isAlive()) && !closed) {
+      if (node != null) {
+        // Closing may only be waiting for the disk. Then so does this count.
+        disk.awaitWrite();
+      }
+      if (((seconds > MOST_SECONDS_CLOSING && closing != null) || !thread.isAlive()) && !closed) {
         throw new JobException(
             ErrorCode.NODE_FAILED,
             "This coordinator is stuck, as it can be after running out of threads. Start it again.");

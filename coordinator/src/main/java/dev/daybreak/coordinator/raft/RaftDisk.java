@@ -148,6 +148,15 @@ public final class RaftDisk implements AutoCloseable {
     }
   }
 
+  /** Returns once the disk has taken or refused a small write. */
+  public void awaitWrite() {
+    try {
+      Files.write(noteFolder.resolve("pulse"), new byte[1], CREATE, WRITE, SYNC);
+    } catch (IOException _) {
+      // It has answered.
+    }
+  }
+
   /** Deletes the logs of earlier generations, and Ratis's own list of this one's members. */
   void prepareFor(Generation generation) throws IOException {
     // It has no checksum, and would override the witness's list, which never changes.
