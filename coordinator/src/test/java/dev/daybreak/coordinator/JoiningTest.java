@@ -1,8 +1,5 @@
 package dev.daybreak.coordinator;
 
-import java.io.RandomAccessFile;
-import java.time.Duration;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

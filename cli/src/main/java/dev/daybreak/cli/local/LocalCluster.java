@@ -95,7 +95,9 @@ public final class LocalCluster {
 
   /** Stops every node. Their folders stay, so {@link #up} brings the same cluster back. */
   public void down() throws InterruptedException {
-    if (!Files.exists(clusterFile()) && !Files.exists(poolFile()) && RunningNodes.in(dir).isEmpty()) {
+    if (!Files.exists(clusterFile())
+        && !Files.exists(poolFile())
+        && RunningNodes.in(dir).isEmpty()) {
       throw invalid("%s holds no cluster.".formatted(dir));
     }
     // Nodes are built to be killed, and a worker has nobody to hand its runs to.
@@ -195,7 +197,8 @@ public final class LocalCluster {
 
   private PoolConfig configure(Shape shape, boolean running) throws IOException {
     if (running && !Files.exists(poolFile())) {
-      throw invalid("A cluster that was deleted from %s still runs. Run down first.".formatted(dir));
+      throw invalid(
+          "A cluster that was deleted from %s still runs. Run down first.".formatted(dir));
     }
     PoolConfig pool = Files.exists(poolFile()) ? read(running) : create(shape);
     if ((shape.state() != null && !shape.state().equals(pool.state()))
