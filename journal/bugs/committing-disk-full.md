@@ -14,4 +14,4 @@ Every error left the completion in doubt, even one before the file was named.
 
 ## Fix
 
-The copy is deleted, the same upload is tried for a minute, and the job then fails as `DISK_FULL`. So does one whose parts find no room for a minute. The parts are still copied, since a later try needs them whole.
+The copy is deleted, the same upload is tried for 45 s, and the job then fails as `DISK_FULL`. So does one whose parts find no room for a minute. The wait was first a minute, which with its pauses kept a job from being cancelled for over 65 s, and the reproducer then failed under load. The parts are still copied, since a later try needs them whole.

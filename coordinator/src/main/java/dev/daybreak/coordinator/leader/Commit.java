@@ -54,7 +54,10 @@ final class Commit {
   /** Someone may abort an upload now and then, but not so many. */
   private static final int MAX_ENDED_UPLOADS = 10;
 
-  /** A full disk, or a store that loses uploads, is waited for at least this long. */
+  /** A full disk is waited for this long. Meanwhile the job cannot be cancelled. */
+  private static final long ROOM_PATIENCE_MICROS = 45_000_000;
+
+  /** A store that loses uploads is waited for at least this long. */
   private static final long PATIENCE_MICROS = 60_000_000;
 
   /** A store may end an upload a little before it shows the object. These take about 6 s. */
@@ -254,7 +257,7 @@ final class Commit {
   private boolean waitsForRoom() {
     long now = context.now().micros();
     fullFromMicros = fullTries++ == 0 ? now : fullFromMicros;
-    return fullTries < MAX_REFUSALS || now - fullFromMicros < PATIENCE_MICROS;
+    return fullTries < MAX_REFUSALS || now - fullFromMicros < ROOM_PATIENCE_MICROS;
   }
 
   /** Counts the cause of a drop. A store that only fails is waited for however long it takes. */

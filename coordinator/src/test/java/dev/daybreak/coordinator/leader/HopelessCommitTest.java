@@ -93,7 +93,7 @@ class HopelessCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FULL,50", "UPLOAD_GONE,50", "TRY_AGAIN,200"})
+  @CsvSource({"FULL,40", "UPLOAD_GONE,50", "TRY_AGAIN,200"})
   void aFaultThatPassesOnlyCostsTime(Kind kind, int seconds) {
     World world = runFor(seconds * SECOND, failing(kind, "completeUpload"), store);
     mended = true;
