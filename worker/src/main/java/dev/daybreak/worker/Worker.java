@@ -140,15 +140,26 @@ public final class Worker implements AutoCloseable {
 
   /**
    * Has the leader move its work and runs away, and returns once that is done or the time is up.
-   * Returns whether it was done. The runs that remain are then on disk, for a restart to find.
+   * Returns whether it was done. The last fifth of the time is kept for writing out the runs that
+   * remain, for a restart to find. Those that a slow disk has not taken by then are made again.
    */
   public boolean drain(Duration grace) {
+    return drain(grace, this::writeOutRuns);
+  }
+
+  boolean drain(Duration grace, Runnable writeOut) {
     if (ended.isDone()) {
       return false;
     }
     host.post(new Event.StopAsked());
-    boolean done = drained.completeOnTimeout(false, grace.toMillis(), TimeUnit.MILLISECONDS).join();
-    writeOutRuns();
+    var timeIsUp =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, grace.toMillis(), TimeUnit.MILLISECONDS);
+    boolean done =
+        drained.completeOnTimeout(false, grace.toMillis() * 4 / 5, TimeUnit.MILLISECONDS).join();
+    var written =
+        CompletableFuture.runAsync(writeOut, Thread.ofPlatform().name("write-out").daemon()::start);
+    var _ = CompletableFuture.anyOf(written, timeIsUp).join();
     return done;
   }
 

@@ -1,5 +1,8 @@
 package dev.daybreak.worker;
 
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,6 +42,17 @@ class MachineFaultTest {
       TestPool.Node node = pool.start("w");
       node.send(Orders.produce(1, 0, 1));
       assertThat(node.next(ToLeader.TaskFailed.class).code()).isEqualTo(ErrorCode.NODE_FAILED);
+    }
+  }
+
+  @Test
+  void aDiskThatTakesNoRunsDoesNotOutlastTheGrace() throws InterruptedException {
+    var disk = new Semaphore(0);
+    try (var pool = new TestPool(dir, NodeCredentials.generate())) {
+      Worker worker = pool.start("w").worker;
+      assertTimeoutPreemptively(Duration.ofSeconds(40), () -> worker.drain(Duration.ofMillis(100), disk::acquireUninterruptibly));
+    } finally {
+      disk.release();
     }
   }
 
