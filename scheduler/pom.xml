@@ -14,5 +14,10 @@
       <groupId>dev.daybreak</groupId>
       <artifactId>daybreak-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -62,6 +62,7 @@ final class Rig {
   final Set<String> silent = new HashSet<>();
   final Set<String> hungDisks = new HashSet<>();
   final Set<Long> started = new HashSet<>();
+  ToLeader.Disk disk = new ToLeader.Disk(0, 1L << 40);
   Scheduler scheduler;
   long now;
 
@@ -207,6 +208,20 @@ final class Rig {
     }
   }
 
+  /** Every 100 ms for so long, acts on each task that is held. */
+  void forEachTask(int seconds, Consumer<Held> action) {
+    for (int step = 0; step < 10 * seconds; step++) {
+      List.copyOf(tasks).stream().filter(tasks::contains).forEach(action);
+      pass(100 * MILLI);
+    }
+  }
+
+  /** Fails the task for a disk that these jobs fill. */
+  void refuse(Held task, Map<String, Long> bytes) {
+    say(task.worker, new ToLeader.DiskFull(bytes));
+    fail(task, ErrorCode.DISK_FULL);
+  }
+
   void finishAll() {
     finishWhile(_ -> true);
   }
@@ -256,7 +271,7 @@ final class Rig {
       case ToWorker.Lead _ -> answer.accept(inventory(worker));
       case ToWorker.Ping ping -> {
         poolSize = ping.poolSize();
-        answer.accept(new ToLeader.Heartbeat(ping.number(), new ToLeader.Disk(0, 1L << 40)));
+        answer.accept(new ToLeader.Heartbeat(ping.number(), disk));
       }
       case ToWorker.RunTask order -> tasks.add(new Held(worker, order));
       case ToWorker.TakeBack(long task) when !started.contains(task) -> giveBack(task, answer);
@@ -293,7 +308,7 @@ final class Rig {
         incarnations.get(worker),
         slots,
         1L << 30,
-        new ToLeader.Disk(0, 1L << 40),
+        disk,
         poolSize,
         runs.stream().map(run -> run.stage().job()).distinct().toList(),
         runs.stream()

@@ -1,16 +1,16 @@
 package dev.daybreak.worker;
 
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
-import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.wire.NodeCredentials;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +50,9 @@ class MachineFaultTest {
     var disk = new Semaphore(0);
     try (var pool = new TestPool(dir, NodeCredentials.generate())) {
       Worker worker = pool.start("w").worker;
-      assertTimeoutPreemptively(Duration.ofSeconds(40), () -> worker.drain(Duration.ofMillis(100), disk::acquireUninterruptibly));
+      assertTimeoutPreemptively(
+          Duration.ofSeconds(40),
+          () -> worker.drain(Duration.ofMillis(100), disk::acquireUninterruptibly));
     } finally {
       disk.release();
     }

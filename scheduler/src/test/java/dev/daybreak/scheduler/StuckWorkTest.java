@@ -1,0 +1,122 @@
+package dev.daybreak.scheduler;
+
+import static dev.daybreak.scheduler.core.Micros.MINUTE;
+import static dev.daybreak.scheduler.core.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Rig.Held;
+import dev.daybreak.testkit.KnownIssue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Work that is stuck moves to a worker that can do it. */
+class StuckWorkTest {
+  /** A holder whose disk hangs keeps each fetch waiting for two minutes. */
+  @Test
+  void aHolderThatFailsEveryFetchSlowlyLosesItsRuns() {
+    Rig rig = new Rig(3, 1);
+    Stage scan = Rig.scan(0, 3);
+    rig.submit("job", scan);
+    rig.finishAll();
+    rig.tell(Rig.stages("job", Rig.shuffle(1, 1, scan)));
+    Held producer =
+        rig.finished.stream().filter(task -> rig.on(task.worker()).isEmpty()).toList().getLast();
+    for (int round = 0; round < 3; round++) {
+      rig.pass(2 * MINUTE);
+      List.copyOf(rig.tasks).stream()
+          .filter(task -> task.stage() == 1 && !task.worker().equals(producer.worker()))
+          .forEach(task -> rig.complain(task, 0, producer.range(), producer.worker()));
+      rig.pass(SECOND);
+    }
+    KnownIssue.shows(
+        "hung-disk",
+        "Expecting empty but was",
+        () -> assertThat(rig.disks.get(producer.worker())).isEmpty());
+  }
+
+  @Test
+  void aTaskThatSticksOnTwoWorkersIsTriedOnAThird() {
+    Rig rig = new Rig(3, 2);
+    rig.submit("job", Rig.scan(0, 1));
+    rig.forEachTask(40, task -> beginOnce(rig, task));
+    assertThat(rig.tasks).hasSize(2);
+    rig.forEachTask(600, task -> beginOnce(rig, task));
+    KnownIssue.shows(
+        "two-hung-disks-stall-job",
+        "could not find",
+        () ->
+            assertThat(rig.tasks)
+                .extracting(Held::worker)
+                .containsExactlyInAnyOrder("w0", "w1", "w2"));
+  }
+
+  @Test
+  void aSplitThatMustRunAloneLeavesABusyWorkerForAnEmptyOne() {
+    Rig rig = new Rig(1, 2);
+    rig.submit("endless", Rig.scan(0, 1));
+    rig.begin(rig.tasks.getFirst());
+    isolate(rig, "small");
+    rig.start("w1");
+    rig.pass(5 * SECOND);
+    KnownIssue.shows(
+        "alone-behind-long-task",
+        "could not find",
+        () -> assertThat(rig.on("w1")).extracting(Held::job).containsExactly("small"));
+  }
+
+  @Test
+  void aSplitThatRunsAloneDoesNotShutOthersOutForEver() {
+    Rig rig = new Rig(1, 2);
+    isolate(rig, "endless");
+    rig.begin(rig.tasks.getFirst());
+    rig.tell(new Event.JobAdded("tiny", "other", null, false), Rig.stages("tiny", Rig.scan(0, 1)));
+    rig.pass(20 * SECOND);
+    KnownIssue.shows(
+        "alone-behind-long-task",
+        "could not find",
+        () -> assertThat(rig.tasks).extracting(Held::job).contains("tiny"));
+  }
+
+  /** Heartbeats queue behind a summary, which here takes 40 s to cross. */
+  @Test
+  void aSummaryThatIsSlowToCrossArrivesInTheEnd() {
+    Rig rig = new Rig(1, 1);
+    rig.hungDisks.add("w0");
+    rig.submit("job", Rig.scan(0, 1));
+    rig.finishAll();
+    for (int round = 0; round < 8 && rig.commands(Command.StageComplete.class).isEmpty(); round++) {
+      long request = rig.sent("w0", ToWorker.Summarize.class).getLast().request();
+      rig.silent.add("w0");
+      rig.pass(40 * SECOND);
+      rig.silent.remove("w0");
+      rig.say("w0", new ToLeader.Summarized(request, StageSummary.of(new long[1], new long[1])));
+      if (rig.stateOf("w0") != PoolView.State.UP) {
+        rig.say("w0", rig.inventory("w0"));
+      }
+    }
+    KnownIssue.shows(
+        "slow-link-summary-loop",
+        "Expected size: 1 but was: 0",
+        () -> assertThat(rig.commands(Command.StageComplete.class)).hasSize(1));
+  }
+
+  private static void beginOnce(Rig rig, Held task) {
+    if (!rig.started.contains(task.order().task())) {
+      rig.begin(task);
+    }
+  }
+
+  /** Submits a job whose one split throws until it must run alone. */
+  private static void isolate(Rig rig, String job) {
+    rig.submit(job, Rig.scan(0, 1));
+    for (int i = 0; i < Tuning.CRASHES_BEFORE_ALONE; i++) {
+      rig.fail(rig.tasks.getLast(), ErrorCode.INTERNAL_ERROR);
+    }
+    assertThat(rig.tasks.getLast().order().alone()).isTrue();
+  }
+}

@@ -1,0 +1,154 @@
+package dev.daybreak.scheduler;
+
+import static dev.daybreak.scheduler.core.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.testkit.KnownIssue;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Only a job's own fault fails it, and its own trouble holds up no other job. */
+class WhoseFaultTest {
+  private static final long DISK = 1L << 40;
+
+  @Test
+  void aJobThatTheStoreHoldsUpGivesItsTurnAtTheDisksToOneThatWaits() {
+    Rig rig = new Rig(1, 4);
+    rig.submit("throttled", Rig.scan(0, 2));
+    rig.finish(rig.tasks.getFirst(), DISK / 2);
+    rig.submit("other", Rig.scan(0, 40));
+    rig.refuse(
+        rig.tasks.stream().filter(task -> task.job().equals("other")).findFirst().orElseThrow(),
+        Map.of("throttled", DISK / 2, "other", DISK / 2));
+    assertThat(rig.scheduler.job("other").orElseThrow().waitingFor()).contains("its turn");
+
+    rig.forEachTask(20, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
+    assertThat(rig.scheduler.job("other").orElseThrow().waitingFor()).contains("its turn");
+    rig.forEachTask(
+        40,
+        task -> {
+          if (task.job().equals("throttled")) {
+            rig.fail(task, ErrorCode.STORE_UNAVAILABLE);
+          } else {
+            rig.finish(task);
+          }
+        });
+    KnownIssue.shows(
+        "throttled-turn",
+        "Expected size: 1 but was: 0",
+        () -> assertThat(rig.commands(Command.StageComplete.class)).hasSize(1));
+  }
+
+  @Test
+  void keysThatTheStoreRefusesForAWhileFailNoJob() {
+    Rig rig = new Rig(3, 1);
+    rig.submit("job", Rig.scan(0, 1));
+    rig.forEachTask(20, task -> rig.fail(task, ErrorCode.ACCESS_DENIED));
+    KnownIssue.shows(
+        "stale-keys",
+        "Every worker was denied",
+        () -> assertThat(rig.commands(Command.StageFailed.class)).isEmpty());
+  }
+
+  @Test
+  void aNewLeaderWaitsForTheWorkersThatLeftJustBeforeIt() {
+    Rig rig = new Rig(3, 1);
+    rig.kill("w1");
+    rig.kill("w2");
+    rig.pass(2 * SECOND);
+    rig.replaceLeader(
+        new Event.JobAdded("job", "team", null, true), Rig.stages("job", Rig.scan(0, 1)));
+    rig.tell(new Event.WorkerConnected("w0"));
+    rig.forEachTask(20, task -> rig.fail(task, ErrorCode.ACCESS_DENIED));
+    KnownIssue.shows(
+        "one-stale-worker",
+        "Every worker was denied",
+        () -> assertThat(rig.commands(Command.StageFailed.class)).isEmpty());
+  }
+
+  @Test
+  void aLeaderThatHasSeenOnlySqueezedDisksWaitsForRoom() {
+    Rig rig = new Rig(2, 1);
+    rig.disk = new ToLeader.Disk(0, DISK / 100);
+    rig.replaceLeader(
+        new Event.JobAdded("job", "team", null, true), Rig.stages("job", Rig.scan(0, 4)));
+    rig.tell(new Event.WorkerConnected("w0"), new Event.WorkerConnected("w1"));
+    rig.forEachTask(25, task -> rig.refuse(task, Map.of("job", DISK / 100)));
+    KnownIssue.shows(
+        "briefly-full",
+        "does not fit",
+        () -> assertThat(rig.commands(Command.StageFailed.class)).isEmpty());
+  }
+
+  @Test
+  void aJobThatFitsNowhereFailsBesideAWorkerWithBadKeys() {
+    Rig rig = new Rig(3, 1);
+    rig.submit("job", Rig.scan(0, 100));
+    rig.forEachTask(
+        240,
+        task -> {
+          if (task.worker().equals("w0")) {
+            rig.fail(task, ErrorCode.ACCESS_DENIED);
+          } else if (rig.finished.size() < 20) {
+            rig.finish(task);
+          } else {
+            rig.refuse(task, Map.of("job", DISK));
+          }
+        });
+    KnownIssue.shows(
+        "too-large",
+        "could not find.*DISK_FULL",
+        () ->
+            assertThat(rig.commands(Command.StageFailed.class))
+                .extracting(Command.StageFailed::code)
+                .containsExactly(ErrorCode.DISK_FULL));
+  }
+
+  @Test
+  void aLeaderWhoseWorkersAllLackTheStoreOffersToHandOver() {
+    Rig rig = new Rig(3, 1);
+    rig.kill("w0");
+    rig.submit("job", Rig.scan(0, 1));
+    rig.forEachTask(150, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
+    KnownIssue.shows(
+        "leader-among-the-cut-off",
+        "not to be empty",
+        () -> assertThat(rig.commands(Command.HandOver.class)).isNotEmpty());
+  }
+
+  /** The worker has reset its request, but the store has all of its bytes and may yet keep it. */
+  @Test
+  void anUploadWaitsForAPartThatTheStoreHasNotAnswered() {
+    Rig rig = new Rig(2, 1);
+    rig.submit("job", Rig.upload());
+    rig.begin(rig.tasks.removeFirst());
+    rig.pass(20 * SECOND);
+    rig.finish(rig.tasks.getFirst());
+    rig.pass(10 * SECOND);
+    KnownIssue.shows(
+        "held-part",
+        "Expecting empty but was",
+        () -> assertThat(rig.commands(Command.StageComplete.class)).isEmpty());
+  }
+
+  @Test
+  void theReadersOfASharedScanThatTheStoreHoldsUpGoAlone() {
+    Rig rig = new Rig(2, 1);
+    var scan = new Event.LoggedStage(Rig.scan(0, 2), "scatter", true);
+    for (String job : List.of("a", "b")) {
+      rig.tell(
+          new Event.JobAdded(job, "team", null, false),
+          new Event.StagesAdded(job, List.of(scan), List.of(0), 0));
+    }
+    rig.forEachTask(5, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
+    assertThat(rig.commands(Command.StopSharing.class)).isEmpty();
+    rig.forEachTask(35, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
+    KnownIssue.shows(
+        "shared-exchange-waits-for-skipped-folder",
+        "Expected size: 2 but was: 0",
+        () -> assertThat(rig.commands(Command.StopSharing.class)).hasSize(2));
+  }
+}
