@@ -112,10 +112,17 @@ final class Matcher implements AutoCloseable {
    * which may be zero.
    *
    * @param settled left rows whose further pairs nobody needs
+   * @param wanted if not null, the only right rows whose further pairs anybody needs
    */
-  int nextPairs(Batch left, boolean @Nullable [] settled) {
-    int count =
-        table.unique() ? uniquePairs() : nextRightRow >= 0 ? pairsOfRightRow() : manyPairs(settled);
+  int nextPairs(Batch left, boolean @Nullable [] settled, @Nullable Unmatched wanted) {
+    int count;
+    if (table.unique()) {
+      count = uniquePairs();
+    } else if (nextRightRow >= 0) {
+      count = pairsOfRightRow();
+    } else {
+      count = wanted == null ? manyPairs(settled) : pairsWith(wanted);
+    }
     if (residual == null || count == 0) {
       return count;
     }
@@ -169,6 +176,22 @@ final class Matcher implements AutoCloseable {
     Arrays.fill(rightRows, 0, rows, nextRightRow++);
     nextRow = nextRightRow < table.rowCount ? 0 : rows;
     return rows;
+  }
+
+  private int pairsWith(Unmatched wanted) {
+    int count = 0;
+    for (; nextRow < rows; nextRow++) {
+      int end = ends[nextRow];
+      for (int at = wanted.first(starts[nextRow], end); at < end; at = wanted.first(at + 1, end)) {
+        if (count == batchRows) {
+          starts[nextRow] = at;
+          return count;
+        }
+        leftRows[count] = nextRow;
+        rightRows[count++] = table.rowsByKey[at];
+      }
+    }
+    return count;
   }
 
   private int manyPairs(boolean @Nullable [] settled) {

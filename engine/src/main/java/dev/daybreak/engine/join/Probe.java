@@ -27,6 +27,7 @@ final class Probe implements BatchStream {
   private final boolean keepsLeftOrder;
   private final boolean @Nullable [] leftMatched;
   private final boolean @Nullable [] rightMatched;
+  private final @Nullable Unmatched unmatched;
   private @Nullable Batch current;
   private boolean leftEnded;
   private int nextRightRow;
@@ -54,7 +55,13 @@ final class Probe implements BatchStream {
     this.leftMatched = givesLeftAlone(kind) ? new boolean[Batch.MAX_ROWS] : null;
     this.rightMatched = givesLeftAlone(kind.flipped()) ? new boolean[table.rowCount] : null;
     this.leftEnded = table.rowCount == 0 && history == null && !kind.keepsUnmatchedLeft();
-    memory.resize(rightMatched == null ? 0 : rightMatched.length);
+    boolean settlesRight = !kind.emitsLeft() && !keysDecide && !table.unique();
+    memory.resize(
+        rightMatched == null
+            ? 0
+            : (settlesRight ? 1L + Unmatched.BYTES_PER_ROW : 1L) * rightMatched.length);
+    this.unmatched =
+        settlesRight && rightMatched != null ? new Unmatched(table, rightMatched) : null;
   }
 
   /** Whether a kind gives left rows without a partner, and so must know which ones matched. */
@@ -115,7 +122,7 @@ final class Probe implements BatchStream {
   }
 
   private @Nullable Batch nextPairs(Batch batch) {
-    int count = matcher.nextPairs(batch, givesPairs ? null : leftMatched);
+    int count = matcher.nextPairs(batch, givesPairs ? null : leftMatched, unmatched);
     mark(leftMatched, matcher.leftRows, count);
     mark(rightMatched, matcher.rightRows, count);
     if (!givesPairs || count == 0) {

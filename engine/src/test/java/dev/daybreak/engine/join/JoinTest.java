@@ -1,5 +1,6 @@
 package dev.daybreak.engine.join;
 
+import dev.daybreak.engine.column.Batch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -41,6 +42,38 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinTest {
   @TempDir Path folder;
+
+  /** A pair with any of the later left rows would fail the cast. */
+  @ParameterizedTest
+  @EnumSource(names = {"RIGHT_SEMI", "RIGHT_ANTI"})
+  void aRightRowThatHasMatchedIsNotTriedAgain(JoinKind kind) {
+    RandomRows data = new RandomRows(1);
+    List<Type> types = List.of(Type.BIGINT, Type.VARCHAR);
+    List<Symbol> lefts = data.symbols(types);
+    List<Symbol> rights = data.symbols(types);
+    List<List<Object>> rows =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> List.<Object>of(BigInteger.valueOf(i % 5), i < 100 ? "" + i : "late"))
+            .toList();
+    Expr number = Call.of(Function.CAST, Type.BIGINT, lefts.getLast());
+    var join =
+        new Node.Join(
+            kind,
+            RandomRows.leaf(lefts),
+            RandomRows.leaf(rights),
+            List.of(new Node.Join.Key(lefts.getFirst(), rights.getFirst(), false)),
+            List.of(Call.of(Function.NOT_EQUAL, Type.BOOLEAN, number, rights.getFirst())),
+            rights);
+    int given = 0;
+    try (TaskContext task = new MemoryPool(64 << 20, 1).openTask(folder);
+        BatchStream joined =
+            Joins.open(join, data.stream(types, rows), data.stream(types, rows), task)) {
+      for (Batch batch; (batch = joined.next()) != null; ) {
+        given += batch.rows();
+      }
+    }
+    assertEquals(kind == JoinKind.RIGHT_SEMI ? rows.size() : 0, given);
+  }
 
   /** Two sides of keys, a number for the residual, and a payload. */
   private static final class Case {

@@ -1,5 +1,8 @@
 package dev.daybreak.planner.rewrite;
 
+import dev.daybreak.plan.Call;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class JoinOrder {
   private static final double SMALL_TABLE_ROWS = 100;
 
+  /** Rather than try more pairs than this, a join takes a key that may fail for any of its rows. */
+  private static final double MANY_PAIRS = 1e8;
+
   private final Estimator estimator;
   private final Ids ids;
 
@@ -35,6 +41,67 @@ public final class JoinOrder {
   }
 
   public Node apply(Node node) {
+    Node ordered = inNests(node);
+    if (!lacksKey(node, ordered)) {
+      return ordered;
+    }
+    Nest nest = new Nest(true);
+    nest.add(node);
+    return Nodes.select(nest.order(), node.outputs());
+  }
+
+  /** Whether a join tries many pairs, because its key waits for other joins above it. */
+  private boolean lacksKey(Node written, Node ordered) {
+    List<Expr> conditions =
+        switch (written) {
+          case Node.Filter filter when isNested(filter.input()) -> filter.conjuncts();
+          case Node.Join join when join.kind() == JoinKind.INNER -> join.residual();
+          default -> List.of();
+        };
+    return conditions.stream()
+        .filter(Failures::mayReject)
+        .anyMatch(
+            strict ->
+                Nodes.find(ordered, Node.Join.class).stream()
+                    .anyMatch(join -> awaits(join, strict) && triesManyPairs(join)));
+  }
+
+  /** {@link Pushdown} gives a join the lenient form of a condition, unless that raises an error. */
+  private static boolean awaits(Node.Join join, Expr strict) {
+    return join.kind() == JoinKind.INNER
+        && (Exprs.calls(strict, Function.ERROR)
+            ? isComparison(strict)
+            : join.keys().isEmpty()
+                && join.residual().contains(Failures.lenient(strict))
+                && !Joins.equatedSides(strict, join.left(), join.right()).isEmpty());
+  }
+
+  private static boolean isComparison(Expr condition) {
+    return condition instanceof Call(var function, var args, _)
+        && (function == Function.NOT_DISTINCT
+            || (function != Function.NOT_EQUAL && Exprs.mirrored(function) != null))
+        && args.stream().noneMatch(arg -> Exprs.symbols(arg).isEmpty());
+  }
+
+  private boolean triesManyPairs(Node.Join join) {
+    double rows = estimator.of(join.left()).rows() + estimator.of(join.right()).rows();
+    Node byKeys =
+        new Node.Join(join.kind(), join.left(), join.right(), join.keys(), List.of(), List.of());
+    return estimator.of(byKeys).rows() > Math.max(MANY_PAIRS, SMALL_TABLE_ROWS * rows);
+  }
+
+  /** Whether it is a join, under filters, and projections that can be computed for any row. */
+  private static boolean isNested(Node node) {
+    return switch (node) {
+      case Node.Join join -> join.kind() != JoinKind.FULL;
+      case Node.Filter filter -> isNested(filter.input());
+      case Node.Project project ->
+          project.exprs().stream().noneMatch(Failures::mayReject) && isNested(project.input());
+      default -> false;
+    };
+  }
+
+  private Node inNests(Node node) {
     if (!(node instanceof Node.Join join)) {
       return Nodes.mapInputs(node, this::apply);
     }
@@ -44,7 +111,7 @@ public final class JoinOrder {
               join.kind(), apply(join.left()), apply(join.right()), Joins.conditions(join), ids),
           join.outputs());
     }
-    Nest nest = new Nest();
+    Nest nest = new Nest(false);
     nest.add(join);
     return Nodes.select(nest.order(), join.outputs());
   }
@@ -76,6 +143,15 @@ public final class JoinOrder {
     private final IdentityHashMap<Node, IdentityHashMap<Object, Move>> known =
         new IdentityHashMap<>();
 
+    /** Whether it reaches through projections, whose columns are computed as soon as they can be. */
+    private final boolean deep;
+
+    private final Map<Symbol, Expr> computed = new LinkedHashMap<>();
+
+    Nest(boolean deep) {
+      this.deep = deep;
+    }
+
     void add(Node node) {
       switch (node) {
         case Node.Join join when join.kind() == JoinKind.INNER -> {
@@ -91,7 +167,16 @@ public final class JoinOrder {
           attachments.add(new Attachment(join.kind(), apply(join.right()), on, needs));
         }
         case Node.Join join when join.kind() != JoinKind.FULL -> add(Joins.flipped(join));
-        case Node.Filter filter when filter.input() instanceof Node.Join -> {
+        case Node.Project project when deep && isNested(project) -> {
+          add(project.input());
+          for (int i = 0; i < project.outputs().size(); i++) {
+            if (!project.outputs().get(i).equals(project.exprs().get(i))) {
+              computed.put(project.outputs().get(i), project.exprs().get(i));
+            }
+          }
+        }
+        case Node.Filter filter
+            when filter.input() instanceof Node.Join || (deep && isNested(filter)) -> {
           add(filter.input());
           conditions.addAll(filter.conjuncts());
         }
@@ -129,7 +214,8 @@ public final class JoinOrder {
     }
 
     /** The tree under every waiting condition that it has the columns for. */
-    private Node filtered(Node tree) {
+    private Node filtered(Node joined) {
+      Node tree = extended(joined);
       boolean isLast = trees.isEmpty() && attachments.isEmpty();
       List<Expr> ready =
           conditions.stream()
@@ -137,6 +223,13 @@ public final class JoinOrder {
               .toList();
       conditions.removeAll(ready);
       return Nodes.filter(tree, ready);
+    }
+
+    private Node extended(Node tree) {
+      Map<Symbol, Expr> ready = new LinkedHashMap<>(computed);
+      ready.values().removeIf(value -> !Exprs.within(value, tree));
+      computed.keySet().removeAll(ready.keySet());
+      return ready.isEmpty() ? tree : extended(Nodes.extend(tree, ready));
     }
 
     /**
@@ -184,17 +277,29 @@ public final class JoinOrder {
       return moves;
     }
 
+    /** A condition that raises an error of its own waits for all joins, if they can do without it. */
     private Move joining(Node left, Node right, Equalities equalities) {
       List<Symbol> columns = Nodes.concat(left.outputs(), right.outputs());
-      List<Expr> used =
+      List<Expr> between =
           conditions.stream()
               .filter(
                   each ->
                       columns.containsAll(Exprs.symbols(each))
                           && !Exprs.within(each, left)
-                          && !Exprs.within(each, right)
-                          && !Exprs.calls(each, Function.ERROR))
+                          && !Exprs.within(each, right))
               .toList();
+      List<Expr> quiet = between.stream().filter(each -> !Exprs.calls(each, Function.ERROR)).toList();
+      Move usual = joining(left, right, equalities, quiet);
+      List<Expr> withKeys =
+          between.stream()
+              .filter(each -> quiet.contains(each) || isComparison(each))
+              .toList();
+      return withKeys.size() > quiet.size() && triesManyPairs(usual.join())
+          ? joining(left, right, equalities, withKeys)
+          : usual;
+    }
+
+    private Move joining(Node left, Node right, Equalities equalities, List<Expr> used) {
       List<Expr> on = Nodes.concat(equalities.between(left.outputs(), right.outputs()), used);
       Node.Join join = inner(left, right, on);
       return new Move(

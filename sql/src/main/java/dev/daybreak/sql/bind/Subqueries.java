@@ -152,8 +152,8 @@ final class Subqueries {
     expectColumns(table, values.size());
     List<Expr> equal =
         Streams.zip(values.stream(), table.values().stream(), Comparisons::equal).toList();
-    List<Expr> notDifferent = equal.stream().map(test -> Build.coalesce(test, Exprs.TRUE)).toList();
-    Expr unknown = exists(Trees.copy(Nodes.filter(table.node(), notDifferent), context));
+    List<Node> searches = new UnknownRows(context, table.node(), equal).searches();
+    Expr unknown = Exprs.connect(Function.OR, searches.stream().map(this::exists).toList());
     return Call.of(
         Function.CASE,
         Type.BOOLEAN,
@@ -174,7 +174,8 @@ final class Subqueries {
           && not.function() == Function.NOT
           && isIn(not.args().getFirst())) {
         List<Expr> in = ((Call) not.args().getFirst()).args();
-        conjuncts.addAll(List.of(Build.not(in.get(0)), Build.not(in.get(2))));
+        conjuncts.add(Build.not(in.get(0)));
+        Exprs.operands(Function.OR, in.get(2)).forEach(each -> conjuncts.add(Build.not(each)));
       } else {
         conjuncts.add(conjunct);
       }

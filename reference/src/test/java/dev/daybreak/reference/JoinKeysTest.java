@@ -1,0 +1,151 @@
+package dev.daybreak.reference;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.daybreak.testkit.DuckDb;
+import java.util.List;
+import dev.daybreak.plan.Nodes;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.stage.Stage;
+
+/** A join that has a key uses it. */
+class JoinKeysTest extends StagedQueries {
+  @BeforeAll
+  static void makeSides() {
+    table("a", "SELECT i AS id, i::INTEGER AS small, i % 10 AS kind FROM range(70000) t(i)");
+    table(
+        "b",
+        """
+        SELECT i AS id, i % 10 AS kind, i::DOUBLE AS wide, i::FLOAT AS narrow, i::VARCHAR AS code,
+               CASE WHEN kind < 9 THEN code ELSE 'n/a' END AS body
+        FROM range(70000) t(i)""");
+    table("huge", "SELECT id + 9007199254740992 AS id FROM a");
+    String holes =
+        """
+        SELECT nullif(hash(i, %1$d, 1) %% 40, 0)::INT AS p, nullif(hash(i, %1$d, 2) %% 40, 0)::INT AS q,
+               nullif(hash(i, %1$d, 3) %% 9, 0)::INT AS r, nullif(hash(i, %1$d, 4) %% 3, 0)::INT AS s
+        FROM range(%1$d) t(i)""";
+    table("x", holes.formatted(3000));
+    table("y", holes.formatted(150));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a JOIN b ON a.id = b.wide",
+        "a, b WHERE a.small = b.narrow",
+        "a JOIN b ON a.id = floor(b.id / 2)",
+        "a, b LEFT JOIN tags ON tag = b.kind WHERE a.id = b.wide",
+        "a, b WHERE a.kind IN (SELECT kind FROM b WHERE kind < 9) AND a.id = b.code::BIGINT",
+        "a, b WHERE b.kind IN (SELECT kind FROM a WHERE kind < 9) AND a.id = TRY_CAST(b.body AS BIGINT)",
+        "a JOIN b ON EXISTS (SELECT 1 FROM b c WHERE c.id = a.id + 1) AND a.id = b.code::BIGINT",
+        "a, b WHERE (a.kind = 1 OR a.id IN (SELECT id * 2 FROM b)) AND a.id = b.code::BIGINT",
+        "a, b WHERE (b.kind = 1 OR b.id IN (SELECT id * 2 FROM a)) AND a.id = TRY_CAST(b.body AS BIGINT)",
+      })
+  void largeSidesAreJoinedByTheirKey(String from) {
+    String sql = "SELECT count(*) AS n, sum(a.id + b.id)::BIGINT AS total FROM " + from;
+    List<Stage> stages = new ArrayList<>();
+    Path output = write(sql.replace("TRY_CAST", "CAST"), "parquet", SMALL, stages);
+    assertThat(joins(stages))
+        .filteredOn(join -> join.keys().isEmpty())
+        .as("only the one row of totals about an IN's values is joined without a key")
+        .hasSizeLessThanOrEqualTo(from.contains("OR a.id IN") || from.contains("OR b.id IN") ? 1 : 0);
+    assertThat(duck.difference(sql, "FROM " + DuckDb.quote(output))).isEmpty();
+  }
+
+  @Test
+  void aKeyOfFewValuesIsNotTheOnlyOne() {
+    assertThat(joins(run("SELECT count(*) AS n FROM a JOIN b ON a.kind = b.kind AND a.id = b.wide")))
+        .allMatch(join -> join.keys().size() == 2);
+  }
+
+  @Test
+  void anIntegerIsSoughtAmongRangesOfDoubles() throws IOException {
+    assertThat(joinsOfCount("a JOIN b ON a.id > b.wide AND a.id <= b.wide + 2", 139_997))
+        .allMatch(join -> join.residual().size() == 2);
+  }
+
+  @Test
+  void theValueOfACorrelatedSubqueryIsAKey() throws IOException {
+    String from = "a, b WHERE a.id = (SELECT c.id + 1 FROM b c WHERE c.id = b.id)";
+    assertThat(joinsOfCount(from, 69_999)).noneMatch(join -> join.keys().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"=", "<", ">", "<=", ">="})
+  void aKeyThatWouldBeRoundedStillFails(String comparison) {
+    String sql = "SELECT count(*) AS n FROM huge JOIN b ON huge.id %s b.wide";
+    assertThatThrownBy(() -> run(sql.formatted(comparison))).hasMessageContaining("be rounded");
+  }
+
+  @Test
+  void aKeyAfterASubqueryStillRejectsABadValue() {
+    String sql =
+        "SELECT count(*) AS n FROM a, b WHERE a.kind IN (SELECT kind FROM b) AND a.id = b.body::BIGINT";
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining("n/a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id, kind", "kind, id, id + 1", "id, kind, id + 1, id + 2"})
+  void rowsWithoutNullsAreNotComparedWithEveryRow(String columns) {
+    String in = "(%1$s) IN (SELECT %1$s FROM b WHERE id %% 2 = 0)".formatted(columns);
+    for (String condition : List.of("NOT " + in, in + " OR kind = 1")) {
+      List<Stage> stages = run("SELECT count(*) AS n FROM a WHERE " + condition);
+      // Without a key, rows meet only the patterns of nulls, or the rows that have a null.
+      assertThat(joins(stages))
+          .filteredOn(join -> join.keys().isEmpty())
+          .hasSizeLessThan(2);
+      assertThat(joins(stages)).filteredOn(join -> !join.keys().isEmpty()).hasSizeGreaterThan(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "p,q | true",
+        "p,q | y.p + y.q > 0",
+        "p,q | y.p < 0",
+        "p,q,r | true",
+        "p,q,r,s | true",
+        "p,q | y.s = x.s",
+        "p,q | y.s < x.s"
+      })
+  void aRowIsUnknownIfSomeRowDiffersInNoKnownValue(String columns, String filter) {
+    String in = "(%1$s) IN (SELECT %1$s FROM y WHERE %2$s)".formatted(columns, filter);
+    String equal = columns.replace(",", " AND ").replaceAll("[p-s]", "x.$0 = y.$0");
+    String expected =
+        """
+        SELECT *, (SELECT CASE WHEN bool_or(%1$s) THEN true WHEN bool_or((%1$s) IS NULL) THEN NULL ELSE false END
+                   FROM y WHERE %2$s) AS found FROM x"""
+            .formatted(equal, filter);
+    Path values = write("SELECT *, " + in + " AS found FROM x", "parquet", SMALL, new ArrayList<>());
+    Path absent = write("SELECT *, false AS found FROM x WHERE NOT " + in, "parquet", SMALL, new ArrayList<>());
+    assertThat(duck.difference(expected, "FROM " + DuckDb.quote(values))).isEmpty();
+    assertThat(duck.difference("FROM (" + expected + ") WHERE NOT found", "FROM " + DuckDb.quote(absent))).isEmpty();
+  }
+
+  /** For the queries on which DuckDB tries every pair. */
+  private static List<Node.Join> joinsOfCount(String from, int count) throws IOException {
+    List<Stage> stages = new ArrayList<>();
+    Path output = write("SELECT count(*) AS n FROM " + from, "csv", SMALL, stages);
+    assertThat(Files.readAllLines(output)).containsExactly("n", Integer.toString(count));
+    return joins(stages);
+  }
+
+  private static List<Node.Join> joins(List<Stage> stages) {
+    return stages.stream()
+        .flatMap(stage -> Nodes.find(stage.program().root(), Node.Join.class).stream())
+        .toList();
+  }
+}

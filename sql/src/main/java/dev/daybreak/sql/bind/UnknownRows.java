@@ -1,0 +1,86 @@
+package dev.daybreak.sql.bind;
+
+import java.util.ArrayList;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import java.util.stream.Stream;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Function;
+import com.google.common.collect.Streams;
+
+/**
+ * Finds the rows of a subquery that differ from a row of values in nothing that is known, and yet
+ * do not equal it. Each way for that to happen is a search of its own, so that it can have a key.
+ */
+final class UnknownRows {
+  /** Each further column doubles the searches by known columns. */
+  private static final int MAX_KEYED_COLUMNS = 3;
+
+  private final Context context;
+  private final Node rows;
+  private final List<Expr> outer;
+  private final List<Expr> inner;
+
+  /** Each equality has a value on its left, and what the rows give for it on its right. */
+  UnknownRows(Context context, Node rows, List<Expr> equalities) {
+    this.context = context;
+    this.rows = rows;
+    outer = equalities.stream().map(test -> ((Call) test).args().getFirst()).toList();
+    inner = equalities.stream().map(test -> ((Call) test).args().getLast()).toList();
+  }
+
+  /** Some of these have a row just when there is such a row. */
+  List<Node> searches() {
+    Stream<Node> searches =
+        outer.size() <= MAX_KEYED_COLUMNS && Trees.freeSymbols(rows).isEmpty()
+            ? IntStream.range(0, (1 << outer.size()) - 1).mapToObj(this::byKnownColumns)
+            : Stream.of(withInnerNull(), withOuterNull());
+    return searches.map(search -> Trees.copy(search, context)).toList();
+  }
+
+  /** Equal in the columns of a mask, with a null on either side in each of the others. */
+  private Node byKnownColumns(int known) {
+    List<Symbol> columns = new ArrayList<>();
+    List<Expr> values = new ArrayList<>();
+    List<Expr> tests = new ArrayList<>();
+    for (int i = 0; i < inner.size(); i++) {
+      boolean isKey = (known >> i & 1) == 1;
+      values.add(isKey ? inner.get(i) : Build.isNull(inner.get(i)));
+      columns.add(context.symbolLike(values.getLast()));
+      tests.add(
+          isKey
+              ? Exprs.test(Function.EQUAL, outer.get(i), columns.getLast())
+              : Build.or(Build.isNull(outer.get(i)), columns.getLast()));
+    }
+    return Nodes.filter(Trees.distinct(new Node.Project(rows, columns, values), columns), tests);
+  }
+
+  private Node withInnerNull() {
+    return Nodes.filter(rows, Nodes.concat(List.of(anyNull(inner)), notDifferent()));
+  }
+
+  /** As a key, the test for a null keeps the other outer rows from meeting any row. */
+  private Node withOuterNull() {
+    Symbol yes = context.symbolLike(Exprs.TRUE);
+    return Nodes.filter(
+        Nodes.extend(rows, Map.of(yes, Exprs.TRUE)),
+        Nodes.concat(List.of(Exprs.test(Function.EQUAL, anyNull(outer), yes)), notDifferent()));
+  }
+
+  private List<Expr> notDifferent() {
+    return Streams.zip(outer.stream(), inner.stream(), (a, b) -> Exprs.test(Function.EQUAL, a, b))
+        .map(test -> Build.coalesce(test, Exprs.TRUE))
+        .toList();
+  }
+
+  private static Expr anyNull(List<Expr> values) {
+    return Exprs.connect(Function.OR, values.stream().map(Build::isNull).toList());
+  }
+}
