@@ -1,5 +1,7 @@
 package dev.daybreak.task;
 
+import java.nio.ByteBuffer;
+import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.plan.Use;
 import dev.daybreak.storage.store.ObjectContent;
@@ -18,8 +20,10 @@ import java.util.Optional;
  * attempt's has the same bytes. But after a backup is restored, the job may have another input.
  */
 record DataFolder(ObjectStore store, String url) {
+  private static final int COMPARED_BYTES = 1 << 20;
+
   /** Whether the name has this content now. It is written if the name is free. */
-  boolean keep(String name, byte[] content) {
+  boolean keep(String name, Iterable<ByteBuffer> content, long bytes) {
     String file = url + "/" + name;
     long startNanos = System.nanoTime();
     try {
@@ -27,21 +31,37 @@ record DataFolder(ObjectStore store, String url) {
       if (ObjectStores.isLocal(url) && !Files.isDirectory(Path.of(url))) {
         throw StoreException.unmounted(url);
       }
-      Optional<ObjectContent> old = look(file);
+      Optional<ObjectInfo> old = look(file);
       if (old.isEmpty() && !put(file, content)) {
-        old = Optional.of(store.get(file).orElseThrow(() -> vanished(file)));
+        old = Optional.of(store.head(file).orElseThrow(() -> vanished(file)));
       }
+      boolean kept = old.isEmpty() || (old.get().size() == bytes && has(old.get(), content));
       Billing.charge(
-          Use.storeWrite(content.length).plus(Use.storeWait(Billing.microsSince(startNanos))));
-      return old.isEmpty() || Arrays.equals(old.get().bytes(), content);
+          Use.storeWrite(bytes).plus(Use.storeWait(Billing.microsSince(startNanos))));
+      return kept;
     } catch (StoreException e) {
-      throw e.asJobException();
+      throw (e.kind() == StoreException.Kind.CHANGED ? vanished(file) : e).asJobException();
     }
   }
 
-  private Optional<ObjectContent> look(String file) {
+  private boolean has(ObjectInfo file, Iterable<ByteBuffer> content) {
+    byte[] stored = new byte[(int) Math.min(COMPARED_BYTES, file.size())];
+    long offset = 0;
+    for (ByteBuffer piece : content) {
+      for (int at = piece.position(), length; at < piece.limit(); at += length, offset += length) {
+        length = Math.min(stored.length, piece.limit() - at);
+        store.read(file.url(), file.etag(), offset, stored, 0, length);
+        if (!piece.slice(at, length).equals(ByteBuffer.wrap(stored, 0, length))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private Optional<ObjectInfo> look(String file) {
     try {
-      return store.get(file);
+      return store.head(file);
     } catch (StoreException e) {
       // S3 answers so for a free key, if it may not be listed.
       if (e.kind() != StoreException.Kind.REFUSED) {
@@ -51,7 +71,7 @@ record DataFolder(ObjectStore store, String url) {
     }
   }
 
-  private boolean put(String file, byte[] content) {
+  private boolean put(String file, Iterable<ByteBuffer> content) {
     try {
       RewriteGuard.put(store, file, content);
       return true;

@@ -52,9 +52,12 @@ final class TableFiles {
   private final DataFolder folder;
   private final int firstFile;
   private final OutputEncoder encoder;
-  private final Reservation held;
-  private final List<FileReport> written = new ArrayList<>();
-  private final List<Chunk> chunks = new ArrayList<>();
+  private final SplitReports written;
+
+  /** Of the chunks of the file that is being written. */
+  private final List<byte[]> metadata = new ArrayList<>();
+
+  private PartContent content;
   private long chunkBytes;
   private List<Literal> partition = List.of();
 
@@ -69,14 +72,16 @@ final class TableFiles {
     folder = new DataFolder(store, TableOutput.dataFolder(target.url(), target.uploadId()));
     firstFile = target.firstFile();
     encoder = OutputEncoder.of(table, requireNonNull(layout.version()));
-    held = context.newReservation();
+    List<KeyBucket> buckets = layout.files().buckets();
+    written = new SplitReports(buckets == null ? 1 : buckets.size(), context);
+    content = new PartContent(context);
   }
 
   StageSummary write(BatchStream rows) {
     int[] positions = Columns.positions(layout.columns(), task.program().root().outputs());
     BatchGatherer gatherer = new BatchGatherer(positions.length);
     ChunkWriter writer = encoder.writer(this::add);
-    try (held;
+    try (written;
         Reservation buffers = context.newReservation()) {
       for (Batch batch; (batch = rows.next()) != null; ) {
         Column[] columns = Columns.pick(batch.columns(), positions);
@@ -94,11 +99,12 @@ final class TableFiles {
       }
       writer.finish();
       finishFile();
+      var result = written.result(task.firstSplit());
+      return new StageSummary(
+          new long[1], new long[1], List.of(), List.of(), List.of(), List.of(result));
+    } finally {
+      content.close();
     }
-    long bytes = written.stream().mapToLong(FileReport::bytes).sum();
-    var result = new StageSummary.Result(task.firstSplit(), bytes, FileReport.pack(written));
-    return new StageSummary(
-        new long[1], new long[1], List.of(), List.of(), List.of(), List.of(result));
   }
 
   private List<Literal> partitionAt(Column[] columns, int row) {
@@ -122,46 +128,44 @@ final class TableFiles {
   }
 
   private void add(Chunk chunk) {
-    chunks.add(chunk);
+    if (metadata.isEmpty()) {
+      content.add(encoder.header());
+    }
+    metadata.add(chunk.metadata());
+    content.add(chunk.bytes());
     chunkBytes += chunk.bytes().length;
-    // The chunks are copied into one array.
-    held.resize(2 * chunkBytes);
     if (chunkBytes >= FILE_BYTES) {
       finishFile();
     }
   }
 
   private void finishFile() {
-    if (chunks.isEmpty()) {
+    if (metadata.isEmpty()) {
       return;
     }
-    byte[] header = encoder.header();
-    byte[] footer = encoder.footer(chunks.stream().map(Chunk::metadata).toList());
-    ByteBuffer file =
-        ByteBuffer.allocate(Math.toIntExact(header.length + chunkBytes + footer.length));
-    file.put(header);
-    chunks.forEach(chunk -> file.put(chunk.bytes()));
-    byte[] content = file.put(footer).array();
-    chunks.clear();
-    chunkBytes = 0;
-    String name = bucket.fileName(task.firstSplit(), firstFile + written.size());
-    FileReport report = checked(FileReport.of(name, content, partition));
-    if (!put(name, content)) {
+    byte[] footer = encoder.footer(metadata);
+    content.add(footer);
+    String name = bucket.fileName(task.firstSplit(), firstFile + written.count());
+    FileReport report = checked(FileReport.of(name, content.bytes(), footer, partition));
+    if (!put(name)) {
       String spare = bucket.fileName(task.firstSplit(), numberOf(content));
-      if (!put(spare, content)) {
+      if (!put(spare)) {
         throw new JobException(
             ErrorCode.OUTPUT_EXISTS,
             "Another writer has put %s in %s. Submit the job again."
                 .formatted(spare, folder.url()));
       }
-      report = FileReport.of(spare, content, partition);
+      report = FileReport.of(spare, content.bytes(), footer, partition);
     }
     written.add(report);
-    held.resize(0);
+    metadata.clear();
+    chunkBytes = 0;
+    content.close();
+    content = new PartContent(context);
   }
 
   private FileReport checked(FileReport file) {
-    if (written.size() == mostFiles) {
+    if (written.count() == mostFiles) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
           "One task can write at most %,d files. Write some of the rows in each of several jobs."
@@ -188,13 +192,13 @@ final class TableFiles {
   }
 
   /** Far above any file's place among its split's. */
-  private static long numberOf(byte[] content) {
+  private static long numberOf(PartContent content) {
     var checksum = new CRC32C();
-    checksum.update(content);
-    return (long) content.length << Integer.SIZE | checksum.getValue();
+    content.forEach(piece -> checksum.update(piece.duplicate()));
+    return content.bytes() << Integer.SIZE | checksum.getValue();
   }
 
-  private boolean put(String name, byte[] content) {
+  private boolean put(String name) {
     return context
         .slot()
         .lendDuring(
@@ -206,7 +210,7 @@ final class TableFiles {
                 LockSupport.parkNanos(LEASE_CHECK_NANOS);
               }
               context.checkCancelled();
-              return folder.keep(name, content);
+              return folder.keep(name, content, content.bytes());
             });
   }
 }

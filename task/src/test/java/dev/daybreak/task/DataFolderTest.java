@@ -1,5 +1,7 @@
 package dev.daybreak.task;
 
+import java.nio.ByteBuffer;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,12 +21,12 @@ class DataFolderTest {
     Path made = mountPoint.resolve("table/data/job");
     try (var store = ObjectStores.fromEnvironment()) {
       var folder = new DataFolder(store, made.toString());
-      assertThatThrownBy(() -> folder.keep("0.parquet", new byte[1]))
+      assertThatThrownBy(() -> folder.keep("0.parquet", List.of(ByteBuffer.wrap(new byte[1])), 1))
           .isInstanceOfSatisfying(
               JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.STORE_UNAVAILABLE));
       assertThat(mountPoint).isEmptyDirectory();
       Files.createDirectories(made);
-      assertThat(folder.keep("0.parquet", new byte[1])).isTrue();
+      assertThat(folder.keep("0.parquet", List.of(ByteBuffer.wrap(new byte[1])), 1)).isTrue();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
+import java.nio.file.Files;
 import static dev.daybreak.coordinator.leader.StoredPlansTest.readWhole;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,7 +50,11 @@ class StoredTablesTest {
 
     WrittenFiles written = readWhole(SAMPLES.resolve("files"), WrittenFiles.class);
     List<FileReport> files = FileReport.unpack(written.splits().getFirst(), written.table());
-    assertThat(FileReport.pack(files)).isEqualTo(written.splits().getFirst());
+    assertThat(files.getFirst().columns()).hasSameSizeAs(written.table().columns());
+    String second = Files.readString(Path.of("src/test/resources/file-reports-v2")).strip();
+    List<FileReport> alsoNarrowed = List.of(files.getFirst(), files.getFirst().narrowed(1));
+    assertThat(FileReport.pack(alsoNarrowed)).isEqualTo(second);
+    assertThat(FileReport.unpack(second, written.table())).isEqualTo(alsoNarrowed);
     assertThat(files).singleElement().extracting(FileReport::rows).isEqualTo(10L);
   }
 }

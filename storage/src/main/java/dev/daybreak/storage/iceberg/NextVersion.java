@@ -212,7 +212,7 @@ final class NextVersion {
     Map<Integer, Long> nulls = new TreeMap<>();
     Map<Integer, ByteBuffer> lower = new TreeMap<>();
     Map<Integer, ByteBuffer> upper = new TreeMap<>();
-    for (int i = 0; i < output.columns().size(); i++) {
+    for (int i = 0; i < file.columns().size(); i++) {
       TableOutput.Column column = output.columns().get(i);
       FileReport.ColumnReport report = file.columns().get(i);
       sizes.put(column.id(), report.bytes());

@@ -32,6 +32,7 @@ import org.apache.parquet.format.RowGroup;
  *
  * @param name within the job's folder
  * @param offsets where its row groups start
+ * @param columns the first few, or all. A manifest says nothing of the others
  */
 public record FileReport(
     String name,
@@ -40,7 +41,7 @@ public record FileReport(
     List<Long> offsets,
     List<Literal> partition,
     List<ColumnReport> columns) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int TRAILER_BYTES = 8;
 
   /** As in Iceberg's own writers, later columns have no bounds. */
@@ -49,17 +50,22 @@ public record FileReport(
   /** A bound that is not known is a null. */
   public record ColumnReport(long bytes, long nulls, Literal min, Literal max) {}
 
-  /** Takes the whole of a file that Daybreak encoded. */
-  public static FileReport of(String name, byte[] file, List<Literal> partition) {
-    int end = file.length - TRAILER_BYTES;
-    int length = LittleEndian.getInt(file, end);
+  /** Takes the end of a file that Daybreak encoded, with all of its footer. */
+  public static FileReport of(String name, long bytes, byte[] tail, List<Literal> partition) {
+    int end = tail.length - TRAILER_BYTES;
+    int length = LittleEndian.getInt(tail, end);
     FileMetaData footer = new FileMetaData();
-    Thrift.read(footer, file, end - length, length);
+    Thrift.read(footer, tail, end - length, length);
     List<Long> offsets =
         required(footer.getRow_groups()).stream().map(RowGroup::getFile_offset).toList();
     List<ColumnReport> columns =
         IntStream.range(0, footer.getSchemaSize() - 1).mapToObj(i -> columnOf(footer, i)).toList();
-    return new FileReport(name, file.length, footer.getNum_rows(), offsets, partition, columns);
+    return new FileReport(name, bytes, footer.getNum_rows(), offsets, partition, columns);
+  }
+
+  /** The same, of at most so many columns. */
+  public FileReport narrowed(int most) {
+    return new FileReport(name, bytes, rows, offsets, partition, columns.stream().limit(most).toList());
   }
 
   private static ColumnReport columnOf(FileMetaData footer, int position) {
@@ -100,11 +106,12 @@ public record FileReport(
     List<FileReport> files = new ArrayList<>();
     try (var in =
         new DataInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(packed)))) {
-      if (in.read() != VERSION) {
+      int version = in.read();
+      if (version > VERSION) {
         throw new IllegalStateException("A newer version of Daybreak wrote these files");
       }
       while (in.available() > 0) {
-        files.add(read(in, table));
+        files.add(read(in, table, version));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -123,6 +130,7 @@ public record FileReport(
     for (Literal value : partition) {
       write(out, value);
     }
+    out.writeInt(columns.size());
     for (ColumnReport column : columns) {
       out.writeLong(column.bytes);
       out.writeLong(column.nulls);
@@ -131,7 +139,7 @@ public record FileReport(
     }
   }
 
-  private static FileReport read(DataInputStream in, TableOutput table) throws IOException {
+  private static FileReport read(DataInputStream in, TableOutput table, int version) throws IOException {
     var file =
         new FileReport(
             in.readUTF(),
@@ -146,7 +154,8 @@ public record FileReport(
     for (int position : table.partition()) {
       file.partition.add(read(in, table.columns().get(position).type()));
     }
-    for (TableOutput.Column column : table.columns()) {
+    int count = version == 1 ? table.columns().size() : in.readInt();
+    for (TableOutput.Column column : table.columns().subList(0, count)) {
       file.columns.add(
           new ColumnReport(
               in.readLong(), in.readLong(), read(in, column.type()), read(in, column.type())));

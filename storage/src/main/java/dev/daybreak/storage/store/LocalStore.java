@@ -195,13 +195,18 @@ final class LocalStore implements ObjectStore {
 
   @Override
   public String put(String url, byte[] content, Condition condition) {
+    return put(url, List.of(ByteBuffer.wrap(content)), condition);
+  }
+
+  @Override
+  public String put(String url, Iterable<ByteBuffer> content, Condition condition) {
     try (HeldFile folder =
         JUDGED.isBound() ? holdWithoutLinks(LocalFiles.folderOf(pathOf(url))) : null) {
       Path target = within(folder, url);
       Path staged = target.resolveSibling(".put-" + UUID.randomUUID());
       createFoldersDurably(LocalFiles.folderOf(target));
       try {
-        LocalFiles.write(creator, staged, List.of(ByteBuffer.wrap(content)));
+        LocalFiles.write(creator, staged, content);
         return LocalFiles.publish(staged, target, condition);
       } catch (StoreException e) {
         throw e.renaming(target.toString(), url);

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.store;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +49,18 @@ public interface ObjectStore {
 
   /** Durably and atomically writes a whole object, and returns its ETag. */
   String put(String url, byte[] content, Condition condition);
+
+  /**
+   * The same for content that is gone through, perhaps several times, and need not be in memory. A
+   * store that holds its objects in memory may join the pieces, as this does.
+   */
+  default String put(String url, Iterable<ByteBuffer> content, Condition condition) {
+    var whole = new ByteArrayOutputStream();
+    content.forEach(
+        piece ->
+            whole.write(piece.array(), piece.arrayOffset() + piece.position(), piece.remaining()));
+    return put(url, whole.toByteArray(), condition);
+  }
 
   /**
    * Creates an empty object with this owner, if the key is free. A store may lock a key while a

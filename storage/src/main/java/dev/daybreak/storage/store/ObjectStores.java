@@ -141,6 +141,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public String put(String url, Iterable<ByteBuffer> content, Condition condition) {
+    return storeOf(url).put(url, content, condition);
+  }
+
+  @Override
   public void claim(String url, String owner) {
     storeOf(url).claim(url, owner);
   }

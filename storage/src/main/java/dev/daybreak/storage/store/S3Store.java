@@ -239,34 +239,40 @@ final class S3Store implements ObjectStore {
 
   @Override
   public String put(String url, byte[] content, Condition condition) {
+    return put(url, List.of(ByteBuffer.wrap(content)), condition);
+  }
+
+  @Override
+  public String put(String url, Iterable<ByteBuffer> content, Condition condition) {
     return put(url, content, condition, Map.of());
   }
 
   @Override
   public void claim(String url, String owner) {
-    var _ = put(url, new byte[0], Condition.IF_ABSENT, Map.of(OWNER_KEY, owner));
+    var _ = put(url, List.of(), Condition.IF_ABSENT, Map.of(OWNER_KEY, owner));
   }
 
   private String put(
-      String url, byte[] content, Condition condition, Map<String, String> metadata) {
+      String url, Iterable<ByteBuffer> content, Condition condition, Map<String, String> metadata) {
+    long bytes = sizeOf(content);
     S3Location at = S3Location.parse(url);
     var request =
         PutObjectRequest.builder()
             .bucket(at.bucket())
             .key(at.key())
             .metadata(metadata)
-            .contentMD5(md5Of(List.of(ByteBuffer.wrap(content))))
+            .contentMD5(md5Of(content))
             .ifNoneMatch(ifNoneMatch(condition))
             .ifMatch(ifMatch(condition));
     var body =
         RequestBody.fromContentProvider(
-            () -> new ByteArrayInputStream(content), content.length, BINARY);
+            () -> streamOf(content.iterator()), bytes, BINARY);
     return conditionally(
         Purpose.WRITE,
         url,
         condition,
         line -> {
-          var timed = request.overrideConfiguration(line.timeoutFor(content.length)).build();
+          var timed = request.overrideConfiguration(line.timeoutFor(bytes)).build();
           var reply = line.s3().putObject(timed, body);
           return etag(reply.eTag(), reply);
         });
