@@ -1,5 +1,6 @@
 package dev.daybreak.task;
 
+import java.nio.ByteBuffer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.daybreak.storage.store.Condition;
@@ -26,7 +27,7 @@ final class RewriteGuard {
   private RewriteGuard() {}
 
   /** Fails with {@code CONDITION_FAILED} if the file is there, and must stay. */
-  static void put(ObjectStore store, String url, byte[] content) {
+  static void put(ObjectStore store, String url, Iterable<ByteBuffer> content) {
     if (ObjectStores.isLocal(url)) {
       store.put(url, content, Condition.IF_ABSENT);
       return;
@@ -41,9 +42,11 @@ final class RewriteGuard {
     }
   }
 
-  private static String md5Of(byte[] content) {
+  private static String md5Of(Iterable<ByteBuffer> content) {
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(content));
+      MessageDigest md5 = MessageDigest.getInstance("MD5");
+      content.forEach(piece -> md5.update(piece.duplicate()));
+      return HexFormat.of().formatHex(md5.digest());
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
