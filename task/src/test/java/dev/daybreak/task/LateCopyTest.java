@@ -29,8 +29,8 @@ class LateCopyTest {
                   return etag;
                 });
     var folder = new DataFolder(store, "s3://" + bucket + "/t/data/job");
-    assertThat(folder.keep("0.parquet", new byte[0])).isTrue();
-    assertThat(folder.keep("1.parquet", new byte[0])).isTrue();
+    assertThat(folder.keep("0.parquet", List.of(), 0)).isTrue();
+    assertThat(folder.keep("1.parquet", List.of(), 0)).isTrue();
     return conditions;
   }
 
