@@ -68,7 +68,8 @@ public final class FakeTable {
         TableOutput.dataFolder(target.url(), target.uploadId()) + "/0.parquet",
         file.toByteArray(),
         Condition.ALWAYS);
-    return FileReport.pack(List.of(FileReport.of("0.parquet", file.size(), file.toByteArray(), List.of())));
+    return FileReport.pack(
+        List.of(FileReport.of("0.parquet", file.size(), file.toByteArray(), List.of())));
   }
 
   /** Appends as a writer that no coordinator knows of. */

@@ -25,7 +25,8 @@ class MissingDataFileTest {
       String there = FakeTable.write(store, new Sink.Target(url, "job"));
       byte[] content =
           store.get(TableOutput.dataFolder(url, "job") + "/0.parquet").orElseThrow().bytes();
-      String astray = FileReport.pack(List.of(FileReport.of("1.parquet", content.length, content, List.of())));
+      String astray =
+          FileReport.pack(List.of(FileReport.of("1.parquet", content.length, content, List.of())));
       var files =
           new WrittenFiles(
               FakeTable.outputOf(Submission.of("SELECT 1", Map.of(), url)), List.of(there, astray));

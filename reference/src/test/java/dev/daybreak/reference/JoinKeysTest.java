@@ -1,22 +1,24 @@
 package dev.daybreak.reference;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.daybreak.testkit.DuckDb;
-import java.util.List;
-import dev.daybreak.plan.Nodes;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join that has a key uses it. */
 class JoinKeysTest extends StagedQueries {
@@ -59,13 +61,15 @@ class JoinKeysTest extends StagedQueries {
     assertThat(joins(stages))
         .filteredOn(join -> join.keys().isEmpty())
         .as("only the one row of totals about an IN's values is joined without a key")
-        .hasSizeLessThanOrEqualTo(from.contains("OR a.id IN") || from.contains("OR b.id IN") ? 1 : 0);
+        .hasSizeLessThanOrEqualTo(
+            from.contains("OR a.id IN") || from.contains("OR b.id IN") ? 1 : 0);
     assertThat(duck.difference(sql, "FROM " + DuckDb.quote(output))).isEmpty();
   }
 
   @Test
   void aKeyOfFewValuesIsNotTheOnlyOne() {
-    assertThat(joins(run("SELECT count(*) AS n FROM a JOIN b ON a.kind = b.kind AND a.id = b.wide")))
+    assertThat(
+            joins(run("SELECT count(*) AS n FROM a JOIN b ON a.kind = b.kind AND a.id = b.wide")))
         .allMatch(join -> join.keys().size() == 2);
   }
 
@@ -102,9 +106,7 @@ class JoinKeysTest extends StagedQueries {
     for (String condition : List.of("NOT " + in, in + " OR kind = 1")) {
       List<Stage> stages = run("SELECT count(*) AS n FROM a WHERE " + condition);
       // Without a key, rows meet only the patterns of nulls, or the rows that have a null.
-      assertThat(joins(stages))
-          .filteredOn(join -> join.keys().isEmpty())
-          .hasSizeLessThan(2);
+      assertThat(joins(stages)).filteredOn(join -> join.keys().isEmpty()).hasSizeLessThan(2);
       assertThat(joins(stages)).filteredOn(join -> !join.keys().isEmpty()).hasSizeGreaterThan(1);
     }
   }
@@ -129,10 +131,28 @@ class JoinKeysTest extends StagedQueries {
         SELECT *, (SELECT CASE WHEN bool_or(%1$s) THEN true WHEN bool_or((%1$s) IS NULL) THEN NULL ELSE false END
                    FROM y WHERE %2$s) AS found FROM x"""
             .formatted(equal, filter);
-    Path values = write("SELECT *, " + in + " AS found FROM x", "parquet", SMALL, new ArrayList<>());
-    Path absent = write("SELECT *, false AS found FROM x WHERE NOT " + in, "parquet", SMALL, new ArrayList<>());
+    Path values =
+        write("SELECT *, " + in + " AS found FROM x", "parquet", SMALL, new ArrayList<>());
+    Path absent =
+        write(
+            "SELECT *, false AS found FROM x WHERE NOT " + in, "parquet", SMALL, new ArrayList<>());
     assertThat(duck.difference(expected, "FROM " + DuckDb.quote(values))).isEmpty();
-    assertThat(duck.difference("FROM (" + expected + ") WHERE NOT found", "FROM " + DuckDb.quote(absent))).isEmpty();
+    assertThat(
+            duck.difference(
+                "FROM (" + expected + ") WHERE NOT found", "FROM " + DuckDb.quote(absent)))
+        .isEmpty();
+  }
+
+  @Test
+  void aTextIsSplitInOneWalk() {
+    List<Stage> stages = run("SELECT part FROM tags, unnest(string_split(label, ' ')) v(part)");
+    KnownIssue.shows(
+        "split-into-many-parts",
+        "searches from the start",
+        () ->
+            assertThat(stages.stream().map(stage -> stage.program().root().toString()))
+                .withFailMessage("Each part searches from the start of its text")
+                .noneMatch(plan -> plan.contains(Function.SPLIT_PART.name())));
   }
 
   /** For the queries on which DuckDB tries every pair. */

@@ -1,21 +1,23 @@
 package dev.daybreak.reference;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import dev.daybreak.plan.table.TableWrite;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.table.TableWrite;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** What a task holds, and what it reports, grow neither with a table's files nor with their size. */
+/**
+ * What a task holds, and what it reports, grow neither with a table's files nor with their size.
+ */
 class LargeTablesTest {
   @TempDir private Path folder;
 

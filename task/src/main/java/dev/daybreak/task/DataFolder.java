@@ -1,16 +1,14 @@
 package dev.daybreak.task;
 
-import java.nio.ByteBuffer;
-import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.plan.Use;
-import dev.daybreak.storage.store.ObjectContent;
+import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -36,8 +34,7 @@ record DataFolder(ObjectStore store, String url) {
         old = Optional.of(store.head(file).orElseThrow(() -> vanished(file)));
       }
       boolean kept = old.isEmpty() || (old.get().size() == bytes && has(old.get(), content));
-      Billing.charge(
-          Use.storeWrite(bytes).plus(Use.storeWait(Billing.microsSince(startNanos))));
+      Billing.charge(Use.storeWrite(bytes).plus(Use.storeWait(Billing.microsSince(startNanos))));
       return kept;
     } catch (StoreException e) {
       throw (e.kind() == StoreException.Kind.CHANGED ? vanished(file) : e).asJobException();

@@ -13,7 +13,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 
-/** The bytes of one part or file of an output: in memory while the pool allows, and after that on disk. */
+/**
+ * The bytes of one part or file of an output: in memory while the pool allows, and after that on
+ * disk.
+ */
 final class PartContent implements Iterable<ByteBuffer>, AutoCloseable {
   private final Reservation memory;
   private final List<ByteBuffer> held = new ArrayList<>();

@@ -1,13 +1,14 @@
 package dev.daybreak.task;
 
-import java.util.ArrayList;
-import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.storage.parquet.FileReport;
-import dev.daybreak.plan.JobException;
-import java.util.List;
 import dev.daybreak.engine.memory.Reservation;
-import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.storage.parquet.FileReport;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The reports of one split's files. A worker sends those of all its splits in one message, and the
  * leader holds those of the job. So a split has a share of a fixed size, and keeps within it by

@@ -22,7 +22,6 @@ import dev.daybreak.storage.output.ChunkWriter;
 import dev.daybreak.storage.output.OutputEncoder;
 import dev.daybreak.storage.parquet.FileReport;
 import dev.daybreak.storage.store.ObjectStore;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;

@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator.leader;
 
-import java.nio.file.Files;
 import static dev.daybreak.coordinator.leader.StoredPlansTest.readWhole;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.parquet.FileReport;
 import dev.daybreak.storage.table.Splits;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

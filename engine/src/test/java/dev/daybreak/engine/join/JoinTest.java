@@ -1,10 +1,10 @@
 package dev.daybreak.engine.join;
 
-import dev.daybreak.engine.column.Batch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.RandomRows;

@@ -1,8 +1,6 @@
 package dev.daybreak.planner.rewrite;
 
 import dev.daybreak.plan.Call;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
@@ -18,7 +16,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +143,9 @@ public final class JoinOrder {
     private final IdentityHashMap<Node, IdentityHashMap<Object, Move>> known =
         new IdentityHashMap<>();
 
-    /** Whether it reaches through projections, whose columns are computed as soon as they can be. */
+    /**
+     * Whether it reaches through projections, whose columns are computed as soon as they can be.
+     */
     private final boolean deep;
 
     private final Map<Symbol, Expr> computed = new LinkedHashMap<>();
@@ -277,7 +279,9 @@ public final class JoinOrder {
       return moves;
     }
 
-    /** A condition that raises an error of its own waits for all joins, if they can do without it. */
+    /**
+     * A condition that raises an error of its own waits for all joins, if they can do without it.
+     */
     private Move joining(Node left, Node right, Equalities equalities) {
       List<Symbol> columns = Nodes.concat(left.outputs(), right.outputs());
       List<Expr> between =
@@ -288,12 +292,11 @@ public final class JoinOrder {
                           && !Exprs.within(each, left)
                           && !Exprs.within(each, right))
               .toList();
-      List<Expr> quiet = between.stream().filter(each -> !Exprs.calls(each, Function.ERROR)).toList();
+      List<Expr> quiet =
+          between.stream().filter(each -> !Exprs.calls(each, Function.ERROR)).toList();
       Move usual = joining(left, right, equalities, quiet);
       List<Expr> withKeys =
-          between.stream()
-              .filter(each -> quiet.contains(each) || isComparison(each))
-              .toList();
+          between.stream().filter(each -> quiet.contains(each) || isComparison(each)).toList();
       return withKeys.size() > quiet.size() && triesManyPairs(usual.join())
           ? joining(left, right, equalities, withKeys)
           : usual;

@@ -1,19 +1,19 @@
 package dev.daybreak.sql.bind;
 
-import java.util.ArrayList;
-import dev.daybreak.sql.scalar.Build;
+import com.google.common.collect.Streams;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
-import java.util.stream.Stream;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.plan.Function;
-import com.google.common.collect.Streams;
+import dev.daybreak.sql.scalar.Build;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the rows of a subquery that differ from a row of values in nothing that is known, and yet

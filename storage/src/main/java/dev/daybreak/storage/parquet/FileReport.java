@@ -65,7 +65,8 @@ public record FileReport(
 
   /** The same, of at most so many columns. */
   public FileReport narrowed(int most) {
-    return new FileReport(name, bytes, rows, offsets, partition, columns.stream().limit(most).toList());
+    return new FileReport(
+        name, bytes, rows, offsets, partition, columns.stream().limit(most).toList());
   }
 
   private static ColumnReport columnOf(FileMetaData footer, int position) {
@@ -139,7 +140,8 @@ public record FileReport(
     }
   }
 
-  private static FileReport read(DataInputStream in, TableOutput table, int version) throws IOException {
+  private static FileReport read(DataInputStream in, TableOutput table, int version)
+      throws IOException {
     var file =
         new FileReport(
             in.readUTF(),

@@ -264,9 +264,7 @@ final class S3Store implements ObjectStore {
             .contentMD5(md5Of(content))
             .ifNoneMatch(ifNoneMatch(condition))
             .ifMatch(ifMatch(condition));
-    var body =
-        RequestBody.fromContentProvider(
-            () -> streamOf(content.iterator()), bytes, BINARY);
+    var body = RequestBody.fromContentProvider(() -> streamOf(content.iterator()), bytes, BINARY);
     return conditionally(
         Purpose.WRITE,
         url,
