@@ -94,6 +94,8 @@ class Client:
 
     def find(self, key: str, *, team: str | None = None) -> Job | None:
         """Return the job that `submit` would give for this key and team, if there is one."""
+        if not key:
+            return None  # No job has that key, and a query would leave it out.
         jobs = self._leader.send("GET", f"/v1/jobs?{_query(key=key, team=team)}")["jobs"]
         return Job.from_json(jobs[0]) if jobs else None
 
