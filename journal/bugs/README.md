@@ -1,0 +1,258 @@
+# Bugs
+
+One file for each: who found it, how it showed, its cause, its fix and its test. Those that are open are in the
+[README](../../README.md#known-issues).
+
+## Lost data and false successes
+
+- [A cleared task succeeded with its old job](airflow-clear-runs-nothing.md)
+- [A DAG run that was made again ran nothing](airflow-new-run-runs-nothing.md)
+- [A bucket's folder with brackets in its name was read as a glob](bucket-folder-taken-for-glob.md)
+- [lake.hubs@test overwrote lake.hubs](catalog-at-sign-overwrites.md)
+- [A gateway's 404 failed commits, and could delete a committed snapshot's files](catalog-gateway-404.md)
+- [Behind a 301 or 302, every write succeeded and committed nothing](catalog-redirect-loses-commit.md)
+- [Two files with one version's number lost a succeeded job's rows](compression-forks-version.md)
+- [A coordinator deleted other programs' files, and another coordinator's live log](coordinator-deletes-raft-folder.md)
+- [A new table that was renamed after a lost reply was created again, or lost its files](created-then-renamed.md)
+- [After a cut read of its list, the sweep deleted a job's live manifest](cut-list-tidies-live-manifest.md)
+- [An empty page ended a listing, and the answer was short](cut-listing-drops-files.md)
+- [A whole read with no stated length was taken for whole wherever it ended](cut-read-is-short.md)
+- [An empty 200 to a completion gave success with no output](cut-reply-succeeds.md)
+- [Two columns got one field id, and the table was unreadable](dotless-columns.md)
+- [A late version hid a table that had been made anew](dropped-during-commit.md)
+- [An input with no rows gave an invented row, which replaced a partition](empty-input-replaces-partition.md)
+- [A late commit took a freed number, and nobody read it](freed-version-number.md)
+- [Hadoop's rename replaced a version that a job had committed](hadoop-local-race.md)
+- [One team's large jobs erased another team's key](history-evicts-keys.md)
+- [A late commit landed after its job had failed and deleted its files](late-commit-after-new-location.md)
+- [A late copy of a command brought back a revoked grant](late-retry-undoes-setting.md)
+- [Two `team limit` commands at once lost one limit](limits-undo-each-other.md)
+- [A link that failed for want of room gave success with no output](local-full-ext4-succeeds.md)
+- [A failed link and a chmod gave success with no output](local-success-without-file.md)
+- [A file whose record count is -1 was left out](negative-record-count.md)
+- [A night's job that appends replaced its output](night-ignores-write.md)
+- [`"mode": 3` and `"overwrite": 2` replaced a table's rows](number-as-mode-overwrites.md)
+- [One coordinator of an older version erased grants, limits and tables' options](old-coordinator-strips-state.md)
+- [A URL with one slash was written to a local folder](one-slash-url-is-local.md)
+- [One failed look at a local folder made it empty](one-stat-error-empties-input.md)
+- [Reading and writing lake.Totals meant two tables](output-case-forks.md)
+- [An output took the name of a folder in a bucket](output-hides-folder.md)
+- [Overwriting partitions put back rows that pyiceberg had deleted](pyiceberg-delete-undone.md)
+- [The Python client sent an enum's name for its value](python-enum-parameter.md)
+- [A commit that was repeated unseen, after a rename, deleted the table's live files](renamed-after-retried-commit.md)
+- [Overwriting partitions put back rows that CREATE OR REPLACE had removed](replaced-table-unnoticed.md)
+- [After a restore, a job overwrote its own committed file](restored-job-destroys-table.md)
+- [After a restore, a job committed the file of its earlier input](restored-job-keeps-old-file.md)
+- [An old backup of the state erased the coordinators' newer logs](restored-state-erases-disks.md)
+- [New files of a table at s3a:// were named s3://, which Spark cannot read](s3a-table.md)
+- [A manifest or a list that was cut short read as empty, and an append dropped every earlier row](short-manifest-drops-rows.md)
+- [An output was published again after a SlowDown](slowdown-publishes-twice.md)
+- [Commits succeeded, and a read-only hint stayed old](stale-hint.md)
+- [A worker joined with a table that it had built for a lost plan](stale-join-table.md)
+- [A job that started over filtered a scan by its abandoned plan's keys](stale-key-filter.md)
+- [The first leader deleted a stranger's files under `plans` in its state folder](state-deletes-plans-folder.md)
+- [An unfinished table's files were read as plain Parquet](uncommitted-table-is-read.md)
+- [A leader without the shared mount read a table as empty](unmounted-leader-reads-nothing.md)
+- [`up` on a copied or renamed folder used the original's state and credentials](up-on-copy.md)
+- [A job that was uploading during an upgrade succeeded with a cut or unreadable output](upgrade-cuts-output.md)
+- [In format 1, a lost reply and an expiry committed rows twice, or deleted live files](v1-lost-reply.md)
+- [A window broke its ties on fewer columns once the job was planned again](window-ties-after-replanning.md)
+- [A worker without the shared mount wrote a table's files to its own disk, and the commit succeeded](worker-without-mount.md)
+
+## Wrong answers
+
+- [A value after the sample was changed by its column's type](after-the-sample.md)
+- [An alias hid its column inside a repeated key](alias-over-a-key.md)
+- [EXCEPT ALL BY NAME was a union](by-name.md)
+- [Tables before a comma took part in a later join](comma-before-a-lateral.md)
+- [Two uses of a correlated WITH kept different rows](correlated-with.md)
+- [strptime took day 366 of a common year](day-366.md)
+- [`decimal_mark` made numbers of addresses, and merged versions](decimal-mark.md)
+- [DECIMAL '0.0825' was rounded](decimal-of-trino.md)
+- [The default of lag or lead was rounded if it was text](default-as-text.md)
+- [A part with no header was split by the wrong delimiter](delimiter.md)
+- [Parentheses right after DISTINCT ON were lost](distinct-on.md)
+- [In any case, i matched the dotless i](dotless-i.md)
+- [Four clauses were accepted and then dropped](dropped-clauses.md)
+- [An empty .parquet.gzip part was skipped](empty-part.md)
+- [A spreadsheet's empty rows at the end counted as rows](empty-rows.md)
+- [A string with escapes changed later strings](escaped-string.md)
+- [A job succeeded alone, and failed beside other jobs](fails-beside-other-jobs.md)
+- [False bounds from fastparquet hid rows](fastparquet-categorical-bounds.md)
+- [format ignored a field's fill](fill-of-a-format.md)
+- [A filter hid a finer type in a file that was not examined](finer-type.md)
+- [A record above an empty column was taken for a header](first-line.md)
+- [A partition folder overrode other values in its file](folder.md)
+- [A chunk of another physical type than its schema's was read as garbage](footer.md)
+- [A computed fraction picked the next row](fraction-of-a-quantile.md)
+- [A frame with a lone FOLLOWING was dropped](frame-that-follows.md)
+- [A glob passed over a folder whose disk was away](glob-skips-unmounted-folder.md)
+- [A slash in a glob did not always ask for a folder](glob-slashes.md)
+- [A glob read only what it excluded, and skipped folders with a line end in their names](glob.md)
+- [A cast failed on a row that an earlier condition removes](guard.md)
+- [A function read a key that the query did not name](hidden-key.md)
+- [An imported Iceberg file lost a column when another took its old name](imported-file-after-rename.md)
+- [Trino's instants were times on a clock](instant-of-trino.md)
+- [A null hid a key that came twice](json.md)
+- [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
+- [(?m)^ missed the last, empty line](line-after-the-last-line-feed.md)
+- [LISTAGG WITHIN GROUP had commas](listagg-without-separator.md)
+- [A loop that can match nothing ended a match early](loop-that-matches-nothing.md)
+- [A byte-order mark in a name made its column null](mark-in-a-name.md)
+- [TRY_CAST gave null for an interval with months](months-in-text.md)
+- [ORDER BY took the later of two output columns with one name](name-in-order-by.md)
+- [Trino's formats read only one length of a month's name](name-of-a-month.md)
+- [An interval with a null number of months was only half null](null-months.md)
+- [A number as a parameter was compared as text with folders such as month=09](number-parameter-misses-month-folders.md)
+- [strptime read +530 as 53 hours](offset.md)
+- [The items of a list lost their order](order-of-a-list.md)
+- [Ties of arg_max and mode ignored a subquery's order](order-of-a-subquery.md)
+- [An aggregate of the outer query was computed in the subquery](outer-aggregate.md)
+- [Two parameters were compared as text beside a number](parameter-between-compares-text.md)
+- [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
+- [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
+- [PIVOT dropped its aggregate's FILTER](pivot.md)
+- [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
+- [A repeated header was read as a row](repeated-header.md)
+- [Files that Databricks or Hudi had replaced were read](replaced.md)
+- [The last second before a zone changed had the new offset, before 1970](second-before-a-zone-changes.md)
+- [A window in a series was never computed](series-of-a-window.md)
+- [31/01/26 became the year 31](short-year.md)
+- [ORDER BY +1 was a position](signed-position.md)
+- [Integers beyond their Parquet type were taken as they were stored](small-integer.md)
+- [Spark's date functions were a day off for text with an offset](spark-day-of-text.md)
+- [A filter pushed through long sums overflowed the planner's stack](stack.md)
+- [False statistics in a Parquet footer blanked columns and hid rows](statistics.md)
+- [A file that shared no column with its table added rows of nulls](stranger.md)
+- [`1.000` between semicolons was read as 1](thousands.md)
+- [Hive's timestamps were shifted, and pandas' last nanosecond was infinity](time.md)
+- [A last row of totals doubled a sum](total.md)
+- [TRIM with FROM left other spaces](trim-with-from.md)
+- [try_divide of a sum had only six places](try-divide-of-a-sum.md)
+- [Two keys of a ROLLUP with one value became one key](twin-keys.md)
+- [A unit after ::INTERVAL became an alias](unit-after-a-cast.md)
+- [INTERVAL '2' dow counted seconds](unit-that-is-a-keyword.md)
+- [UNPIVOT took a column once that was named twice](unpivot.md)
+- [A WHERE without FROM hid an outer column](where-without-from.md)
+- [Parts with no header and different widths were read by position](widths.md)
+
+## The pool stops, or a closed right stays open
+
+- [Queued jobs filled the coordinators' heaps](backlog-kills-coordinators.md)
+- [Coordinators exited with 2 at every start after a backup was unpacked over their folders](backup-over-folder-stops-coordinators.md)
+- [A reader of standard error that stopped also stopped the leader](blocked-log-stalls-leader.md)
+- [Metadata that was added after planning killed leaders at the commit](commit-reads-unbounded-metadata.md)
+- [Odd spellings in `denied` closed nothing](denied-closes-nothing.md)
+- [A leader that woke from a pause served a revoked token](deposed-leader-serves-revoked-token.md)
+- [A coordinator exited as stuck while its disk stalled](disk-stall-ends-coordinators.md)
+- [Two survivors never elected a leader after one failed write](election-dies.md)
+- [A coordinator that started behind a gateway's 404 exited for good](gateway-404-ends-coordinator.md)
+- [A glob with many stars stopped the API](glob-stalls-api.md)
+- [One unfinished job stopped all trimming of the history](history-never-trimmed.md)
+- [A small gzip file of metadata killed each leader in turn](iceberg-metadata-kills-leaders.md)
+- [A batch of large jobs passed the size of a Raft entry](large-batch-deposes-leader.md)
+- [A leader that alone could not reach S3 led on, if its state was a folder](leader-without-store-stays.md)
+- [Delete files multiplied the plan beyond the heap](many-deletes-crash.md)
+- [Many dependents stalled the leader's loop for minutes](many-dependents-stall-leader.md)
+- [Many listings at once filled the leader's heap](many-listings-kill-leader.md)
+- [A node that started while DNS was away was never restarted](name-lookup-ends-nodes.md)
+- [Named tables filled the coordinators' heaps](named-tables-kill-coordinators.md)
+- [One unreadable plan stopped all scheduling](one-plan-stops-all.md)
+- [One submission stopped every coordinator for good](poison-record.md)
+- [A gateway's redirect was taken for success](redirect-revokes-nothing.md)
+- [Refusals listed a closed folder](refusals-name-closed-files.md)
+- [A submission was refused, and its first try ran](refused-submission-runs.md)
+- [A replaced coordinator that woke ended a generation every ten seconds](replaced-coordinator-wakes.md)
+- [A coordinator that had not joined took the replaced operator token](replaced-operator-token-returns.md)
+- [Running workers ignored a restored leader for good](restore-loses-workers.md)
+- [A retired coordinator put its old list back in force](retired-coordinator-returns.md)
+- [A waiting job read a file that was written after its grant was revoked](revoked-grant-still-pins.md)
+- [A request that had begun before its token was revoked still submitted a job](revoked-token-submits.md)
+- [A second pool on the same state took over the first's jobs and tokens](second-pool-takes-state.md)
+- [A silent bucket held up first uploads to any other](silent-bucket-holds-first-uploads.md)
+- [One folder's unanswered reads stopped another team's job](silent-prefix-stops-others.md)
+- [No leader was elected while the coordinators' disks took a second to sync](slow-sync-no-leader.md)
+- [One slow table held up every commit](slow-table-stalls-others.md)
+- [A state that was restored from plain files could not be read](state-backup-unreadable.md)
+- [A few seconds without threads stopped all planning for good](thread-limit-stops-planning.md)
+- [Seconds at the limit of threads left live coordinators with no leader](thread-limit-wedges-coordinators.md)
+- [A state folder that was unmounted for seconds left a gap that later stopped the pool](unmounted-state-tears-witness.md)
+- [Coordinators that were removed during the upgrade stayed in the list for good](upgrade-ignores-new-list.md)
+- [Submissions that waited for their turn filled the leader's heap](waiting-requests-kill-leader.md)
+- [A few watches held up every request](watch-stalls-leader.md)
+
+## A job hangs, kills a worker, or fails for no fault of its own
+
+- [A subquery that used another's alias was an internal error](alias-of-a-subquery.md)
+- [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
+- [Writes failed as BAD_DATA if any writer's clock had been ahead of the leader's](clock-behind-fails-tables.md)
+- [A jump of the wall clock failed jobs for `--time`](clock-jump-passes-time-limit.md)
+- [A job waited for ever on a deleted bucket](committing-bucket-gone.md)
+- [A local output that did not fit twice filled the disk for ever](committing-disk-full.md)
+- [A name of over 255 bytes stayed committing](committing-for-ever.md)
+- [An output onto a named pipe was uploaded anew for ever](committing-onto-a-pipe.md)
+- [A coordinator exited with the code that is never retried, for a fault that would pass](coordinator-gives-up-on-temp-folder.md)
+- [A column of Parquet dates and CSV numbers broke every query of its table](crash.md)
+- [An empty 200 to the opening of an upload left the job running for ever](cut-create-hangs.md)
+- [A follower voted but took no entries, so no leader got ready](deaf-follower.md)
+- [A deposed leader aborted its successor's upload](deposed-leader-aborts-upload.md)
+- [A fetch never ended after the worker had been out of descriptors](descriptors-fetch.md)
+- [A worker that was out of descriptors never reconnected to a coordinator](descriptors-link.md)
+- [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
+- [A cut window that reached over 2,048 rows failed as INTERNAL_ERROR](hot-window-long-offset.md)
+- [A large output of wide rows failed after its scan, for the size of its plan](large-output-plan-limit.md)
+- [A late second PUT changed a data file's ETag under KMS, and failed a reader](late-put-changes-kms-etag.md)
+- [A disk that was full for a moment failed a job as ACCESS_DENIED](local-open-denied.md)
+- [A window over 1,000 large, even partitions needed more than 2,000 stages](many-hot-partitions.md)
+- [Names such as interval, div and range were taken for syntax](name-as-syntax.md)
+- [A new leader charged a shared exchange to each of its readers](new-leader-bills-shared-exchange.md)
+- [A cast failed on a zone's name in a row that a join removes](objection-on-a-removed-row.md)
+- [One worker with a bad temporary folder failed Parquet jobs for good](one-bad-temp-folder-fails-jobs.md)
+- [A file of one column was refused for its semicolons](one-column.md)
+- [A worker under another uid uploaded anew for ever](other-uid-never-uploads.md)
+- [A job with `overwrite` failed for an output that was written before it was accepted](overwrite-after-409-fails.md)
+- [id-$n was read as one name](parameter-after-minus.md)
+- [A worker that was once out of descriptors failed every local read](poisoned-class.md)
+- [A rank of texts that begin alike grouped its rows again and again](rank-of-long-prefix.md)
+- [Runs that were made again counted twice against `--written`](remade-runs-pass-written-limit.md)
+- [Old keys on the leader alone failed a job for good](stale-leader-fails-jobs.md)
+- [Overwriting a colleague's file in a sticky folder stayed committing](sticky-folder-commits-for-ever.md)
+- [Three seconds of a gateway's 404 failed a job as INPUT_CHANGED](store-gateway-404.md)
+- [Three seconds of a gateway's 302 failed a job as ACCESS_DENIED](store-redirect-fails-job.md)
+- [One kill during a local write failed the jobs that came after](sweep-fails-readers.md)
+- [A worker that could not start a thread failed a job as out of memory](thread-limit-fails-job.md)
+- [A worker that could not start a thread neither went on nor exited](thread-limit-wedges-workers.md)
+- [A store that lost every upload was uploaded to for ever](upload-always-gone.md)
+- [A job that wrote to a view's name stayed committing for ever](view-name-hang.md)
+- [550 million rows of 110 numbers failed after their scan](wide-output-bounds.md)
+- [A stage of wide rows was made again for ever, because its summary could not be sent](wide-rows-summary.md)
+- [A subquery in ORDER BY could not read a WITH query](with-in-order-by.md)
+
+## False statements
+
+- [A job stayed late for another team's cancelled job](after-makes-others-late.md)
+- [A deferred task outlived its timeout](airflow-deferred-never-times-out.md)
+- [With no triggerer, a task that was marked failed still published](airflow-failed-without-triggerer.md)
+- [A retry whose parameters had changed was always refused](airflow-retry-never-runs.md)
+- [Templates in a `Table` were not rendered](airflow-table-not-templated.md)
+- [A task that timed out while submitting left its job to publish](airflow-timeout-leaves-job.md)
+- [A job that was shown as committing was then cancelled](committing-then-cancelled.md)
+- [`credentials` replaced another pool's `cluster.json`](credentials-overwrites.md)
+- [A deposed leader answered 409 for a key whose job had succeeded](deposed-leader-refuses-key.md)
+- [`down` on a copy of a folder killed the original's nodes](down-on-copy-kills-original.md)
+- [`drain --wait` exited with 0 while the worker held the only copy of needed runs](drain-wait-returns-early.md)
+- [A sound job was refused when a column had no value](empty-night-refused.md)
+- [`find("")` gave the newest job](find-of-empty-key.md)
+- [Hadoop's temporary file made a table unusable](hadoop-temp-file.md)
+- [After `up` was stopped, `down` left nodes running](interrupted-up-orphans-nodes.md)
+- [A plain 409 ended as OUTCOME_UNKNOWN](lost-race-unknown.md)
+- [A file's name that is not UTF-8 was reported as a replaced input](message.md)
+- [A revocation that worked was reported as refused](repeated-revoke-reports-refusal.md)
+- [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
+- [An upload that the store opened as it answered SlowDown stayed open](slowdown-leaves-upload.md)
+- [Snappy manifests were called damaged](snappy-manifests.md)
+- [`up` took the nodes of a deleted folder for a new cluster's](up-adopts-deleted-pool.md)
+- [A job from 0.1.0 failed on a `\N` that it used to take for text](upgrade-fails-backslash-n.md)
+- [A job from 0.1.0 failed on nanoseconds that it used to drop](upgrade-fails-nanoseconds.md)
+- [A local `--overwrite` job from 0.1.0 failed as `OUTPUT_EXISTS`](upgrade-fails-overwrite.md)
+- [Commands exited with 0 when their result was lost, and `wait` with 2 on a terminal](wrong-exit-codes.md)
