@@ -109,13 +109,17 @@ def test_a_chain_is_forecast_from_its_last_runs_or_is_said_not_to_be(night: Nigh
     first = night.submit("extract", ENDLESS)
     second = night.submit("clean", after=[first])
     third = night.submit("publish", after=[second], deadline=soon(days=3650))
-    assert tab.verdict("Cannot be forecast: 2 jobs.", "Unfinished: 3 jobs.") == AMBER
+    assert tab.verdict("Cannot be forecast: 3 jobs.", "Unfinished: 3 jobs.") == AMBER
     assert "Expected end" not in tab.text("main h1")
     assert night.pool.api("/v1/pool")["forecast"] is None
     assert re.search(r"deadline .*, unknown\nforecast +none yet", night.pool.command("status", third))
 
     night.run("clean")
     night.run("publish")
+    # The first has yet to end a task, so nothing says that it will meet the deadline that it was lent.
+    assert night.job(third)["deadline_state"] == "unknown"
+    night.client.cancel(third)
+    third = night.submit("publish", after=[second])
     tab.sees("Expected end", within="main h1")
     ends = [job["forecast"] for job in night.pool.api("/v1/watch", "POST", {"ids": [first, second, third]})["jobs"]]
     assert datetime.fromisoformat(ends[0]) < datetime.fromisoformat(ends[1]) < datetime.fromisoformat(ends[2])
@@ -295,6 +299,17 @@ def test_a_team_logs_in_by_keyboard_and_sees_what_it_may(night: Night, tab: Tab)
     tab.sees("Only team finance and operators can see why.")
     tab.follow("Pool")
     assert not any(node["Action"] for node in tab.rows("Nodes"))
+
+
+def test_an_ended_jobs_page_asks_for_a_login_once_the_token_is_revoked(night: Night, tab: Tab) -> None:
+    job = night.run("done", team="leavers")
+    made = night.pool.api("/v1/tokens", "POST", {"team": "leavers"})
+    tab.log_in(night.pool.url(night.pool.leader()), made["secret"])
+    tab.open(f"#/job/{job}")
+    tab.sees("done: succeeded", QUICK)
+    night.pool.api(f"/v1/tokens/{made['id']}", "DELETE")
+    tab.sees("unknown, revoked or replaced")
+    assert QUICK not in tab.text()
 
 
 @pytest.mark.parametrize("width", [DESK, PHONE])

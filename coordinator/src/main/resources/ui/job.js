@@ -37,7 +37,8 @@ export function jobPage(main, { argument: id, refresh }) {
 
   let ended = false;
   return async () => {
-    if (ended) return;
+    // An ended job does not change, but the token may be revoked.
+    if (ended) return void (await call(`/v1/jobs/${id}`));
     /** @type {JobDetail | null} */
     const detail = await call(`/v1/jobs/${id}/detail`).catch((error) => {
       if (error instanceof Refused && error.status === FORBIDDEN) return null;

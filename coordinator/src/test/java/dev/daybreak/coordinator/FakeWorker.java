@@ -34,9 +34,11 @@ public final class FakeWorker {
   private final List<Supplier<String>> partsSent = new ArrayList<>();
   private final List<Integer> stagesRun = new ArrayList<>();
   private final List<Sink.Target> targets = new ArrayList<>();
+  private final List<ToWorker.RunTask> held = new ArrayList<>();
   private int scansDone;
   private long term;
   private boolean holdsTasks;
+  private boolean defersTasks;
 
   public FakeWorker(ObjectStore store) {
     this.store = store;
@@ -45,6 +47,19 @@ public final class FakeWorker {
   /** The tasks that it is given meanwhile begin, and never end. */
   public synchronized void holdsTasks(boolean holds) {
     holdsTasks = holds;
+  }
+
+  /** The tasks that it is given meanwhile get no slot. */
+  public synchronized void defersTasks(boolean defers) {
+    defersTasks = defers;
+  }
+
+  /** Does the tasks that it has held after all, and gives their reports. */
+  public synchronized List<ToLeader> endHeldTasks() {
+    holdsTasks = false;
+    List<ToLeader> reports = held.stream().map(this::run).toList();
+    held.clear();
+    return reports;
   }
 
   public synchronized int scansDone() {
@@ -95,7 +110,14 @@ public final class FakeWorker {
         programs.put(define.stage(), define.program());
         yield List.of();
       }
-      case ToWorker.RunTask task when holdsTasks -> List.of(new ToLeader.TaskStarted(task.task()));
+      case ToWorker.RunTask task when defersTasks -> {
+        held.add(task);
+        yield List.of();
+      }
+      case ToWorker.RunTask task when holdsTasks -> {
+        held.add(task);
+        yield List.of(new ToLeader.TaskStarted(task.task()));
+      }
       case ToWorker.RunTask task -> List.of(new ToLeader.TaskStarted(task.task()), run(task));
       case ToWorker.Summarize ask -> List.of(summarize(ask));
       case ToWorker.DropRuns drop -> {

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waitingFor what keeps it from running, if anything does
  * @param forecastMicros when it is expected to end; null while no worker or the store can serve it
+ * @param guessed whether the forecast and the progress rest on the planner's costs, since too
+ *     little of the job has been timed
  * @param overrunning whether a stage stands still on a task that is far overdue
  * @param progress an estimate from 0 to 1
  * @param slotTime of its tasks that have ended
@@ -19,6 +21,7 @@ public record JobView(
     @Nullable String waitingFor,
     @Nullable Long startedMicros,
     @Nullable Long forecastMicros,
+    boolean guessed,
     boolean overrunning,
     double progress,
     int crew,

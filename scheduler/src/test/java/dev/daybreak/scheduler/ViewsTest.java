@@ -32,6 +32,17 @@ class ViewsTest {
   }
 
   @Test
+  void theMedianOfTwoTasksLiesBetweenThem() {
+    Rig rig = new Rig(1, 2);
+    rig.submit("job", Rig.scan(0, 2));
+    List<Held> tasks = List.copyOf(rig.tasks);
+    rig.say("w0", new ToLeader.TaskFinished(tasks.get(0).order().task(), 3 * SECOND, 0, 1));
+    rig.say("w0", new ToLeader.TaskFinished(tasks.get(1).order().task(), SECOND, 0, 1));
+
+    assertThat(job(rig).stages().getFirst().medianTaskMicros()).isEqualTo(2 * SECOND);
+  }
+
+  @Test
   void tasksThatTakeTurnsHoldNoMoreThanTheSlots() {
     Rig rig = new Rig(1, 1);
     rig.submit("job", Rig.scan(0, 2));

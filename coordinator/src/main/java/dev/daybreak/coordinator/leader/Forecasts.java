@@ -6,6 +6,7 @@ import dev.daybreak.api.JobState;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.Ending;
+import dev.daybreak.coordinator.log.Entry;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.plan.stage.PoolShape;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * job that waits for others has none, since its input may not exist yet, so it is taken to need
  * what its last run did. With no such run it has no forecast, and nor has any job that comes after
  * it.
+ *
+ * <p>Invariant: the planner's guess alone never says that a deadline will be met. Until a job's
+ * tasks have been timed, the only ground is its last run.
  */
 final class Forecasts {
   private static final int MAX_LAST_RUNS = 10_000;
@@ -95,15 +99,47 @@ final class Forecasts {
       return new End(now.wall(), true);
     }
     if (run.trouble() != null || !run.logged().steps().isEmpty()) {
-      Instant forecast = view == null ? null : now.wallAtIfAny(view.forecastMicros());
-      return forecast == null || run.trouble() != null
-          ? new End(now.wall(), false)
-          : new End(forecast, true);
+      return endOfPlanned(run, view, now);
     }
     if (reckonedMicros == null) {
       reckon(now);
     }
     return unplanned.getOrDefault(run.id(), new End(now.wall(), false));
+  }
+
+  private End endOfPlanned(JobRun run, @Nullable JobView view, Moment now) {
+    Instant forecast =
+        view == null || run.trouble() != null ? null : now.wallAtIfAny(view.forecastMicros());
+    End scheduled = new End(requireNonNullElse(forecast, now.wall()), forecast != null);
+    if ((view != null && !view.guessed()) || run.dueMicros() == null) {
+      return scheduled;
+    }
+    if (run.figures().inheritedStanding(view) instanceof Entry.Standing earlier) {
+      return scheduled.andAfter(new End(requireNonNullElse(earlier.lateEnd(), now.wall()), false));
+    }
+    return scheduled.andAfter(byLastRun(run, now));
+  }
+
+  /** What is left of its last run's time, by the share of that run's slot time that it has used. */
+  private End byLastRun(JobRun run, Moment now) {
+    double usedS = JobFigures.slotS(log.ledger().stagesOf(run.id())).used();
+    return lastRun(run.logged()) instanceof LoggedJob last
+            && last.ending() instanceof Ending was
+            && usedS < was.slotS().used()
+        ? new End(plus(now.wall(), tookS(last, was) * (1 - usedS / was.slotS().used())), true)
+        : new End(now.wall(), false);
+  }
+
+  private static double tookS(LoggedJob job, Ending end) {
+    return Duration.between(requireNonNullElse(job.startedAt(), end.at()), end.at()).toMillis()
+        / 1e3;
+  }
+
+  /** How a job that has a plan stands. */
+  Entry.Standing standingOf(JobRun run, @Nullable JobView view, Moment now) {
+    Instant end = endOfPlanned(run, view, now).at();
+    boolean late = run.deadline() instanceof Instant deadline && end.isAfter(deadline);
+    return new Entry.Standing(run.id(), run.figures().progress(view), late ? end : null);
   }
 
   /** When every unfinished job will have ended; null if there is none, or that is not known. */
@@ -166,11 +202,8 @@ final class Forecasts {
           && last.ending() instanceof Ending was) {
         double workS = was.slotS().used() / slots;
         backlogS += workS;
-        double tookS =
-            Duration.between(requireNonNullElse(last.startedAt(), was.at()), was.at()).toMillis()
-                / 1e3;
         end =
-            new End(plus(ready.at(), Math.max(tookS, workS)), ready.known())
+            new End(plus(ready.at(), Math.max(tookS(last, was), workS)), ready.known())
                 .andAfter(new End(plus(now.wall(), backlogS), true));
       }
       ends.put(run.id(), end);

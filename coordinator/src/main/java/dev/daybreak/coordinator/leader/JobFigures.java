@@ -11,6 +11,7 @@ import dev.daybreak.coordinator.log.Entry;
 import dev.daybreak.coordinator.log.Ledger;
 import dev.daybreak.scheduler.JobView;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,14 +21,41 @@ import org.jspecify.annotations.Nullable;
 /** What one job has used and lost: what earlier leaders logged, plus what this one has seen. */
 final class JobFigures {
   private static final int MAX_REDOS_KEPT = 200;
+  private static final double ROUNDING_S = 1e-7;
 
   private final String job;
   private final Map<Integer, Entry.Stage> inherited;
   private final List<JobProfile.Redo> redone = new ArrayList<>();
 
+  /** By stage, the most slot time that has been sent to the log, from which clients are told. */
+  private final Map<Integer, Double> shownS = new HashMap<>();
+
+  private Entry.@Nullable Standing standing;
+
   JobFigures(String job, Ledger ledger) {
     this.job = job;
     inherited = ledger.stagesOf(job);
+    standing = ledger.standingOf(job);
+  }
+
+  /** How the job stood under the last leader; null once this one has timed it. */
+  Entry.@Nullable Standing inheritedStanding(@Nullable JobView view) {
+    if (view != null && !view.guessed()) {
+      standing = null;
+    }
+    return standing;
+  }
+
+  double progress(@Nullable JobView view) {
+    double seen = view == null ? 0 : view.progress();
+    return inheritedStanding(view) instanceof Entry.Standing earlier ? earlier.progress() : seen;
+  }
+
+  /** The stages as they are to be logged now. */
+  List<Entry.Stage> toLog(@Nullable Staging plan, @Nullable JobView view, Moment now) {
+    List<Entry.Stage> stages = List.copyOf(stages(plan, view, false, now).values());
+    stages.forEach(stage -> shownS.merge(stage.id(), stage.slotS().used(), Math::max));
+    return stages;
   }
 
   void noteLoss(PoolEvent loss, PoolEvent.Cost cost) {
@@ -65,7 +93,26 @@ final class JobFigures {
         stages.merge(id, seen(id, plan.isShared(id), stage, cutShort, now), JobFigures::sum);
       }
     }
+    stages.replaceAll((_, stage) -> noLessThanShown(stage));
     return stages;
+  }
+
+  /** A task may report less than it was seen to hold, and a counter must not fall. */
+  private Entry.Stage noLessThanShown(Entry.Stage stage) {
+    double lackS = shownS.getOrDefault(stage.id(), 0.0) - stage.slotS().used();
+    return lackS < ROUNDING_S
+        ? stage
+        : new Entry.Stage(
+            job,
+            stage.id(),
+            stage.shared(),
+            stage.splitsRedone(),
+            stage.startedAt(),
+            stage.finishedAt(),
+            stage.slotS().plus(new SlotSeconds(lackS, 0, 0, 0, 0)),
+            stage.medianTaskS(),
+            stage.maxTaskS(),
+            stage.account());
   }
 
   SlotSeconds slotS(@Nullable Staging plan, @Nullable JobView view, boolean cutShort, Moment now) {

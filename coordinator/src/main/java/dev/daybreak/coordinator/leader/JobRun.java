@@ -452,7 +452,7 @@ final class JobRun implements Commit.Context {
     }
   }
 
-  private @Nullable Long dueMicros() {
+  @Nullable Long dueMicros() {
     return deadlines.ofAll() instanceof Instant due ? leader.now().microsAt(due) : null;
   }
 

@@ -140,8 +140,8 @@ public final class LeaderCore {
         .forEach(loading::add);
     tellLoading();
     openAtMicros = now.micros() + PLANS_PATIENCE_MICROS;
-    recorder = new Recorder(log, pool, runs, now);
     forecasts = new Forecasts(log, runs, pool);
+    recorder = new Recorder(log, pool, runs, forecasts, now);
   }
 
   /** Call it with all the inputs that are waiting, and at least every 100 ms. */

@@ -34,6 +34,7 @@ final class Outlooks {
    * Sums the jobs up.
    *
    * @param jobs newest first
+   * @param awaitsWorkers whether the last leader's workers may yet report to this one
    * @param events oldest first
    */
   static Outlook of(
@@ -41,6 +42,7 @@ final class Outlooks {
       List<JobStatus> jobs,
       @Nullable Instant forecast,
       int workers,
+      boolean awaitsWorkers,
       List<PoolEvent> events) {
     var totals =
         new Outlook.Totals(
@@ -65,19 +67,28 @@ final class Outlooks {
             .limit(Outlook.MAX_LOSSES)
             .toList();
     Outlook.Verdict verdict;
-    if (totals.failed() + totals.missed() > 0 || (workers == 0 && totals.unfinished() > 0)) {
+    if (totals.failed() + totals.missed() > 0
+        || (workers == 0 && !awaitsWorkers && totals.unfinished() > 0)) {
       verdict = Outlook.Verdict.FAILING;
     } else {
       verdict = workers > 0 && attention.isEmpty() ? Outlook.Verdict.OK : Outlook.Verdict.WARNING;
     }
     return new Outlook(
-        since, verdict, summary(totals, workers, verdict), forecast, totals, attention, losses);
+        since,
+        verdict,
+        summary(totals, workers, awaitsWorkers, verdict),
+        forecast,
+        totals,
+        attention,
+        losses);
   }
 
-  private static String summary(Outlook.Totals totals, int workers, Outlook.Verdict verdict) {
+  private static String summary(
+      Outlook.Totals totals, int workers, boolean awaitsWorkers, Outlook.Verdict verdict) {
     StringJoiner text = new StringJoiner(" ");
     if (workers == 0) {
-      text.add("No worker is up.");
+      text.add(
+          awaitsWorkers ? "Workers have yet to report to the new leader." : "No worker is up.");
     }
     say(text, "Failed: %s.", totals.failed());
     say(text, "Missed the deadline: %s.", totals.missed());

@@ -195,6 +195,10 @@ final class Pool {
     return roster.nodes(view().workers(), drainOrdered, now);
   }
 
+  boolean awaitsWorkers() {
+    return roster.awaitsAny(view().workers());
+  }
+
   boolean owesTally() {
     return tallyOwed && isOpen();
   }

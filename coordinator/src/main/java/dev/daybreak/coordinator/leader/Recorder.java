@@ -5,6 +5,7 @@ import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Entry;
 import dev.daybreak.coordinator.log.Footprint;
 import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.scheduler.JobView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,17 +25,20 @@ final class Recorder {
   private static final int MAX_JOBS_AT_ONCE = 256;
   private static final long EVERY_MICROS = 1_000_000;
   private static final double RAN_EVERY_S = 2;
+  private static final double PROGRESS_STEP = 0.005;
 
   private final JobLog log;
   private final Pool pool;
   private final Map<String, JobRun> runs;
+  private final Forecasts forecasts;
   private final Deque<JobRun> turns = new ArrayDeque<>();
   private long dueMicros;
 
   /** Whether jobs were unfinished at the last tally, which then lacks their ends. */
   private boolean busy;
 
-  Recorder(JobLog log, Pool pool, Map<String, JobRun> runs, Moment now) {
+  Recorder(JobLog log, Pool pool, Map<String, JobRun> runs, Forecasts forecasts, Moment now) {
+    this.forecasts = forecasts;
     this.log = log;
     this.pool = pool;
     this.runs = runs;
@@ -95,9 +99,14 @@ final class Recorder {
       JobRun run = turns.removeFirst();
       if (run.staging() != null && run.logged().ending() == null) {
         Map<Integer, Entry.Stage> logged = log.ledger().stagesOf(run.id());
-        run.figures().stages(run.staging(), pool.job(run.id()), false, now).values().stream()
+        JobView view = pool.job(run.id());
+        run.figures().toLog(run.staging(), view, now).stream()
             .filter(stage -> differs(stage, logged.get(stage.id())))
             .forEach(changed::add);
+        Entry.Standing standing = forecasts.standingOf(run, view, now);
+        if (differs(standing, log.ledger().standingOf(run.id()))) {
+          changed.add(standing);
+        }
         if (log.settings().limitsOf(run.logged().team()).timeS() != null
             && run.secondsRun() - log.ledger().secondsRun(run.id()) >= RAN_EVERY_S) {
           changed.add(new Entry.Ran(run.id(), run.secondsRun()));
@@ -105,6 +114,13 @@ final class Recorder {
       }
     }
     return changed;
+  }
+
+  private static boolean differs(Entry.Standing standing, Entry.@Nullable Standing logged) {
+    boolean wasLate = logged != null && logged.lateEnd() != null;
+    return (standing.lateEnd() != null) != wasLate
+        || Math.abs(standing.progress() - (logged == null ? 0 : logged.progress()))
+            >= PROGRESS_STEP;
   }
 
   /** Its times of day are left out, since they move a little with each reading of the clocks. */

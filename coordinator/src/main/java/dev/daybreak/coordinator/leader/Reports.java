@@ -48,6 +48,9 @@ public final class Reports {
   /** By id. One of a job with many stages is costly, and many may ask for it. */
   private final Map<String, JobStatus> statuses = new HashMap<>();
 
+  /** Kept, since it takes a look at every worker. */
+  private @Nullable Boolean awaitsWorkers;
+
   Reports(
       JobLog log,
       Map<String, JobRun> runs,
@@ -137,7 +140,7 @@ public final class Reports {
         DeadlineState.ofUnfinished(run.deadline(), now.wall(), end.at(), end.known()),
         end.known() ? end.at() : null,
         view != null && view.overrunning(),
-        view == null ? 0 : view.progress(),
+        run.figures().progress(view),
         stages.stream().mapToLong(StageProfile::splits).sum(),
         stages.stream().mapToLong(StageProfile::splitsDone).sum(),
         stages.stream().mapToInt(StageProfile::tasksRunning).sum(),
@@ -165,9 +168,18 @@ public final class Reports {
       return "The new leader is reading its plan.";
     }
     if (pool.shape() == null) {
-      return "Waiting for workers to join.";
+      return awaitsWorkers()
+          ? "Waiting for workers to report to the new leader."
+          : "Waiting for workers to join.";
     }
     return view == null ? null : view.waitingFor();
+  }
+
+  private boolean awaitsWorkers() {
+    if (awaitsWorkers == null) {
+      awaitsWorkers = pool.awaitsWorkers();
+    }
+    return awaitsWorkers;
   }
 
   public JobDetail detail(LoggedJob job) {
@@ -261,6 +273,8 @@ public final class Reports {
     PoolView view = pool.view();
     List<PoolView.WorkerView> usable = usable(view);
     Tally tally = pool.show(view);
+    // While they grow, slot times are those that are logged, as jobs' are.
+    Tally lasting = log.unfinished() > 0 ? log.tally() : tally;
     return new PoolStatus(
         now.wall(),
         pool.leader(),
@@ -270,13 +284,12 @@ public final class Reports {
         usable.stream().mapToInt(PoolView.WorkerView::slotsInUse).sum(),
         view.workers().stream().mapToInt(PoolView.WorkerView::tasksRunning).sum(),
         log.unfinished(),
-        tally.slotS(),
+        lasting.slotS(),
         tally.movedBytes(),
         requireNonNull(tally.account()),
         pool.rates(),
         forecasts.endOfAll(now),
-        // While they grow, teams' figures are those that are logged, as jobs' are.
-        shares(view, log.unfinished() > 0 ? log.tally() : tally),
+        shares(view, lasting),
         events());
   }
 
@@ -314,7 +327,13 @@ public final class Reports {
             .filter(job -> job.ending() == null || !job.ending().at().isBefore(since))
             .map(this::status)
             .toList();
-    return Outlooks.of(since, jobs, forecasts.endOfAll(now), usable(pool.view()).size(), events());
+    return Outlooks.of(
+        since,
+        jobs,
+        forecasts.endOfAll(now),
+        usable(pool.view()).size(),
+        awaitsWorkers(),
+        events());
   }
 
   /** The statuses of the jobs that have not ended. */

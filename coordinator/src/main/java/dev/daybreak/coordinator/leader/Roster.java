@@ -88,6 +88,14 @@ final class Roster {
         down && stopped.contains(name));
   }
 
+  /** Whether a worker that the last leader had has neither registered nor been given up. */
+  boolean awaitsAny(List<PoolView.WorkerView> seen) {
+    Set<String> registered = new HashSet<>();
+    seen.forEach(worker -> registered.add(worker.peer().name()));
+    return known.values().stream()
+        .anyMatch(worker -> worker.goneAt() == null && !registered.contains(worker.name()));
+  }
+
   /** By name. */
   List<NodeStatus> nodes(List<PoolView.WorkerView> seen, Set<String> drainOrdered, Moment now) {
     Map<String, NodeStatus> nodes = new TreeMap<>();

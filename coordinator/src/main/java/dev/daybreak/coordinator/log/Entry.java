@@ -30,6 +30,13 @@ public sealed interface Entry {
   /** For how long an unfinished job has run, by its leaders' monotonic clocks. */
   record Ran(String job, double seconds) implements Entry {}
 
+  /**
+   * How an unfinished job stood, for the next leader to show until it has timed the job itself.
+   *
+   * @param lateEnd its forecast when it was found to be late; null if it is not
+   */
+  record Standing(String job, double progress, @Nullable Instant lateEnd) implements Entry {}
+
   /** What a stage has taken under all leaders so far, with its running tasks' time up to then. */
   record Stage(
       String job,

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What leaders have seen, for the next one to show: events, workers and the figures of unfinished
@@ -25,6 +26,8 @@ public final class Ledger {
   private record StageKey(String job, int stage) {}
 
   private record RanKey(String job) {}
+
+  private record StandingKey(String job) {}
 
   /** By what each is about, the least recently written first. */
   private final SequencedMap<Object, Line> lines = new LinkedHashMap<>();
@@ -62,7 +65,11 @@ public final class Ledger {
         lines.putLast(new RanKey(ran.job()), line);
         stages.computeIfAbsent(ran.job(), _ -> new TreeMap<>());
       }
-      case Entry.Stage _, Entry.Ran _ -> {}
+      case Entry.Standing standing when isUnfinished.test(standing.job()) -> {
+        lines.putLast(new StandingKey(standing.job()), line);
+        stages.computeIfAbsent(standing.job(), _ -> new TreeMap<>());
+      }
+      case Entry.Stage _, Entry.Ran _, Entry.Standing _ -> {}
     }
   }
 
@@ -74,6 +81,7 @@ public final class Ledger {
   void drop(String job) {
     stagesOf(job).keySet().forEach(stage -> lines.remove(new StageKey(job, stage)));
     lines.remove(new RanKey(job));
+    lines.remove(new StandingKey(job));
     stages.remove(job);
   }
 
@@ -95,6 +103,12 @@ public final class Ledger {
 
   public double secondsRun(String job) {
     return lines.get(new RanKey(job)) instanceof Line(_, Entry.Ran ran) ? ran.seconds() : 0;
+  }
+
+  public Entry.@Nullable Standing standingOf(String job) {
+    return lines.get(new StandingKey(job)) instanceof Line(_, Entry.Standing standing)
+        ? standing
+        : null;
   }
 
   /** By id. */

@@ -75,6 +75,8 @@ class ReportsTest {
 
   @Test
   void aChainIsLateIfItsJobsLastRunsDoNotFitBeforeItsDeadline() {
+    submit("first-before", "first", null);
+    world.settle();
     submitStuck("slow");
     pass(60 * SECOND);
     world.worker.holdsTasks(false);
@@ -121,8 +123,9 @@ class ReportsTest {
     world.crashWithWorker();
     pass(SECOND);
     assertThat(world.reports().workers().getFirst().state()).isEqualTo(NodeStatus.State.SUSPECT);
-    assertThat(outlook().verdict()).isEqualTo(Outlook.Verdict.FAILING);
+    assertThat(outlook().verdict()).isEqualTo(Outlook.Verdict.WARNING);
     pass(11 * SECOND);
+    assertThat(outlook().verdict()).isEqualTo(Outlook.Verdict.FAILING);
     world.crash(false);
     pass(12 * SECOND);
 

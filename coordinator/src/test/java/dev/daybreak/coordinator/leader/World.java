@@ -218,6 +218,12 @@ final class World {
     workerIsUp(true);
   }
 
+  void endHeldTasks() {
+    worker
+        .endHeldTasks()
+        .forEach(report -> tell(new Input.FromPool(new Event.Received(FakeWorker.NAME, report))));
+  }
+
   long micros() {
     return micros;
   }

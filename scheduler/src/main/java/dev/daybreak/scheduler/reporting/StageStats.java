@@ -48,6 +48,6 @@ public final class StageStats {
   long medianTaskMicros() {
     long[] sorted = Arrays.copyOf(samples, sampleCount);
     Arrays.sort(sorted);
-    return sampleCount == 0 ? 0 : sorted[sampleCount / 2];
+    return sampleCount == 0 ? 0 : (sorted[(sampleCount - 1) / 2] + sorted[sampleCount / 2]) / 2;
   }
 }
