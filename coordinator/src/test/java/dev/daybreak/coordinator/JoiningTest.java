@@ -9,7 +9,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -337,7 +336,7 @@ class JoiningTest {
     cluster.stop(leader);
     wipe(leader);
     int port = cluster.members.get(leader).raftPort();
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+    try (var _ = new ServerSocket(port, 1, TestCluster.HOST)) {
       assertThatThrownBy(() -> cluster.start(leader)).hasMessageContaining("its ports");
     }
     assertThat(cluster.generation().number()).isOne();
@@ -361,7 +360,7 @@ class JoiningTest {
     cluster.stop(0);
     Member member = cluster.members.getFirst();
     for (int port : List.of(member.raftPort(), member.workerPort(), member.httpPort())) {
-      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      try (var _ = new ServerSocket(port, 1, TestCluster.HOST)) {
         assertThatThrownBy(() -> cluster.start(0))
             .isInstanceOfSatisfying(
                 JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NODE_FAILED));

@@ -268,7 +268,7 @@ class RequestsTest {
 
   /** Sends the head of a request, and none of its body. */
   private static Socket headOf(String route, String token, int length) throws IOException {
-    var socket = new Socket("127.0.0.1", MEMBER.httpPort());
+    var socket = new Socket(MEMBER.host(), MEMBER.httpPort());
     String head =
         "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n";
     socket.getOutputStream().write(head.formatted(route, token, length).getBytes(UTF_8));

@@ -40,11 +40,15 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.condition.OS;
 
 /** Real coordinators in this process, on loopback, with a fake worker. */
 final class TestCluster implements AutoCloseable {
   /** A port looks free until its node starts, and must not be given to another meanwhile. */
   private static final Set<Integer> PORTS_GIVEN = ConcurrentHashMap.newKeySet();
+
+  /** This process's own, where there are many, so that no other takes a stopped node's port. */
+  static final InetAddress HOST = ownLoopback();
 
   static final String TOKEN = "the operator's token".replace(' ', '-');
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -65,20 +69,29 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path root, boolean tls, int size) {
     this.root = root;
     credentials =
-        NodeCredentials.create(root.resolve("credentials"), tls ? List.of("127.0.0.1") : List.of());
+        NodeCredentials.create(
+            root.resolve("credentials"), tls ? List.of(HOST.getHostAddress()) : List.of());
     IntStream.range(0, size).forEach(i -> members.add(newMember("c" + i)));
     startAll();
   }
 
+  private static InetAddress ownLoopback() {
+    long pid = ProcessHandle.current().pid();
+    return OS.LINUX.isCurrentOs()
+        ? InetAddress.ofLiteral(
+            "127.%d.%d.%d".formatted(1 + (pid >> 16), pid >> 8 & 255, pid & 255))
+        : InetAddress.getLoopbackAddress();
+  }
+
   static Member newMember(String name) {
-    return new Member(name, "127.0.0.1", freePort(), freePort(), freePort());
+    return new Member(name, HOST.getHostAddress(), freePort(), freePort(), freePort());
   }
 
   /** Below the range of outgoing connections, so that none takes it while its node is down. */
   private static int freePort() {
     while (true) {
       int port = 10_000 + new SecureRandom().nextInt(20_000);
-      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      try (var _ = new ServerSocket(port, 1, HOST)) {
         if (PORTS_GIVEN.add(port)) {
           return port;
         }
