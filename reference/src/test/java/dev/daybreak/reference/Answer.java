@@ -5,9 +5,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.math.DoubleMath;
 import dev.daybreak.testkit.DuckDb;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +24,6 @@ import java.util.stream.IntStream;
 record Answer(List<String> columns, List<List<String>> rows) {
   private static final Pattern TAIL =
       Pattern.compile("(?is)(.*?)((?:\\s+(?:LIMIT|OFFSET)\\s+\\d+)*)\\s*");
-  private static final Pattern WIDEST_DECIMAL = Pattern.compile("DECIMAL\\(38,(\\d+)\\)");
   private static final Pattern LAST_ORDER_BY = Pattern.compile("(?is).*\\bORDER\\s+BY\\s(.*)");
 
   /** DuckDB's answer, in the order of a job's output: by ORDER BY, and then by every column. */
@@ -93,31 +90,6 @@ record Answer(List<String> columns, List<List<String>> rows) {
                         : "a value")
             .toList(),
         values);
-  }
-
-  /**
-   * Whether another answer is this one with more places in decimals of 38 digits, where DuckDB
-   * rounds the finer of two values that meet.
-   */
-  boolean isRoundingOf(Answer finer) {
-    List<List<String>> rounded = finer.rows.stream().<List<String>>map(ArrayList::new).toList();
-    for (int i = 0; i < columns.size(); i++) {
-      Matcher own = WIDEST_DECIMAL.matcher(types().get(i));
-      Matcher other = WIDEST_DECIMAL.matcher(finer.types().get(i));
-      if (!own.matches() || !other.matches()) {
-        continue;
-      }
-      int scale = Integer.parseInt(own.group(1));
-      for (List<String> row : rounded) {
-        if (row.get(i) != null && scale < Integer.parseInt(other.group(1))) {
-          row.set(
-              i, new BigDecimal(row.get(i)).setScale(scale, RoundingMode.HALF_UP).toPlainString());
-        }
-      }
-    }
-    Answer same = new Answer(finer.columns, rounded).untyped();
-    return !rounded.equals(finer.rows)
-        && firstDifference(sorted(untyped().rows), sorted(same.rows)).isEmpty();
   }
 
   List<String> names() {

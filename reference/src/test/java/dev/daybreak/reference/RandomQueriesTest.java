@@ -53,8 +53,6 @@ class RandomQueriesTest {
     AGREE_WITHOUT_OPTIMIZER,
     /** The same values, of which one is in a narrower or wider type. */
     AGREE_BUT_FOR_TYPES,
-    /** The same values, but for the places that DuckDB rounds off beside a sum. */
-    ROUNDED_BY_DUCKDB,
     BOTH_FAIL,
     ONLY_DUCKDB_FAILS,
     ONLY_DAYBREAK_FAILS,
@@ -188,9 +186,6 @@ class RandomQueriesTest {
     if (difference.isPresent()
         && expected.untyped().difference(outputs.getFirst().answer().untyped()).isEmpty()) {
       return new Outcome(Verdict.AGREE_BUT_FOR_TYPES, difference.get());
-    }
-    if (difference.isPresent() && expected.isRoundingOf(outputs.getFirst().answer())) {
-      return new Outcome(Verdict.ROUNDED_BY_DUCKDB, difference.get());
     }
     if (difference.isPresent()) {
       return new Outcome(
