@@ -18,4 +18,4 @@ The option `empty_rows` says which is meant. Without it, `EmptyRows` follows a r
 the answer, the table's scans fail at a file that ends in one. The scan checks, and not the sample, so size and compression do not matter.
 
 **Cost:** a file whose last row really is all null needs `empty_rows=keep` for such queries. The analysis knows no counts, so `ORDER BY … LIMIT` needs the option even where
-the row sorts last. Two jobs that differ in this do not share an exchange of that table. It assumes that a padded file has a real row, so one with none can add a group for its partition.
+the row sorts last. Two jobs that differ in this do not share an exchange of that table. For a file with no real row, see `only-padding-counts`.

@@ -14,5 +14,5 @@ A parameter is a string literal. Such a column became a number only after a type
 
 ## Fix
 
-`DigitColumns.besideParameters` compares as numbers when a parameter is written as a whole number, and the folders' digits have one width.
+`NumberParameters` compares as numbers when a parameter is written as a whole number, and the folders' digits have one width.
 A literal `'9'` is still text. So is a parameter beside folders of several widths, where 7 and 007 may differ, and beside a text column inside the files.

@@ -91,7 +91,7 @@ public enum Function {
   QUOTIENT,
   /** (Int, Int) Int, or exact values of one scale, towards zero. Null if the divisor is zero. */
   INTEGER_DIVIDE,
-  /** (Real, Real) Real; or integers or decimals of one scale, where a divisor of 0 gives null. */
+  /** (Real, Real) Real; or integers or decimals of any scales, where a divisor of 0 gives null. */
   MODULO,
   /** (T) T, for numbers and INTERVAL. */
   NEGATE,

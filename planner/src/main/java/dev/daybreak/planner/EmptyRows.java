@@ -21,6 +21,7 @@ import dev.daybreak.plan.WindowFunction;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.storage.source.FileKind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -106,7 +107,11 @@ final class EmptyRows {
   private final Map<String, PinnedTable> doubtful;
   private final Map<Node, List<Trace>> traces = new IdentityHashMap<>();
 
-  private EmptyRows(Map<String, PinnedTable> doubtful) {
+  /** Whether each file with an empty row is taken to have a real one too. */
+  private final boolean besideRealRow;
+
+  private EmptyRows(Map<String, PinnedTable> doubtful, boolean besideRealRow) {
+    this.besideRealRow = besideRealRow;
     this.doubtful = doubtful;
   }
 
@@ -118,15 +123,15 @@ final class EmptyRows {
       return tables;
     }
     Map<String, PinnedTable> marked = new TreeMap<>(tables);
-    for (Trace trace : new EmptyRows(doubtful).tracesOf(select.root())) {
-      marked.put(trace.table, refusing(requireNonNull(tables.get(trace.table))));
+    for (boolean besideRealRow : List.of(false, true)) {
+      for (Trace trace : new EmptyRows(doubtful, besideRealRow).tracesOf(select.root())) {
+        PinnedTable table = requireNonNull(tables.get(trace.table));
+        TextSchema text = table.schema().text();
+        TextSchema refusing = besideRealRow ? text.refusingEmptyEnd() : text.refusingOnlyEmpty();
+        marked.put(trace.table, table.with(table.schema().withText(refusing)));
+      }
     }
     return marked;
-  }
-
-  private static PinnedTable refusing(PinnedTable table) {
-    TableSchema schema = table.schema();
-    return table.with(schema.withText(schema.text().refusingEmptyEnd()));
   }
 
   private static boolean isDoubtful(PinnedTable table) {
@@ -161,7 +166,7 @@ final class EmptyRows {
     scan.columns().stream()
         .filter(column -> !table.schema().isPartition(column.name()))
         .forEach(column -> nulls.put(column, new Literal.Null(column.type())));
-    return List.of(new Trace(scan.table(), nulls, nulls.keySet()));
+    return List.of(new Trace(scan.table(), nulls, besideRealRow ? nulls.keySet() : null));
   }
 
   private static Stream<Trace> through(Node node, int input, Trace trace) {

@@ -106,6 +106,26 @@ class EmptyRowsTest {
     assertThat(run("SELECT count(*) FROM t", null)).isEqualTo("" + (2 + rest.lines().count()));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT max(day) FROM t",
+        "SELECT DISTINCT day FROM t",
+        "SELECT day, sum(kg) FROM t GROUP BY day"
+      })
+  void aFileOfOnlyPaddingMakesNoGroupUnasked(String sql) throws IOException {
+    String without = run(sql, null);
+    Path holiday = Files.createDirectories(folder.resolve("t/day=2")).resolve("a.csv");
+    Files.writeString(holiday, "city,kg\n,\n,\n");
+    assertThatThrownBy(() -> run(sql, null)).hasMessageContainingAll("day=2", "empty_rows=skip");
+    assertThat(run(sql, EmptyRows.SKIP)).isEqualTo(without);
+    assertThat(run("SELECT sum(kg) FROM t", null)).isEqualTo("6");
+    Files.writeString(holiday, "city,kg\n");
+    assertThat(run(sql, null)).isEqualTo(without);
+    Files.writeString(holiday, "city,kg\n,\nBern,1\n,\n");
+    assertThat(run(sql, null)).isEqualTo(run(sql, EmptyRows.SKIP));
+  }
+
   @Test
   void theEndOfAFileIsSeenBeyondItsSample() throws IOException {
     write(ROWS + "Copenhagen,1000\n".repeat(400_000) + ",\n");

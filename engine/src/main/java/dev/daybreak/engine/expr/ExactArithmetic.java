@@ -37,7 +37,11 @@ final class ExactArithmetic implements Kernel {
           call,
           (row, out) -> out.set(Civil.timeOf(row.number(0) + sign * Civil.timeOf(row.number(1)))));
     }
-    return new ExactArithmetic(call);
+    boolean mixedScales =
+        call.args().getFirst().type().scale() != call.args().getLast().type().scale();
+    return call.function() == Function.MODULO && mixedScales
+        ? Quotient.remainder(call)
+        : new ExactArithmetic(call);
   }
 
   @Override

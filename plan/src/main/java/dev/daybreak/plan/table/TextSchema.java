@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     1.10
  * @param headerDoubt why a query must name a column, to show that the first line is a header
  * @param refusesEmptyEnd whether the answer depends on what the empty rows at a CSV file's end are
+ * @param refusesOnlyEmpty whether it does so in a file that has no other rows
  */
 public record TextSchema(
     TextOptions options,
@@ -27,9 +28,11 @@ public record TextSchema(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> versionLike,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String headerDoubt,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean refusesEmptyEnd) {
+        boolean refusesEmptyEnd,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean refusesOnlyEmpty) {
   public static final TextSchema PLAIN =
-      new TextSchema(TextOptions.NONE, Map.of(), Map.of(), Map.of(), List.of(), null, false);
+      new TextSchema(TextOptions.NONE, Map.of(), Map.of(), Map.of(), List.of(), null, false, false);
 
   public TextSchema {
     dateSeparators = Objects.requireNonNullElse(dateSeparators, Map.of());
@@ -38,12 +41,24 @@ public record TextSchema(
 
   public TextSchema withDoubts(Map<String, Doubt> others) {
     return new TextSchema(
-        options, dateOrders, dateSeparators, others, versionLike, headerDoubt, refusesEmptyEnd);
+        options,
+        dateOrders,
+        dateSeparators,
+        others,
+        versionLike,
+        headerDoubt,
+        refusesEmptyEnd,
+        refusesOnlyEmpty);
   }
 
   public TextSchema refusingEmptyEnd() {
     return new TextSchema(
-        options, dateOrders, dateSeparators, doubts, versionLike, headerDoubt, true);
+        options, dateOrders, dateSeparators, doubts, versionLike, headerDoubt, true, false);
+  }
+
+  public TextSchema refusingOnlyEmpty() {
+    return new TextSchema(
+        options, dateOrders, dateSeparators, doubts, versionLike, headerDoubt, false, true);
   }
 
   /** Tells Jackson which value to leave out. */

@@ -1,15 +1,13 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Coercion;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
@@ -18,16 +16,6 @@ import java.util.regex.Pattern;
  */
 final class DigitColumns {
   private static final Pattern NUMBER = Pattern.compile("0|[1-9]\\d{0,17}");
-  private static final Set<Function> COMPARISONS =
-      Set.of(
-          Function.EQUAL,
-          Function.NOT_EQUAL,
-          Function.NOT_DISTINCT,
-          Function.IN,
-          Function.LESS,
-          Function.LESS_EQUAL,
-          Function.GREATER,
-          Function.GREATER_EQUAL);
 
   private DigitColumns() {}
 
@@ -36,34 +24,7 @@ final class DigitColumns {
     return NUMBER.matcher(text).matches();
   }
 
-  /**
-   * A parameter arrives as text whatever it was given as, so no type error shows that 9 was meant
-   * as a number. Among digits of one width it can mean nothing else.
-   */
-  static Expr besideParameters(Context context, Expr value) {
-    if (context.numberParameters.isEmpty()
-        || !(value instanceof Call call && call.type().equals(Type.BOOLEAN))) {
-      return value;
-    }
-    List<Expr> args = call.args().stream().map(arg -> besideParameters(context, arg)).toList();
-    if (!COMPARISONS.contains(call.function())
-        || args.stream().noneMatch(context.numberParameters::contains)
-        || args.stream().noneMatch(arg -> holdsDigitsOfOneWidth(context, arg))) {
-      return args.equals(call.args()) ? call : new Call(call.function(), args, call.type());
-    }
-    List<Expr> numbers = args.stream().map(arg -> Coercion.to(Type.BIGINT, arg)).toList();
-    return new Call(call.function(), numbers, call.type());
-  }
-
-  /** Of several widths, 7 and 007 may be two codes, and the column's order is in doubt. */
-  private static boolean holdsDigitsOfOneWidth(Context context, Expr value) {
-    return holdsDigits(context, value)
-        && context.tables.values().stream()
-            .noneMatch(table -> table.text().doubts().containsKey(((Symbol) value).name()));
-  }
-
-  static Expr call(
-      Context context, List<Expr> args, java.util.function.Function<List<Expr>, Expr> function) {
+  static Expr call(Context context, List<Expr> args, Function<List<Expr>, Expr> function) {
     try {
       return function.apply(args);
     } catch (JobException asText) {

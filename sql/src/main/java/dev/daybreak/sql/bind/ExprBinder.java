@@ -232,7 +232,7 @@ final class ExprBinder {
                                 .toList());
                     case SqlCall query when query.isA(SqlKind.QUERY) ->
                         context.subqueries.scalar(subquery(query));
-                    case SqlCall call -> DigitColumns.besideParameters(context, call(call));
+                    case SqlCall call -> call(call);
                     default -> throw text.unsupported(node, "This expression");
                   };
               context.charge(bound);

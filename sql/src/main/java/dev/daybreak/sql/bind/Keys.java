@@ -26,10 +26,15 @@ final class Keys {
    * @param shape as {@link Shapes} gives it
    * @param output the place of the output column that it is, or -1
    * @param spelledOut whether it repeats that column's expression, and does not name the column
+   * @param aliased whether that column has an alias
    */
-  record Key(int shape, int output, boolean spelledOut, Expr value) {
+  record Key(int shape, int output, boolean spelledOut, boolean aliased, Expr value) {
     Key asNamed() {
-      return new Key(shape, output, false, value);
+      return new Key(shape, output, false, aliased, value);
+    }
+
+    boolean isNamedByAlias() {
+      return aliased && !spelledOut;
     }
   }
 
@@ -68,11 +73,17 @@ final class Keys {
                             .map(key -> Objects.requireNonNull(standIns.get(key)))
                             .collect(Collectors.toCollection(LinkedHashSet::new)))
                 .toList());
+    Set<Integer> written = new HashSet<>();
     standIns.forEach(
         (key, standIn) -> {
           keys.values.put(standIn, key.value);
-          // As in DuckDB, any other expression of this shape is the last such key.
-          keys.byShape.put(key.shape, standIn);
+          // Any other expression of this shape is the key that is written so, or the last alias.
+          if (!key.isNamedByAlias()) {
+            written.add(key.shape);
+          }
+          if (!key.isNamedByAlias() || !written.contains(key.shape)) {
+            keys.byShape.put(key.shape, standIn);
+          }
           if (!apart.contains(key)) {
             keys.byOutput.put(key.output, standIn);
           }

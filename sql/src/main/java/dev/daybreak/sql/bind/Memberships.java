@@ -95,7 +95,7 @@ final class Memberships {
     Expr value = exprs.bind(first.getFirst());
     List<Expr> items =
         whens.stream().map(when -> exprs.bindOperand(Invocation.items(when).getLast())).toList();
-    return Comparisons.typedAlike(value, items).stream()
+    return Comparisons.typedAlike(Function.EQUAL, value, items).stream()
         .map(item -> Comparisons.equal(value, item))
         .toList();
   }
@@ -115,7 +115,7 @@ final class Memberships {
         ? context.subqueries.any(function, value, exprs.subquery(call.operand(1)))
         : Exprs.connect(
             Function.OR,
-            Comparisons.typedAlike(value, exprs.bindAll(items)).stream()
+            Comparisons.typedAlike(function, value, exprs.bindAll(items)).stream()
                 .map(item -> Comparisons.compare(function, value, item))
                 .toList());
   }

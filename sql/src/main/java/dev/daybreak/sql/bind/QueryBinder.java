@@ -54,7 +54,7 @@ public final class QueryBinder {
           Trees.charge(rows.node(), context);
           requireClosed(rows.node());
           return new Select(
-              WithQuery.inlineSingleUses(rows.node()),
+              WithQuery.inlineSingleUses(NumberParameters.compareAsNumbers(rows.node(), context)),
               columns,
               Names.distinct(table.names()),
               hasOrderBy(query) ? table.order() : List.of(),

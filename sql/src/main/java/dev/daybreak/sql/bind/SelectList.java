@@ -166,12 +166,13 @@ final class SelectList {
     }
     output = shapes.indexOf(shape);
     return output >= 0
-        ? new Key(shape, output, true, columns.get(output).value())
-        : otherKeys.computeIfAbsent(shape, _ -> new Key(shape, -1, false, exprs.bind(node)));
+        ? new Key(shape, output, true, aliased.get(output), columns.get(output).value())
+        : otherKeys.computeIfAbsent(shape, _ -> new Key(shape, -1, false, false, exprs.bind(node)));
   }
 
   Key key(int output) {
-    return new Key(shapes.get(output), output, false, columns.get(output).value());
+    return new Key(
+        shapes.get(output), output, false, aliased.get(output), columns.get(output).value());
   }
 
   /** The place of the output column that a number stands for, or -1 for any other node. */

@@ -103,12 +103,15 @@ public final class Arithmetic {
       precision = keptNarrow(precision + 1, left, right);
     }
     Type type = Coercion.decimal(precision, scale);
-    Expr result =
-        Call.of(operator, type, Coercion.toScaleOf(type, left), Coercion.toScaleOf(type, right));
-    // The type is DuckDB's, but a remainder of doubles would make 1 % 0.1 nearly 0.1.
-    return operator == Function.MODULO && precision > Type.MAX_PRECISION
-        ? Coercion.to(Type.DOUBLE, result)
-        : result;
+    if (operator == Function.MODULO && precision > Type.MAX_PRECISION) {
+      // The type is DuckDB's, but a remainder of doubles would make 1 % 0.1 nearly 0.1. Each
+      // operand
+      // keeps its scale, since it may not fit the other's.
+      Expr dividend = Coercion.to(Coercion.asDecimal(left.type()), left);
+      Expr divisor = Coercion.to(Coercion.asDecimal(right.type()), right);
+      return Coercion.to(Type.DOUBLE, Call.of(operator, type, dividend, divisor));
+    }
+    return Call.of(operator, type, Coercion.toScaleOf(type, left), Coercion.toScaleOf(type, right));
   }
 
   private static Expr multiplyDecimals(Expr left, Expr right) {

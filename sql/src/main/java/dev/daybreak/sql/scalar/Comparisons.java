@@ -26,10 +26,7 @@ public final class Comparisons {
   }
 
   public static Expr compare(Function comparison, Expr left, Expr right) {
-    boolean equality =
-        comparison == Function.EQUAL
-            || comparison == Function.NOT_EQUAL
-            || comparison == Function.NOT_DISTINCT;
+    boolean equality = isEquality(comparison);
     Expr a = asDateBeside(Intervals.comparable(left), right);
     Expr b = asDateBeside(Intervals.comparable(right), left);
     Type type = meet(Coercion.adapted(a, b), Coercion.adapted(b, a), equality);
@@ -108,7 +105,7 @@ public final class Comparisons {
    * The items that one value is compared with. A string literal, such as a parameter, would meet
    * another as text, so it takes the type of the other items first.
    */
-  public static List<Expr> typedAlike(Expr value, List<Expr> items) {
+  public static List<Expr> typedAlike(Function comparison, Expr value, List<Expr> items) {
     List<Expr> typed =
         items.stream()
             .filter(item -> !item.type().bytes() && !Literals.isUntypedNull(item))
@@ -119,17 +116,31 @@ public final class Comparisons {
     }
     Expr others = new Literal.Null(Coercion.common(typed, true));
     return items.stream()
-        .map(
-            item ->
-                item instanceof Literal.Text
-                    ? Coercion.to(Coercion.adapted(item, others), item)
-                    : item)
+        .map(item -> item instanceof Literal.Text ? typedAs(others, item, comparison) : item)
         .toList();
+  }
+
+  /** A word such as 'all' has no order among numbers, but it can be told from them as text. */
+  private static Expr typedAs(Expr others, Expr text, Function comparison) {
+    try {
+      return Coercion.to(Coercion.adapted(text, others), text);
+    } catch (JobException e) {
+      if (e.code() == ErrorCode.BAD_CAST && isEquality(comparison)) {
+        return text;
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isEquality(Function comparison) {
+    return comparison == Function.EQUAL
+        || comparison == Function.NOT_EQUAL
+        || comparison == Function.NOT_DISTINCT;
   }
 
   /** All three are compared in one type. */
   static Expr between(Expr value, Expr from, Expr to) {
-    List<Expr> ends = typedAlike(value, List.of(from, to));
+    List<Expr> ends = typedAlike(Function.LESS_EQUAL, value, List.of(from, to));
     Expr low = ends.getFirst();
     Expr high = ends.getLast();
     boolean floating = Stream.of(value, low, high).anyMatch(arg -> arg.type().floating());

@@ -227,7 +227,7 @@ final class ForeignFunctions {
       results.add(args.get(i + 1));
     }
     List<Expr> conditions =
-        Comparisons.typedAlike(args.get(0), items).stream()
+        Comparisons.typedAlike(Function.NOT_DISTINCT, args.get(0), items).stream()
             .map(item -> Comparisons.compare(Function.NOT_DISTINCT, args.get(0), item))
             .toList();
     results.add(args.size() % 2 == 0 ? args.all().getLast() : Literals.NULL);

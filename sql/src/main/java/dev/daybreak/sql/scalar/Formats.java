@@ -117,7 +117,7 @@ final class Formats {
         || (kind.isEmpty() && !braces)
         || (!part(field, "digits").isEmpty() && !kind.equals("f"))
         || written.matches("\\{[^:}].*")
-        || (braces && field.group("align") != null && part(field, "flags").contains("0"))) {
+        || (braces && part(field, "align").equals("<") && part(field, "flags").contains("0"))) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "A field of this format is not supported. It may have a width, commas, and the type s, d or f, as in %05d or {:,.2f}.");

@@ -45,7 +45,7 @@ public final class Literals {
     if (!Exprs.symbols(expr).isEmpty()) {
       throw new JobException(ErrorCode.NOT_SUPPORTED, what + " must be a constant.");
     }
-    return Constants.evaluate(expr);
+    return expr instanceof Literal.Text text ? text : Constants.evaluate(expr);
   }
 
   /** The value of a constant whole number. */

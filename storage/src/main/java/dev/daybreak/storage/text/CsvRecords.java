@@ -42,6 +42,9 @@ final class CsvRecords implements Records {
   private final boolean refusesEmptyEnd;
   private boolean endChecked;
 
+  /** Whether this piece has yet to show that the file is not all empty rows. The first one does. */
+  private boolean seeksRealRow;
+
   /** The text of the last record so far that is not empty. */
   private String last = "";
 
@@ -73,6 +76,7 @@ final class CsvRecords implements Records {
     skipsEmpty = file.options().emptyRows() == TextOptions.EmptyRows.SKIP;
     // In a file of one column, a blank line is the usual way to write a null.
     refusesEmptyEnd = columns.refusesEmptyEnd() && header.names().size() > 1;
+    seeksRealRow = columns.refusesOnlyEmpty() && header.names().size() > 1 && start == 0;
     names = header.names().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
     for (int field = 0; field < names.length; field++) {
       unnamed.set(field, header.names().get(field).equals(CsvHeader.unnamed(field)));
@@ -133,6 +137,7 @@ final class CsvRecords implements Records {
             check(next);
             endsEmpty = isEmpty();
             bareRow = endsEmpty && !tokens.anyQuoted() ? text.offset() : -1;
+            seeksRealRow &= bareRow >= 0;
             if (bareRow < 0 || !skipsEmpty) {
               store(cells, rows++);
             }
@@ -163,6 +168,9 @@ final class CsvRecords implements Records {
     }
     if (rows == 0 && refusesEmptyEnd && bareRow >= 0) {
       requireAnotherRow();
+    }
+    if (rows == 0 && seeksRealRow) {
+      requireRealRow();
     }
     return rows;
   }
@@ -265,11 +273,32 @@ final class CsvRecords implements Records {
     } catch (MalformedException e) {
       throw file.located(e, text.offset(), "");
     }
+    throw endsInEmptyRow();
+  }
+
+  private void requireRealRow() {
+    try {
+      while (seeksRealRow && !text.exhausted()) {
+        long offset = text.offset();
+        if (passRow()) {
+          seeksRealRow = isEmpty() && !tokens.anyQuoted();
+          bareRow = seeksRealRow ? offset : -1;
+        }
+      }
+    } catch (MalformedException e) {
+      throw file.located(e, text.offset(), "");
+    }
+    if (bareRow >= 0) {
+      throw endsInEmptyRow();
+    }
+  }
+
+  private RuntimeException endsInEmptyRow() {
     String problem =
         """
         the file ends in an empty row, and the answer depends on whether that counts. Declare the \
         option empty_rows=skip if a spreadsheet left it, or empty_rows=keep if it is a row of nulls""";
-    throw file.located(new MalformedException(problem), bareRow, "");
+    return file.located(new MalformedException(problem), bareRow, "");
   }
 
   /** Takes a step beyond the piece, and says whether that passed a row. */

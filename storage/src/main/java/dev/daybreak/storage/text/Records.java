@@ -21,6 +21,11 @@ sealed interface Records permits CsvRecords, JsonRecords {
       return false;
     }
 
+    /** Whether a CSV file that has empty rows and no others is an error. */
+    default boolean refusesOnlyEmpty() {
+      return false;
+    }
+
     /** Whether no query asked for these columns, so that a fault of just one is let pass. */
     default boolean sampling() {
       return false;

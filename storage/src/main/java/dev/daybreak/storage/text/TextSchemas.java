@@ -51,7 +51,7 @@ public final class TextSchemas {
             .sorted()
             .toList();
     return new TextSchema(
-        options, dateOrders, dateSeparators, doubts, versionLike, firstLines.doubt(), false);
+        options, dateOrders, dateSeparators, doubts, versionLike, firstLines.doubt(), false, false);
   }
 
   private static boolean isText(Field column) {

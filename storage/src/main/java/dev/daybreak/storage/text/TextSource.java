@@ -114,6 +114,11 @@ public final class TextSource implements RowSource {
       return request.schema().text().refusesEmptyEnd();
     }
 
+    @Override
+    public boolean refusesOnlyEmpty() {
+      return request.schema().text().refusesOnlyEmpty();
+    }
+
     /** Pinning compares the first lines of only some files, and of none if columns are declared. */
     @Override
     public void sawHeader(CsvHeader header) {
