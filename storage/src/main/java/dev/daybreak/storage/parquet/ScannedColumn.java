@@ -44,6 +44,7 @@ final class ScannedColumn {
   private final Buffer window;
   private final Buffer decompressed;
   private final Buffer transcoded;
+  private final Buffer dictionaryText;
   private @Nullable ColumnReader reader;
   private @Nullable Evaluator cast;
   private @Nullable Column constant;
@@ -77,6 +78,7 @@ final class ScannedColumn {
     window = new Buffer(buffers);
     decompressed = new Buffer(buffers);
     transcoded = new Buffer(buffers);
+    dictionaryText = Buffer.neverOverwritten(buffers);
   }
 
   String name() {
@@ -154,7 +156,7 @@ final class ScannedColumn {
             ? ChunkInput.of(bytes)
             : ChunkInput.streaming(
                 shelf.store(), plan.file(), chunk.offset(), chunk.length(), window);
-    return new PageReader(column, chunk.codec(), input, () -> decompressed, () -> transcoded);
+    return new PageReader(column, chunk.codec(), input, () -> decompressed, () -> transcoded, dictionaryText);
   }
 
   private LoadedChunk load(FileColumn column, Footer.Chunk chunk, GroupPlan plan, Bytes bytes) {
@@ -165,7 +167,8 @@ final class ScannedColumn {
               chunk.codec(),
               ChunkInput.of(bytes),
               () -> new Buffer(loading),
-              () -> new Buffer(loading));
+              () -> new Buffer(loading),
+              Buffer.neverOverwritten(loading));
       return new LoadedChunk(pages, plan.group().rows());
     }
   }

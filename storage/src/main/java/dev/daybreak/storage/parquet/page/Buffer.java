@@ -14,10 +14,22 @@ public final class Buffer {
   static final int MAX_BYTES = ReadLimits.PAGE_BYTES;
 
   private final Reservation memory;
-  private byte[] bytes = new byte[PADDING];
+  private final boolean reused;
+  private byte[] bytes;
 
   public Buffer(Reservation memory) {
+    this(memory, true);
+  }
+
+  private Buffer(Reservation memory, boolean reused) {
     this.memory = memory;
+    this.reused = reused;
+    bytes = new byte[reused ? PADDING : 0];
+  }
+
+  /** A buffer that gives a new array each time, and counts the last that it gave. */
+  public static Buffer neverOverwritten(Reservation memory) {
+    return new Buffer(memory, false);
   }
 
   /** An array for {@code size} bytes. What the last one held may be overwritten. */
@@ -29,7 +41,13 @@ public final class Buffer {
           "a page takes %d MiB, and the limit is %d. Write the file with smaller pages"
               .formatted(size >> 20, MAX_BYTES >> 20));
     }
-    if (size + PADDING > bytes.length) {
+    if (!reused) {
+      // Rows that were read from the last array keep it alive until the next ones come.
+      memory.resize(memory.bytes() + size + PADDING);
+      int lastBytes = bytes.length;
+      bytes = new byte[(int) size + PADDING];
+      memory.resize(memory.bytes() - lastBytes);
+    } else if (size + PADDING > bytes.length) {
       memory.resize(memory.bytes() + size + PADDING - bytes.length);
       bytes = new byte[(int) size + PADDING];
     }

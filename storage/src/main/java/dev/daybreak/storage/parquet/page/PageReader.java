@@ -27,19 +27,26 @@ public final class PageReader extends Pages {
   private final ChunkInput input;
   private final Supplier<Buffer> decompressed;
   private final Supplier<Buffer> transcoded;
+  private final Buffer dictionaryText;
 
   /** The header of the page whose body the input stands at. */
   private PageHeader header = new PageHeader();
 
   private @Nullable PageDictionary dictionary;
 
-  /** Each supplier may give the same buffer every time, if no page outlives the next. */
+  /**
+   * Each supplier may give the same buffer every time, if no page outlives the next.
+   *
+   * @param dictionaryText one that is {@linkplain Buffer#neverOverwritten never overwritten}
+   */
   public PageReader(
       FileColumn column,
       CompressionCodec codec,
       ChunkInput input,
       Supplier<Buffer> decompressed,
-      Supplier<Buffer> transcoded) {
+      Supplier<Buffer> transcoded,
+      Buffer dictionaryText) {
+    this.dictionaryText = dictionaryText;
     this.column = column;
     this.codec = codec;
     this.input = input;
@@ -88,9 +95,24 @@ public final class PageReader extends Pages {
     require(dictionary == null, DAMAGED);
     int size = required(header.getDictionary_page_header()).getNum_values();
     if (size != 0) {
-      Bytes plain = decompress(body(), header.getUncompressed_page_size());
+      Bytes plain =
+          column.type().bytes()
+              ? keptBody()
+              : decompress(body(), header.getUncompressed_page_size());
       dictionary = PageDictionary.decode(column, plain, size);
     }
+  }
+
+  /** The page, in a reserved array of its own. It may be too large to be held twice. */
+  private Bytes keptBody() {
+    Bytes stored = body();
+    if (codec != CompressionCodec.UNCOMPRESSED) {
+      return Decompressor.decompress(
+          codec, stored, header.getUncompressed_page_size(), dictionaryText);
+    }
+    byte[] copy = dictionaryText.ensure(stored.length());
+    System.arraycopy(stored.array(), stored.start(), copy, 0, stored.length());
+    return new Bytes(copy, 0, stored.length());
   }
 
   @Override
