@@ -18,6 +18,9 @@ import java.util.Objects;
  * disk.
  */
 final class PartContent implements Iterable<ByteBuffer>, AutoCloseable {
+  /** Each pass over the part holds one such block, for which the pool had no room. */
+  private static final int SPILLED_BLOCK_BYTES = 1 << 17;
+
   private final Reservation memory;
   private final List<ByteBuffer> held = new ArrayList<>();
   private final BlockFile spilled;
@@ -45,8 +48,10 @@ final class PartContent implements Iterable<ByteBuffer>, AutoCloseable {
     if (spilledBlocks == 0 && memory.tryResize(bytes)) {
       held.add(ByteBuffer.wrap(block));
     } else {
-      spilled.append(0, 1, block, 0, block.length);
-      spilledBlocks++;
+      for (int from = 0; from < block.length; from += SPILLED_BLOCK_BYTES) {
+        spilled.append(0, 1, block, from, Math.min(SPILLED_BLOCK_BYTES, block.length - from));
+        spilledBlocks++;
+      }
     }
   }
 

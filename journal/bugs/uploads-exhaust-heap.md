@@ -1,0 +1,18 @@
+# A spilled part was read back a whole chunk at a time
+
+- **Harm:** never ends
+- **Found by:** an independent tester (a model), lineage
+- **Test:** `PartContentTest.aChunkThatThePoolRefusedIsReadBackInSmallBlocks`
+
+## How it showed
+
+Three copies to CSV at once killed a worker of 320 MB.
+
+## Cause
+
+A part that was refused memory went to disk as whole chunks. Each pass of its upload read them into a buffer
+that nothing reserved, and many uploads run at once.
+
+## Fix
+
+It is spilled, and so read, in blocks of 128 KiB.
