@@ -72,6 +72,11 @@ public interface Accumulator {
 
   long retainedBytes();
 
+  /** Whether one more batch could double an array of text, even if it adds no group. */
+  default boolean textMayGrow() {
+    return false;
+  }
+
   /** Each row's state as a group of its own. It may overwrite any group. */
   default Column statesOfRows(Column[] args, int count) {
     ensureCapacity(count);

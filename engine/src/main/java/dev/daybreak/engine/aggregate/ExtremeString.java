@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.StringHeap;
 import java.util.Arrays;
@@ -137,6 +138,11 @@ final class ExtremeString implements Accumulator {
   @Override
   public Column statesOfRows(Column[] args, int count) {
     return args[0];
+  }
+
+  @Override
+  public boolean textMayGrow() {
+    return LongTextSplitter.mayNotFit(heap.freeBytes());
   }
 
   @Override

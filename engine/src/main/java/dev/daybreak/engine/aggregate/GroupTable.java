@@ -47,8 +47,17 @@ final class GroupTable {
 
   /** The most that the table may take while it adds another batch. */
   long peakBytesOfNextBatch() {
-    boolean mayGrow = keys.size() + Batch.MAX_ROWS > keys.capacity() || holdsLongText();
+    boolean mayGrow =
+        keys.size() + Batch.MAX_ROWS > keys.capacity() || holdsLongText() || textMayGrow();
     return retainedBytes() * (mayGrow ? GROWING_FACTOR : 1);
+  }
+
+  private boolean textMayGrow() {
+    boolean mayGrow = keys.textMayGrow();
+    for (Accumulator accumulator : accumulators) {
+      mayGrow |= accumulator.textMayGrow();
+    }
+    return mayGrow;
   }
 
   /** Whether its arrays may double in any batch, however few groups that adds. */

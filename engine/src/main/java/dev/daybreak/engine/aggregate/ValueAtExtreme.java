@@ -101,6 +101,11 @@ final class ValueAtExtreme implements Accumulator {
   }
 
   @Override
+  public boolean textMayGrow() {
+    return extremes.textMayGrow();
+  }
+
+  @Override
   public long retainedBytes() {
     return extremes.retainedBytes() + 8L * bars.length;
   }

@@ -31,6 +31,11 @@ public final class LongTextSplitter implements BatchStream {
     return new LongTextSplitter(layout, input, maxRows);
   }
 
+  /** Whether a batch's text could be more than this room. Its last row may pass the limit. */
+  public static boolean mayNotFit(long freeBytes) {
+    return freeBytes < 2L * MAX_BATCH_BYTES;
+  }
+
   /** How many rows, starting at {@code from}, should be handled together. At least one. */
   public static int rowsThatFit(Batch batch, int from) {
     return rowsThatFit(batch, from, batch.rows());
@@ -93,6 +98,18 @@ public final class LongTextSplitter implements BatchStream {
       } else if (column instanceof DictionaryColumn coded) {
         bytes += (long) longest(coded, batch.rows()) * batch.rows();
       }
+    }
+    return bytes;
+  }
+
+  /** The text that copying each of a column's first rows would take, whatever they share now. */
+  public static long textBytes(Column column, int rows) {
+    if (column instanceof StringColumn flat) {
+      return flat.totalBytes(rows);
+    }
+    long bytes = 0;
+    for (int row = 0; column instanceof DictionaryColumn && row < rows; row++) {
+      bytes += column.isNull(row) ? 0 : length(column, row);
     }
     return bytes;
   }

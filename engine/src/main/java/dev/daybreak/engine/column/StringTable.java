@@ -52,6 +52,12 @@ public final class StringTable {
     return entries.length + 4L * slots.length + 8L * starts.length;
   }
 
+  /** Whether one more batch of long strings could double the array that holds them. */
+  public boolean textMayGrow() {
+    return usedBytes > (size + 1L) * ENTRY_BYTES
+        && LongTextSplitter.mayNotFit(entries.length - usedBytes);
+  }
+
   /** The strings, by id. Later inserts do not change what it shows. */
   public StringColumn strings() {
     return new StringColumn(entries, starts, lengths, null);

@@ -73,6 +73,16 @@ public final class KeyTable {
     return bytes;
   }
 
+  /** Whether one more batch could double an array of text, whatever {@link #capacity} says. */
+  public boolean textMayGrow() {
+    for (StringTable table : strings) {
+      if (table != null && table.textMayGrow()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Forgets all keys, but keeps the arrays and the ranges for more keys of the same kind. */
   public void clear() {
     index.clear();
