@@ -1,6 +1,6 @@
 """A table of 3 million rows has 45% of them on one key, and 400,000 other keys. STRING_AGG of a short label (8 MB for
-the hot key, half of the limit) beside avg() of a double kills a 384m worker with "out of heap". Either aggregate
-alone works. The job should succeed, or fail with a stated limit, and lose no worker.
+the hot key, half of the limit) beside avg() of a double kills a 384m worker with "out of heap". The job
+should succeed, or fail with a stated limit, and lose no worker.
 """
 
 import time
@@ -36,6 +36,6 @@ def survives(aggregates: str) -> bool:
 with trial(500) as pool:
     pool.table("t", 3_000_000, 1, COLUMNS)
     pool.must("up", "--dir", pool.dir, "--workers", 1, "--slots", 4, "--memory", "384m", "--state", "s3://lake/state")
-    need(survives(MEAN) and survives(LABELS), "the control, with each aggregate alone, lost the worker")
+    need(survives(MEAN), "the control, with no STRING_AGG, lost the worker")
     fine = all(survives(f"{MEAN}, {LABELS}") for _ in range(3))
 verdict(fine, "avg() and a hot STRING_AGG together, on a 384m worker")

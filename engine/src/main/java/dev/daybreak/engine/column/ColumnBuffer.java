@@ -104,8 +104,17 @@ abstract sealed class ColumnBuffer {
     }
   }
 
-  /** Holds codes into one merged dictionary for as long as it stays small, and then text. */
+  /**
+   * Holds codes into one merged dictionary for as long as it stays small, and then text.
+   *
+   * <p>Invariant: coded rows that come together share their entry's text. Callers reserve by the
+   * coded size, and a copy for each row could be thousands of times that.
+   */
   private static final class Strings extends ColumnBuffer {
+    /** Enough for every code of the merged dictionary. In a larger one, codes share places. */
+    private static final int MAX_REMEMBERED_CODES =
+        StringTable.MAX_DICTIONARY_SIZE + Batch.MAX_ROWS;
+
     private final StringHeap heap = new StringHeap();
     private final Gatherer gatherer = new Gatherer();
     private final StringTable merged = new StringTable();
@@ -130,11 +139,37 @@ abstract sealed class ColumnBuffer {
         return;
       }
       if (coder != null && size > 0) {
-        heap.addAll(new Gatherer().flatten(column(), size), size);
+        addCoded((DictionaryColumn) column(), size);
       }
       coder = null;
       codes = new int[0];
-      heap.addAll(gatherer.flatten(source, count), count);
+      if (source instanceof DictionaryColumn coded) {
+        addCoded(coded, count);
+      } else {
+        heap.addAll((StringColumn) source, count);
+      }
+    }
+
+    private void addCoded(DictionaryColumn source, int count) {
+      StringColumn entries = source.dictionary().values();
+      int[] rowCodes = source.codes();
+      int[] rowOfCode = new int[Math.min(source.dictionary().size(), MAX_REMEMBERED_CODES)];
+      Arrays.fill(rowOfCode, -1);
+      int first = heap.size();
+      heap.reserve(count, 0);
+      for (int row = 0; row < count; row++) {
+        int code = rowCodes[row];
+        int place = code < rowOfCode.length ? code : code % rowOfCode.length;
+        int earlier = rowOfCode[place];
+        if (source.isNull(row)) {
+          heap.add(entries.bytes(), 0, 0);
+        } else if (earlier >= 0 && rowCodes[earlier] == code) {
+          heap.addAgain(first + earlier);
+        } else {
+          heap.add(entries.bytes(), entries.starts()[code], entries.lengths()[code]);
+          rowOfCode[place] = row;
+        }
+      }
     }
 
     @Override

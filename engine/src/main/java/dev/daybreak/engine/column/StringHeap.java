@@ -65,6 +65,13 @@ public final class StringHeap {
     size += count;
   }
 
+  /** Adds a string that is already held at a position, and copies no text. */
+  void addAgain(int position) {
+    reserve(1, 0);
+    starts[size] = starts[position];
+    lengths[size++] = lengths[position];
+  }
+
   /** Compares a held string with another, by unsigned bytes. */
   public int compareTo(int position, byte[] other, int from, int length) {
     int start = starts[position];

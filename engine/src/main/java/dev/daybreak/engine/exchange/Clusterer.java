@@ -7,6 +7,8 @@ import dev.daybreak.engine.block.BlockSink;
 import dev.daybreak.engine.block.StripeWriter;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.engine.hash.Clusters;
 import dev.daybreak.engine.hash.KeyTable;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Holds the blocks of a run, and then writes each bucket as stripes in which a key's rows lie
@@ -34,6 +37,10 @@ final class Clusterer implements BlockSink, AutoCloseable {
   private static final long WORKING_BYTES_PER_ROW = 32;
 
   private static final long COPIES = 3;
+
+  /** So much of a coded string is covered by what is allowed for its row. */
+  private static final long SHORT_TEXT_BYTES = 16;
+
   private static final long MAX_WORKING_BYTES = 96 << 20;
 
   /** So much is held whatever the pool says, so that no stripe is tiny. */
@@ -45,6 +52,8 @@ final class Clusterer implements BlockSink, AutoCloseable {
   private final Reservation memory;
   private final StripeWriter writer;
   private final BlockDecoder[] decoders;
+
+  private final BlockDecoder textDecoder;
 
   /** By column. Those of numbers share one. */
   private final RowBuffer[] buffers;
@@ -61,7 +70,15 @@ final class Clusterer implements BlockSink, AutoCloseable {
     final List<byte[]> blocks = new ArrayList<>();
     int rows;
     long bytes;
+
+    /** What the blocks' dictionaries save, and the stripes may not. */
+    long sharedTextBytes;
+
     boolean cut;
+
+    long unpackedBytes() {
+      return bytes + sharedTextBytes;
+    }
   }
 
   /** {@code onlyWriter} says that no other run has rows of these buckets. */
@@ -74,6 +91,10 @@ final class Clusterer implements BlockSink, AutoCloseable {
     writer = new StripeWriter(types, keyColumn, sink, task);
     decoders = new BlockDecoder[types.size()];
     Arrays.setAll(decoders, column -> new BlockDecoder(types.size(), new int[] {column}));
+    textDecoder =
+        new BlockDecoder(
+            types.size(),
+            IntStream.range(0, types.size()).filter(i -> types.get(i).bytes()).toArray());
     RowBuffer numbers = new RowBuffer(List.of(Type.BIGINT));
     buffers =
         types.stream()
@@ -88,9 +109,10 @@ final class Clusterer implements BlockSink, AutoCloseable {
     held.blocks.add(Arrays.copyOfRange(bytes, offset, offset + length));
     held.rows += count;
     held.bytes += length;
+    held.sharedTextBytes += sharedTextBytes(held.blocks.getLast());
     heldBytes += length;
     if (held.rows >= MAX_PIECE_ROWS
-        || WORKING_BYTES_PER_ROW * held.rows + COPIES * held.bytes >= maxWorkingBytes) {
+        || WORKING_BYTES_PER_ROW * held.rows + COPIES * held.unpackedBytes() >= maxWorkingBytes) {
       writePiece(bucket);
     }
     while (!memory.tryResize(heldBytes + workingBytes) && heldBytes > ALWAYS_HELD_BYTES) {
@@ -107,6 +129,18 @@ final class Clusterer implements BlockSink, AutoCloseable {
   public void close() {
     writer.close();
     memory.close();
+  }
+
+  private long sharedTextBytes(byte[] block) {
+    Batch text = textDecoder.decode(ByteBuffer.wrap(block));
+    long bytes = 0;
+    for (Column column : text.columns()) {
+      if (column instanceof DictionaryColumn) {
+        long unpacked = LongTextSplitter.textBytes(column, text.rows());
+        bytes += Math.max(0, unpacked - SHORT_TEXT_BYTES * text.rows());
+      }
+    }
+    return bytes;
   }
 
   private long workingBytes() {
@@ -131,13 +165,18 @@ final class Clusterer implements BlockSink, AutoCloseable {
     }
     Clusters clusters = cluster(held);
     writer.write(
-        bucket, column -> load(held, column), clusters, held.bytes, onlyWriter && !held.cut);
+        bucket,
+        column -> load(held, column),
+        clusters,
+        held.unpackedBytes(),
+        onlyWriter && !held.cut);
     heldBytes -= held.bytes;
     workingBytes = workingBytes();
     memory.resize(heldBytes + workingBytes);
     held.blocks.clear();
     held.rows = 0;
     held.bytes = 0;
+    held.sharedTextBytes = 0;
   }
 
   private Clusters cluster(Held held) {

@@ -160,12 +160,17 @@ public final class Sorter implements AutoCloseable {
   }
 
   private void spill() {
-    if (space.rows.rowCount() > 0) {
-      long rowBytes = 1 + space.rows.retainedBytes() / space.rows.rowCount();
+    int count = space.rows.rowCount();
+    if (count > 0) {
+      Column[] columns = space.rows.columns();
+      long heldBytes = space.rows.retainedBytes();
+      // Rows that share their text here may each have a copy when they are read back.
+      long textBytes =
+          Arrays.stream(columns).mapToLong(each -> LongTextSplitter.textBytes(each, count)).sum();
+      long rowBytes = 1 + Math.max(heldBytes, textBytes) / count;
       batchRows = Math.clamp(LongTextSplitter.MAX_BATCH_BYTES / rowBytes, 1, batchRows);
       // A merge holds about two batches of each run, in the memory that one run took.
-      fanIn = Math.clamp(space.rows.rowCount() / (2 * batchRows), fanIn, MAX_FAN_IN);
-      Column[] columns = space.rows.columns();
+      fanIn = Math.clamp(heldBytes / rowBytes / (2L * batchRows), fanIn, MAX_FAN_IN);
       writeRun(new SortedRows.InMemory(columns, space.sort(order, columns)).stream());
     }
     space = new SortSpace(types);

@@ -111,6 +111,52 @@ class ExchangeTest {
   }
 
   @Test
+  void aRefinedRunIsCutIntoPiecesByItsTextsLengthNotByItsCodes() {
+    RandomRows data = new RandomRows(0);
+    List<Type> types = List.of(Type.BIGINT, Type.VARCHAR);
+    List<Symbol> layout = data.symbols(types);
+    String longText = "x".repeat(1000);
+    int rows = 1000;
+    List<Batch> batches = new ArrayList<>();
+    for (int from = 0; from < 100 * rows; from += rows) {
+      // The keys interleave the long texts and the short ones.
+      List<BigInteger> ids =
+          IntStream.range(from, from + rows).mapToObj(i -> BigInteger.valueOf(i % 5000)).toList();
+      boolean repeats = from < 60 * rows;
+      List<String> notes =
+          IntStream.range(from, from + rows)
+              .mapToObj(i -> repeats ? longText : "note " + i)
+              .toList();
+      batches.add(
+          new Batch(
+              rows,
+              new Column[] {
+                RandomRows.column(Type.BIGINT, ids, false),
+                RandomRows.column(Type.VARCHAR, notes, repeats)
+              }));
+    }
+    Iterator<Batch> each = batches.iterator();
+    BatchStream input =
+        new BatchStream() {
+          @Override
+          public Batch next() {
+            return each.hasNext() ? each.next() : null;
+          }
+
+          @Override
+          public void close() {}
+        };
+    MemoryPool pool = new MemoryPool(32 << 20, 1);
+    Sink.Refine sink = new Sink.Refine(List.of(layout.getFirst()), 1, List.of(0));
+
+    StageSummary summary =
+        ExchangeWriter.refine(input, layout, sink, 0, new Run(), pool.openTask(folder));
+
+    assertEquals(100 * rows, summary.rows());
+    assertTrue(pool.peakBytes() <= pool.capacityBytes(), pool.peakBytes() + " bytes");
+  }
+
+  @Test
   void aRefinedRunGivesAnyOfItsColumnsAndCutsNoKeyBetweenStretches() {
     int manyStretches = 0;
     for (int seed = 0; seed < 80; seed++) {

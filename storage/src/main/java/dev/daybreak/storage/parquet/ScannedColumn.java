@@ -156,7 +156,8 @@ final class ScannedColumn {
             ? ChunkInput.of(bytes)
             : ChunkInput.streaming(
                 shelf.store(), plan.file(), chunk.offset(), chunk.length(), window);
-    return new PageReader(column, chunk.codec(), input, () -> decompressed, () -> transcoded, dictionaryText);
+    return new PageReader(
+        column, chunk.codec(), input, () -> decompressed, () -> transcoded, dictionaryText);
   }
 
   private LoadedChunk load(FileColumn column, Footer.Chunk chunk, GroupPlan plan, Bytes bytes) {

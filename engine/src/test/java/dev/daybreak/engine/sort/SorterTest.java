@@ -1,0 +1,45 @@
+package dev.daybreak.engine.sort;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.LongTextSplitter;
+import dev.daybreak.engine.column.RandomRows;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SorterTest {
+  @Test
+  void aMergesBatchesAreSizedByTheRowsLengthsNotByTheirCodes(@TempDir Path folder) {
+    int rows = 250;
+    int textBytes = 4000;
+    List<Type> types = List.of(Type.BIGINT, Type.VARCHAR);
+    List<Symbol> layout = new RandomRows(0).symbols(types);
+    RowOrder order = RowOrder.of(List.of(new SortKey(layout.getFirst(), false, false)), layout);
+    Column notes =
+        RandomRows.column(Type.VARCHAR, Collections.nCopies(rows, "x".repeat(textBytes)), true);
+    try (TaskContext task = new MemoryPool(1 << 20, 1).openTask(folder);
+        Sorter sorter = new Sorter(this, types, order, 0, task)) {
+      for (int from = 0; from < 200 * rows; from += rows) {
+        Column ids = new LongColumn(LongStream.range(from, from + rows).toArray(), null);
+        sorter.add(new Batch(rows, new Column[] {ids, notes}));
+      }
+      SortedRows.Merged merged = assertInstanceOf(SortedRows.Merged.class, sorter.sort());
+      assertEquals(200 * rows, merged.rowCount());
+      assertTrue(merged.batchRows() * textBytes <= LongTextSplitter.MAX_BATCH_BYTES);
+    }
+  }
+}
