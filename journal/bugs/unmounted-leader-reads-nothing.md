@@ -14,4 +14,4 @@ A missing folder was an empty table.
 
 ## Fix
 
-It is one only if its parent has other entries, as for a day with no rows. Otherwise it is `TABLE_NOT_FOUND`. A table that is itself the mount point still looks empty: nothing tells the two apart.
+It is one only if there are files near it, as for a day with no rows. Otherwise it is `TABLE_NOT_FOUND`. A table that is itself the mount point still looks empty: nothing tells the two apart.

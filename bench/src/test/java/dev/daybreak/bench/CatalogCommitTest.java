@@ -312,4 +312,22 @@ class CatalogCommitTest {
         Waiting.finish(client, writing("SELECT n + 1 AS n FROM " + upper, upper, Mode.OVERWRITE)));
     assertThat(rows(name)).containsExactly("2");
   }
+
+  @ParameterizedTest
+  @CsvSource({"4,", "1000,OUTCOME_UNKNOWN"})
+  void aRenamedTableThatFailsToLoadIsNotMadeAgain(int failures, String ending) throws Exception {
+    var left = new AtomicInteger(failures);
+    var renamed = new AtomicReference<String>();
+    others =
+        request ->
+            request.target().contains(name.replace("lake.", "live/tables/"))
+                    && left.getAndDecrement() > 0
+                ? request.reply(500, "Not now")
+                : request.pass();
+    loseReply(504, () -> renamed.set(rename()));
+    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo(ending);
+    assertThat(catalog.tables().tableExists(TableIdentifier.parse(name))).isFalse();
+    left.set(0);
+    assertThat(rows(renamed.get())).containsExactly("1");
+  }
 }

@@ -42,7 +42,6 @@ import org.junit.jupiter.api.io.TempDir;
 class CatalogTablesTest {
   private static final byte[] NO_REPLY = {};
   private static final String SECRET = "s3cret-of-the-pool";
-  private static final String MALFORMED = "write catalog:NAMESPACE.TABLE";
   private static final String TOKEN_PREFIX = "t0ken-";
 
   /** What becomes of the next request that commits. */
@@ -302,7 +301,7 @@ class CatalogTablesTest {
         .hasMessageNotContaining(warehouse.toString());
     for (String output : List.of("lake.theirs", "lake.new", "catalog:lake.new@" + own + "/new")) {
       assertThatThrownBy(() -> team.submit(writing("SELECT 1 AS n", output, Mode.APPEND)))
-          .hasMessageContaining(output.contains("@") ? MALFORMED : "may not write lake.")
+          .hasMessageContaining("may not write lake.")
           .hasMessageNotContaining(warehouse.toString());
     }
   }

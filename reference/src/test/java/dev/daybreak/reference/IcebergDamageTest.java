@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.TableWrite;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorOutputStream;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.HistoryEntry;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
@@ -69,11 +71,13 @@ class IcebergDamageTest {
 
   /** Where the header ends, with the first copy of the marker that ends each block too. */
   private static int endOfHeader(byte[] file) {
+    return endsOfBlocks(file).findFirst().orElseThrow();
+  }
+
+  private static IntStream endsOfBlocks(byte[] file) {
     int last = file.length - MARKER_BYTES;
     return IntStream.range(MARKER_BYTES, last)
-        .filter(end -> Arrays.equals(file, end - MARKER_BYTES, end, file, last, file.length))
-        .findFirst()
-        .orElseThrow();
+        .filter(end -> Arrays.equals(file, end - MARKER_BYTES, end, file, last, file.length));
   }
 
   @ParameterizedTest
@@ -181,5 +185,53 @@ class IcebergDamageTest {
     assertThat(file.recordCount()).isEqualTo(-1);
     table.newFastAppend().appendFile(file).commit();
     assertFails(ErrorCode.NOT_SUPPORTED, () -> t.query("FROM t"));
+  }
+
+  /** The library counts its removal once, so the totals of all later snapshots are too high. */
+  @Test
+  void aTableThatOnceListedAFileTwiceOutlastsAnOverwrite() throws IOException {
+    t.table().newFastAppend().appendFile(t.liveFiles().getFirst()).commit();
+    t.table().rewriteManifests().clusterBy(_ -> 1).commit();
+    t.write("SELECT 3 AS n", TableWrite.Mode.OVERWRITE);
+    assertThat(t.table().currentSnapshot().summary()).containsEntry("total-data-files", "2");
+    assertThat(t.query("FROM t")).containsExactly("3");
+    t.write("SELECT 4 AS n", APPEND);
+    assertThat(t.query("FROM t")).containsExactly("3", "4");
+    t.table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    assertThat(t.table().snapshots()).hasSize(1);
+    assertThat(t.query("FROM t")).containsExactly("3", "4");
+    t.write("SELECT 5 AS n", APPEND);
+    assertThat(t.query("FROM t")).containsExactly("3", "4", "5");
+    cutLastBlockOfList();
+    assertFails(ErrorCode.BAD_DATA, () -> t.query("FROM t"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void aListThatLacksItsLastBlockIsRefusedThoughItsHistoryHasExpired(int more) throws IOException {
+    if (more > 0) {
+      Table table = t.table();
+      var file = t.liveFiles().getFirst();
+      var append = table.newFastAppend();
+      for (int i = 0; i < more; i++) {
+        var out = table.io().newOutputFile(t.metadata("m".repeat(100) + i + ".avro").toString());
+        var writer = ManifestFiles.write(2, table.spec(), out, null);
+        try (writer) {
+          writer.add(file);
+        }
+        append.appendManifest(writer.toManifestFile());
+      }
+      append.commit();
+    }
+    t.table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    cutLastBlockOfList();
+    Table table = t.table();
+    assertThat(table.currentSnapshot().allManifests(table.io()).isEmpty()).isEqualTo(more == 0);
+    assertFails(ErrorCode.BAD_DATA, () -> t.query("FROM t"));
+  }
+
+  private void cutLastBlockOfList() throws IOException {
+    byte[] whole = Files.readAllBytes(list());
+    Files.write(list(), Arrays.copyOf(whole, endsOfBlocks(whole).max().orElseThrow()));
   }
 }

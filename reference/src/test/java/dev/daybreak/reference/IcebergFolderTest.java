@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.table.Tables;
 import java.io.IOException;
@@ -262,5 +264,23 @@ class IcebergFolderTest {
     assertThat(t.table().currentSnapshot().manifestListLocation()).startsWith("file:");
     assertThat(t.liveFiles()).filteredOn(file -> file.location().startsWith("file:")).hasSize(1);
     assertThat(t.query("FROM t")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSweepKeepsFilesThatOnlyAnOlderSnapshotHas(boolean unreadable) throws IOException {
+    append(1);
+    Path file = Path.of(t.liveFiles().getFirst().location());
+    long own = t.table().currentSnapshot().snapshotId();
+    t.table().rewriteManifests().clusterBy(_ -> 1).commit();
+    Path list = Path.of(t.table().currentSnapshot().manifestListLocation());
+    t.table().newDelete().deleteFile(file.toString()).commit();
+    t.table().expireSnapshots().expireSnapshotId(own).commit();
+    if (unreadable) {
+      Files.write(list, new byte[1]);
+    }
+    String job = file.getParent().getFileName().toString();
+    new TableSweep(t.store, Catalog.NONE, t.url(), job, _ -> {}).discard();
+    assertThat(file).exists();
   }
 }

@@ -168,9 +168,13 @@ public final class Submitter {
       Submission request,
       String fingerprint,
       Instant now) {
-    String located = planning.catalog().locate(request.output());
+    String name = IcebergUrl.catalogName(request.output());
+    String located =
+        planning.catalog().locate(name == null ? request.output() : IcebergUrl.inCatalog(name));
     String output =
         Catalog.checkFolder(located, "write", () -> guard.checkWrite(located, sender.grants()));
+    // A folder after a table's name is refused, but never stands in for the one that is judged.
+    var _ = IcebergUrl.bareName(request.output());
     var _ = OutputFormat.of(output);
     boolean table = TableWrite.of(output, request.overwrite(), request.write()) != null;
     Map<String, TableDefinition> tables =

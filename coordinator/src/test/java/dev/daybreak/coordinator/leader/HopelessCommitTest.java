@@ -14,6 +14,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.StoreException.Kind;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -102,6 +103,22 @@ class HopelessCommitTest {
     if (kind == Kind.FULL) {
       assertThat(opened).as("a second upload would need more room").hasValue(1);
     }
+  }
+
+  @Test
+  void aCancellationBetweenTwoUploadsWins() {
+    var world =
+        new World(failing(Kind.UPLOAD_GONE, "completeUpload"), store, root.resolve("state"));
+    world.submit(JOB, World.job(root.resolve("out/result.csv")), null);
+    world.runUntil(() -> world.logged(JOB).upload().attempt() > 0);
+    assertThat(world.logged(JOB).upload().publishable()).isFalse();
+    world.askToCancel(JOB);
+    mended = true;
+    world.settle();
+    KnownIssue.shows(
+        "cancel-loses-between-uploads",
+        "cancelled.*but was: succeeded",
+        () -> assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED));
   }
 
   @Test

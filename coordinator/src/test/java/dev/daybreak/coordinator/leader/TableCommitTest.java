@@ -8,6 +8,8 @@ import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.leader.CommitTest.Crash;
 import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
@@ -337,5 +339,31 @@ class TableCommitTest {
     submit(world, "job3", Mode.APPEND);
     world.settle();
     assertOutcome(world, JobState.SUCCEEDED, JOB, "job2", "job3");
+  }
+
+  /** A proxy has sent the commit twice, and passes on the answer to its second copy. */
+  @ParameterizedTest
+  @EnumSource(names = {"INPUT_CHANGED", "BAD_DATA"})
+  void aRefusedCommitIsNotRejectedUnseen(ErrorCode nextLook) {
+    var looks = new AtomicInteger(-1);
+    World world =
+        start(
+            FaultyStore.of(
+                store,
+                (method, url, real) -> {
+                  Object result = real.get();
+                  if (method.equals("put") && url.endsWith(".json")) {
+                    looks.set(0);
+                    throw new StoreException(StoreException.Kind.CONDITION_FAILED, "It exists.");
+                  }
+                  if (url.endsWith("v2.metadata.json") && looks.compareAndSet(0, 1)) {
+                    throw new JobException(nextLook, "It cannot be read.");
+                  }
+                  return result;
+                }),
+            Mode.APPEND);
+    world.settle();
+    assertThat(looks).hasValue(1);
+    assertOutcome(world, JobState.SUCCEEDED, JOB, "old");
   }
 }

@@ -21,8 +21,15 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 /**
  * What a walk over the blocks of a manifest or a list finds. Avro's own reader takes a cut block
  * for the file's end, and unpacks each whole.
+ *
+ * @param mayGoOn whether a writer could have begun another block where the file ends
  */
-record AvroFile(long records, long unpackedBytes, long largestBlockBytes) {
+record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolean mayGoOn) {
+  /** Avro's libraries end a block at this size or a greater one, or after so many records. */
+  private static final int FULL_BLOCK_BYTES = 16_000;
+
+  private static final int FULL_BLOCK_RECORDS = 100;
+
   static {
     AvroSnappy.register();
   }
@@ -40,7 +47,7 @@ record AvroFile(long records, long unpackedBytes, long largestBlockBytes) {
         codec = key.equals(DataFileConstants.CODEC) ? new String(value, UTF_8) : codec;
       }
       byte[] marker = markerIn(in);
-      var file = new AvroFile(0, 0, 0);
+      var file = new AvroFile(0, 0, 0, true);
       while (rest.available() > 0) {
         long records = in.readLong();
         byte[] block = sized(in, rest);
@@ -52,7 +59,8 @@ record AvroFile(long records, long unpackedBytes, long largestBlockBytes) {
             new AvroFile(
                 file.records + records,
                 file.unpackedBytes + size,
-                Math.max(file.largestBlockBytes, size));
+                Math.max(file.largestBlockBytes, size),
+                size >= FULL_BLOCK_BYTES || records == FULL_BLOCK_RECORDS);
         Room.OF_PROCESS.requireAtMost(file.unpackedBytes);
       }
       return file;

@@ -154,57 +154,81 @@ final class CatalogEntry implements TableHome {
   @Override
   public void announce(Version committed) {}
 
-  /** Reads every table that the pool may see, those of the same namespace first. */
   @Override
   public boolean hasRenamed(Predicate<TableMetadata> test) {
-    Deque<Namespace> unread = new ArrayDeque<>(List.of(name.namespace(), Namespace.empty()));
-    Set<Namespace> known = new HashSet<>(unread);
-    while (unread.poll() instanceof Namespace namespace) {
-      if (!namespace.isEmpty()
-          && tablesIn(namespace).stream()
-              .anyMatch(
-                  table ->
-                      ifReadable(() -> load(table).filter(test).map(_ -> table)).isPresent())) {
-        return true;
-      }
-      Map<String, String> parent =
-          namespace.isEmpty()
-              ? Map.of()
-              : Map.of("parent", RESTUtil.namespaceToQueryParam(namespace));
-      ifReadable(
-              () ->
-                  client.get().get(ResourcePaths::namespaces, parent, ListNamespacesResponse.class))
-          .ifPresent(below -> below.namespaces().stream().filter(known::add).forEach(unread::add));
-    }
-    return false;
+    return new Search().finds(test);
   }
 
-  private List<TableIdentifier> tablesIn(Namespace namespace) {
-    Optional<ListTablesResponse> tables =
+  /** Reads every table that the pool may see, those of the same namespace first. */
+  private final class Search {
+    private static final int TRIES = 4;
+
+    /** Whether the catalog failed to answer for something, which may be what is sought. */
+    private boolean incomplete;
+
+    boolean finds(Predicate<TableMetadata> test) {
+      Deque<Namespace> unread = new ArrayDeque<>(List.of(name.namespace(), Namespace.empty()));
+      Set<Namespace> known = new HashSet<>(unread);
+      while (unread.poll() instanceof Namespace namespace) {
+        if (!namespace.isEmpty()
+            && tablesIn(namespace).stream()
+                .anyMatch(
+                    table ->
+                        ifReadable(() -> load(table).filter(test).map(_ -> table)).isPresent())) {
+          return true;
+        }
+        Map<String, String> parent =
+            namespace.isEmpty()
+                ? Map.of()
+                : Map.of("parent", RESTUtil.namespaceToQueryParam(namespace));
         ifReadable(
-            () ->
-                client
-                    .get()
-                    .get(paths -> paths.tables(namespace), Map.of(), ListTablesResponse.class));
-    if (tables.isEmpty() && namespace.equals(name.namespace())) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED, "The catalog does not list the tables of " + namespace);
+                () ->
+                    client
+                        .get()
+                        .get(ResourcePaths::namespaces, parent, ListNamespacesResponse.class))
+            .ifPresent(
+                below -> below.namespaces().stream().filter(known::add).forEach(unread::add));
+      }
+      if (incomplete) {
+        throw new JobException(
+            ErrorCode.BAD_DATA,
+            "The catalog fails to load a table, which may be %s under a new name.".formatted(name));
+      }
+      return false;
     }
-    return tables.map(ListTablesResponse::identifiers).orElse(List.of());
-  }
 
-  /**
-   * Another table's trouble must not hold this one up. An outage fails the look at this one too.
-   */
-  private <T> Optional<T> ifReadable(Supplier<Optional<T>> look) {
-    for (int tries = 0; tries < 2; tries++) {
-      try {
-        return Room.OF_PROCESS.briefly(name.toString(), look);
-      } catch (StoreException | JobException _) {
-        var _ = Room.OF_PROCESS.briefly(name.toString(), this::current);
+    private List<TableIdentifier> tablesIn(Namespace namespace) {
+      Optional<ListTablesResponse> tables =
+          ifReadable(
+              () ->
+                  client
+                      .get()
+                      .get(paths -> paths.tables(namespace), Map.of(), ListTablesResponse.class));
+      if (tables.isEmpty() && namespace.equals(name.namespace())) {
+        throw new JobException(
+            ErrorCode.NOT_SUPPORTED, "The catalog does not list the tables of " + namespace);
+      }
+      return tables.map(ListTablesResponse::identifiers).orElse(List.of());
+    }
+
+    /**
+     * Another table's trouble must not hold this one up. An outage fails the look at this one too.
+     */
+    private <T> Optional<T> ifReadable(Supplier<Optional<T>> look) {
+      for (int tries = 1; ; tries++) {
+        try {
+          return Room.OF_PROCESS.briefly(name.toString(), look);
+        } catch (StoreException | JobException e) {
+          var _ = Room.OF_PROCESS.briefly(name.toString(), CatalogEntry.this::current);
+          boolean unanswered =
+              e instanceof StoreException failure && failure.kind() != StoreException.Kind.REFUSED;
+          if (tries >= (unanswered ? TRIES : 2)) {
+            incomplete |= unanswered;
+            return Optional.empty();
+          }
+        }
       }
     }
-    return Optional.empty();
   }
 
   @Override

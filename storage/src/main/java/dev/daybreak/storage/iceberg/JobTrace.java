@@ -5,9 +5,12 @@ import dev.daybreak.plan.table.TargetTable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.PropertyUtil;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +29,21 @@ record JobTrace(StoreIo io, String root, String job) {
 
   /** A manifest outlives its snapshot, until it is merged with others. */
   boolean hasManifestIn(TableMetadata table) {
-    return Manifests.of(table.currentSnapshot(), io).stream()
+    return Manifests.of(table, table.currentSnapshot(), io).stream()
         .anyMatch(manifest -> isManifest(StoreIo.plain(manifest.path())));
   }
 
-  /** Reads every manifest. */
+  /**
+   * Reads every manifest of the current snapshot, and of each that may have taken files over from
+   * one that has expired.
+   */
   boolean hasLiveFileIn(TableMetadata table) {
     String folder = TableOutput.dataFolder(root, job) + "/";
-    return Manifests.of(table.currentSnapshot(), io).stream()
-        .filter(manifest -> manifest.content() == ManifestContent.DATA)
+    Set<String> read = new HashSet<>();
+    return table.snapshots().stream()
+        .filter(each -> each.equals(table.currentSnapshot()) || followsExpired(each, table))
+        .flatMap(each -> Manifests.of(table, each, io).stream())
+        .filter(manifest -> manifest.content() == ManifestContent.DATA && read.add(manifest.path()))
         .anyMatch(
             manifest ->
                 !Manifests.liveFiles(
@@ -43,6 +52,17 @@ record JobTrace(StoreIo io, String root, String job) {
                         io,
                         file -> StoreIo.plain(file.location()).startsWith(folder))
                     .isEmpty());
+  }
+
+  /** A snapshot that was cherry-picked has the files of its source, as well as its parent's. */
+  private static boolean followsExpired(Snapshot snapshot, TableMetadata table) {
+    Long source =
+        snapshot.summary() == null
+            ? null
+            : PropertyUtil.propertyAsNullableLong(
+                snapshot.summary(), SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP);
+    return Stream.of(snapshot.parentId(), source)
+        .anyMatch(id -> id != null && table.snapshot(id) == null);
   }
 
   /** Whether the URL is of a manifest, or a list of them, that the job wrote. */

@@ -26,52 +26,87 @@ final class Manifests {
   private Manifests() {}
 
   /** A list that was cut between two of its blocks looks whole, but for its snapshot's totals. */
-  static List<ManifestFile> of(@Nullable Snapshot snapshot, StoreIo io) {
+  static List<ManifestFile> of(TableMetadata table, @Nullable Snapshot snapshot, StoreIo io) {
     if (snapshot == null) {
       return List.of();
     }
-    List<ManifestFile> manifests = snapshot.allManifests(io);
-    if (snapshot.summary() != null) {
-      requireTotal(snapshot, snapshot.dataManifests(io), SnapshotSummary.TOTAL_DATA_FILES_PROP);
-      requireTotal(snapshot, snapshot.deleteManifests(io), SnapshotSummary.TOTAL_DELETE_FILES_PROP);
+    for (ManifestContent content : ManifestContent.values()) {
+      long excess = excess(snapshot, content, io);
+      if (excess > 0 && !isMiscount(excess, table, snapshot, content, io)) {
+        long stated = stated(snapshot, totalOf(content));
+        throw new JobException(
+            ErrorCode.BAD_DATA,
+            "%s lists %,d files, but its snapshot's %s is %,d. Restore that file, or roll the table back."
+                .formatted(
+                    snapshot.manifestListLocation(), stated - excess, totalOf(content), stated));
+      }
     }
-    return manifests;
+    return snapshot.allManifests(io);
   }
 
   /** How many live data files the snapshot has, as far as its list or its summary says. */
-  static long dataFiles(@Nullable Snapshot snapshot, StoreIo io) {
+  static long dataFiles(TableMetadata table, StoreIo io) {
+    Snapshot snapshot = table.currentSnapshot();
     long listed =
-        of(snapshot, io).stream()
+        of(table, snapshot, io).stream()
             .filter(manifest -> manifest.content() == ManifestContent.DATA)
             .mapToLong(
                 manifest ->
                     (long) requireNonNullElse(manifest.addedFilesCount(), 0)
                         + requireNonNullElse(manifest.existingFilesCount(), 0))
             .sum();
-    return snapshot == null || snapshot.summary() == null
+    return snapshot == null
         ? listed
         : Math.max(listed, stated(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP));
   }
 
-  private static long stated(Snapshot snapshot, String total) {
-    return PropertyUtil.propertyAsLong(snapshot.summary(), total, 0);
+  private static long stated(Snapshot snapshot, String count) {
+    return snapshot.summary() == null
+        ? 0
+        : PropertyUtil.propertyAsLong(snapshot.summary(), count, 0);
   }
 
-  private static void requireTotal(Snapshot snapshot, List<ManifestFile> manifests, String total) {
+  private static String totalOf(ManifestContent content) {
+    return switch (content) {
+      case DATA -> SnapshotSummary.TOTAL_DATA_FILES_PROP;
+      case DELETES -> SnapshotSummary.TOTAL_DELETE_FILES_PROP;
+    };
+  }
+
+  /** How many more files the summary counts than the list, as far as both count them. */
+  private static long excess(Snapshot snapshot, ManifestContent content, StoreIo io) {
     long listed = 0;
-    for (ManifestFile manifest : manifests) {
-      if (manifest.addedFilesCount() == null || manifest.existingFilesCount() == null) {
-        return;
+    for (ManifestFile manifest : snapshot.allManifests(io)) {
+      if (manifest.content() == content) {
+        if (manifest.addedFilesCount() == null || manifest.existingFilesCount() == null) {
+          return 0;
+        }
+        listed += (long) manifest.addedFilesCount() + manifest.existingFilesCount();
       }
-      listed += (long) manifest.addedFilesCount() + manifest.existingFilesCount();
     }
-    long stated = stated(snapshot, total);
-    if (listed < stated) {
-      throw new JobException(
-          ErrorCode.BAD_DATA,
-          "%s lists %,d files, but its snapshot's %s is %,d. Restore that file, or roll the table back."
-              .formatted(snapshot.manifestListLocation(), listed, total, stated));
+    return Math.max(0, stated(snapshot, totalOf(content)) - listed);
+  }
+
+  /**
+   * A total is a running count. It falls by one when a file that a manifest has twice is removed,
+   * and stays too high from then on. With no parent to show that, the list's own end must.
+   */
+  private static boolean isMiscount(
+      long excess, TableMetadata table, Snapshot snapshot, ManifestContent content, StoreIo io) {
+    long inherited = excess - stated(snapshot, SnapshotSummary.DELETED_DUPLICATE_FILES);
+    if (inherited <= 0 || snapshot.parentId() == null) {
+      return inherited <= 0;
     }
+    if (table.snapshot(snapshot.parentId()) instanceof Snapshot parent) {
+      try {
+        return inherited <= excess(parent, content, io);
+      } catch (JobException e) {
+        if (e.code() != ErrorCode.INPUT_CHANGED && e.code() != ErrorCode.BAD_DATA) {
+          throw e;
+        }
+      }
+    }
+    return !io.blocksOf(snapshot.manifestListLocation()).mayGoOn();
   }
 
   /** Names those of a manifest's live files, of data or of deletes, that pass the test. */

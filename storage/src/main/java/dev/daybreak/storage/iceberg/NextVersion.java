@@ -83,7 +83,7 @@ final class NextVersion {
         new StandIn(
             current == null ? emptyTable() : current.metadata(), current == null, nowMillis);
     TableMetadata base = standIn.base();
-    var _ = Manifests.of(base.currentSnapshot(), io);
+    var _ = Manifests.of(base, base.currentSnapshot(), io);
     // Other engines may know only the scheme that the table has.
     String location = IcebergUrl.location(IcebergUrl.of(base.location()));
     Draft draft =
@@ -108,6 +108,7 @@ final class NextVersion {
     } catch (ValidationException _) {
       throw changed(REPLACED);
     }
+    var _ = Manifests.of(draft.current(), draft.current().currentSnapshot(), io);
     return standIn.successor(draft.current());
   }
 

@@ -56,8 +56,8 @@ final class ReplacedPartitions {
   }
 
   private boolean haveFilesOf(@Nullable Snapshot earlier) {
-    List<ManifestFile> before = Manifests.of(earlier, io);
-    List<ManifestFile> now = Manifests.of(table.currentSnapshot(), io);
+    List<ManifestFile> before = Manifests.of(table, earlier, io);
+    List<ManifestFile> now = Manifests.of(table, table.currentSnapshot(), io);
     return filesOf(before, now).equals(filesOf(now, before));
   }
 

@@ -124,7 +124,7 @@ public final class SnapshotReader {
   }
 
   private LiveFiles read(String root, LongConsumer beforeFiles) {
-    long count = Manifests.dataFiles(table.currentSnapshot(), io);
+    long count = Manifests.dataFiles(table, io);
     beforeFiles.accept(count);
     List<Field> measured = measured(count);
     List<FileScanTask> tasks = new ArrayList<>();

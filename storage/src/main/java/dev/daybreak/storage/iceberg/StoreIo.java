@@ -177,6 +177,10 @@ final class StoreIo implements FileIO {
     return new InMemoryInputFile(location, bytes);
   }
 
+  AvroFile blocksOf(String location) {
+    return AvroFile.of(location, bytesOf(urlOf(location), Room.current()::take));
+  }
+
   /**
    * A tool that moves a table may leave a manifest's old length in the list, but not its counts.
    */

@@ -76,6 +76,9 @@ public final class TableCommit {
   /** Whether this call has sent a commit. Even a refusal may answer a proxy's second copy of it. */
   private boolean sent;
 
+  /** Whether the table has yet to show what became of the last one. */
+  private boolean unseen;
+
   /** Why the last try surely had no effect, and the table that it built on. */
   private @Nullable StoreException declined;
 
@@ -111,7 +114,11 @@ public final class TableCommit {
         if (e.code().fault() == ErrorCode.Fault.ENVIRONMENT) {
           return new Unsettled(e, own);
         }
-        return isInDoubt() ? new Untraceable() : new Rejected(e);
+        // Another writer may have cleaned up the version that was being read.
+        if (e.code() != ErrorCode.INPUT_CHANGED || races == MAX_RACES) {
+          boolean unknown = isInDoubt() || (unseen && e.code() != ErrorCode.OUTPUT_EXISTS);
+          return unknown ? new Untraceable() : new Rejected(e);
+        }
       } catch (StoreException e) {
         if (e.kind() == StoreException.Kind.REFUSED && !isInDoubt() && !sent) {
           return new Rejected(e.asJobException());
@@ -146,6 +153,7 @@ public final class TableCommit {
     if (hasCommittedUnseen(written.table().base(), table)) {
       return new Committed();
     }
+    unseen = false;
     requireFiles(written);
     if (declined instanceof StoreException cause && isLasting(cause, table)) {
       return rejectedOnceQuiet(cause.asJobException());
@@ -242,6 +250,7 @@ public final class TableCommit {
     requireFiles(written);
     Doubt before = own;
     sent = true;
+    unseen = true;
     own = Doubt.LIVE;
     try {
       boolean proven = home.commit(current, next);

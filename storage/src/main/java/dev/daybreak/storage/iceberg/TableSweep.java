@@ -57,7 +57,10 @@ public final class TableSweep {
 
   private List<String> unused(List<String> manifests) {
     TableMetadata table = table();
-    List<Snapshot> own = table == null ? List.of() : trace.snapshotsIn(table);
+    if (table == null) {
+      return List.of();
+    }
+    List<Snapshot> own = trace.snapshotsIn(table);
     // An earlier try may have created a table that has another name now.
     if (own.isEmpty() || (inCatalog && own.getFirst().parentId() == null)) {
       return List.of();
@@ -65,7 +68,8 @@ public final class TableSweep {
     Set<String> used = new HashSet<>();
     for (Snapshot snapshot : own) {
       used.add(StoreIo.plain(snapshot.manifestListLocation()));
-      Manifests.of(snapshot, io).forEach(manifest -> used.add(StoreIo.plain(manifest.path())));
+      Manifests.of(table, snapshot, io)
+          .forEach(manifest -> used.add(StoreIo.plain(manifest.path())));
     }
     return manifests.stream().filter(url -> !used.contains(url)).toList();
   }
@@ -92,10 +96,24 @@ public final class TableSweep {
           root,
           () ->
               table() instanceof TableMetadata table
-                  ? trace.hasSnapshotIn(table) || trace.hasLiveFileIn(table)
-                  : mayHaveSent && home.hasRenamed(trace::hasSnapshotIn));
+                  ? mayHaveFiles(table)
+                  : mayHaveSent && home.hasRenamed(this::mayBeRenamed));
     } catch (JobException unreadable) {
       return mayHaveSent;
+    }
+  }
+
+  private boolean mayBeRenamed(TableMetadata other) {
+    return trace.hasSnapshotIn(other)
+        || (IcebergUrl.place(IcebergUrl.of(StoreIo.plain(other.location()))).equals(root)
+            && mayHaveFiles(other));
+  }
+
+  private boolean mayHaveFiles(TableMetadata table) {
+    try {
+      return trace.hasSnapshotIn(table) || StoreIo.about(root, () -> trace.hasLiveFileIn(table));
+    } catch (JobException unreadable) {
+      return true;
     }
   }
 

@@ -129,6 +129,11 @@ final class LocalStore implements ObjectStore {
   }
 
   @Override
+  public boolean hasFolder(String folderUrl) {
+    return isFolder(folderUrl);
+  }
+
+  @Override
   public Optional<ObjectInfo> head(String url) {
     Path file = pathOf(url);
     try {

@@ -27,6 +27,11 @@ public interface ObjectStore {
    */
   List<ObjectInfo> list(String folderUrl, int limit);
 
+  /** Whether a folder exists, though it may have no object. In a bucket, its marker shows that. */
+  default boolean hasFolder(String folderUrl) {
+    return !list(folderUrl, 1).isEmpty();
+  }
+
   /** Describes an object, with its owner; empty if there is none. */
   Optional<ObjectInfo> head(String url);
 

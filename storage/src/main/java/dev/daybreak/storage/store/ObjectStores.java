@@ -115,6 +115,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public boolean hasFolder(String folderUrl) {
+    return storeOf(folderUrl).hasFolder(folderUrl);
+  }
+
+  @Override
   public Optional<ObjectInfo> head(String url) {
     return storeOf(url).head(url);
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** What must hold of the place of an output that is one object. */
@@ -30,6 +31,7 @@ public final class Outputs {
       if (isFolderInBucket(store, url)) {
         throw taken(url, "a folder");
       }
+      requireNoFileAbove(store, url);
       return;
     }
     if (Stream.of(url.split("/"))
@@ -55,9 +57,32 @@ public final class Outputs {
     }
   }
 
+  private static void requireNoFileAbove(ObjectStore store, String url) {
+    int key = S3Location.parse(url).root().length() + 1;
+    for (int end = url.indexOf('/', key); end >= 0; end = url.indexOf('/', end + 1)) {
+      String above = url.substring(0, end);
+      // Some stores mark a folder with an empty object of its name, and list what is below it.
+      if (isSeen(
+          () ->
+              store
+                  .head(above)
+                  .filter(file -> file.size() > 0 || !isFolderInBucket(store, above))
+                  .isPresent())) {
+        throw new JobException(
+            ErrorCode.OUTPUT_EXISTS,
+            "Cannot write %s: %s is a file, and can be no folder too. Choose another name, or remove it."
+                .formatted(url, above));
+      }
+    }
+  }
+
   private static boolean isFolderInBucket(ObjectStore store, String url) {
+    return isSeen(() -> !store.list(url + "/", 1).isEmpty());
+  }
+
+  private static boolean isSeen(BooleanSupplier look) {
     try {
-      return !store.list(url + "/", 1).isEmpty();
+      return look.getAsBoolean();
     } catch (StoreException e) {
       // A place may be open to writes alone.
       if (e.kind() != Kind.REFUSED) {

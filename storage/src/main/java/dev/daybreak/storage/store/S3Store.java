@@ -112,6 +112,12 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
+  public boolean hasFolder(String folderUrl) {
+    S3Listing.Page first = page(folderUrl, null, null);
+    return !first.objects().isEmpty() || (first.token() != null && !list(folderUrl, 1).isEmpty());
+  }
+
+  @Override
   public Optional<ObjectInfo> head(String url) {
     S3Location at = S3Location.parse(url);
     if (at.key().isEmpty() || at.key().endsWith("/")) {

@@ -10,7 +10,6 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.Versions;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -75,7 +74,7 @@ record Listing(String root, List<PinnedFile> files) {
       named = List.of(single.get());
     } else if (!all.isEmpty()) {
       refuseIfAlsoAFile(store, url);
-    } else if (glob != null) {
+    } else if (glob != null && !isFolder(store, folder, glob.length())) {
       root = pastLiteralFolders(store, url, glob);
       var matcher = new Glob(url.substring(root.length()), Glob.MAX_STEPS);
       all = list(store, root, beforeLongListing);
@@ -85,7 +84,7 @@ record Listing(String root, List<PinnedFile> files) {
         && single.isEmpty()
         && ObjectStores.isLocal(root)
         && !spec.columns().isEmpty()) {
-      refuseIfUnmounted(Path.of(root));
+      Mounts.requireDiskOf(Path.of(root), allowed);
     }
     int from = root.length();
     named = named.stream().filter(file -> !isHidden(file.url(), from)).toList();
@@ -122,12 +121,17 @@ record Listing(String root, List<PinnedFile> files) {
     String folder = url.substring(0, url.indexOf('/', root.length()) + 1);
     if (folder.isEmpty()
         || folder.length() == url.length()
-        || folder.indexOf('*', root.length()) >= 0
-        || unlessRefused(url, () -> store.list(folder, 1), List.<ObjectInfo>of()).isEmpty()) {
+        || !isFolder(store, folder, root.length())) {
       return root;
     }
     String next = folderOfWildcard(url, folder.length());
     return next == null ? folder : pastLiteralFolders(store, url, next);
+  }
+
+  /** Names with a star, from here on, are not asked about. */
+  private static boolean isFolder(ObjectStore store, String folder, int from) {
+    return folder.indexOf('*', from) < 0
+        && unlessRefused(folder, () -> store.hasFolder(folder), false);
   }
 
   /** Also gathers the folders that it reaches and in which it names nothing, and those lost. */
@@ -168,25 +172,6 @@ record Listing(String root, List<PinnedFile> files) {
   private static String visiblePartOf(String folder, int from) {
     int hidden = startOfHidden(folder, from);
     return hidden < 0 ? folder : folder.substring(0, hidden);
-  }
-
-  /** A missing folder can be a day with no rows, but only if there is something beside it. */
-  private static void refuseIfUnmounted(Path folder) {
-    Path parent = folder.getParent();
-    if (parent == null || Files.exists(folder)) {
-      return;
-    }
-    try (var others = Files.newDirectoryStream(parent)) {
-      if (others.iterator().hasNext()) {
-        return;
-      }
-    } catch (IOException _) {
-      // Then nothing shows that its disk is there.
-    }
-    throw new JobException(
-        ErrorCode.TABLE_NOT_FOUND,
-        "There is no file with data at %s, and nothing beside it. Check the path, and that its disk is mounted. If the table is empty, make its folder."
-            .formatted(folder));
   }
 
   private static void refuseIfAlsoAFile(ObjectStore store, String url) {

@@ -38,4 +38,18 @@ class OutputsTest {
     }
     assertThat(ObjectStores.absolute("at-12:30/x.csv")).endsWith("/at-12:30/x.csv");
   }
+
+  @Test
+  void anOutputIsNeverHiddenBelowAnObject() {
+    store.put("s3://lake/a/report", new byte[1], Condition.ALWAYS);
+    store.put("s3://lake/empty", new byte[0], Condition.ALWAYS);
+    for (String key : List.of("a/report/2.csv", "a/report/day=2/0.csv", "empty/2.csv")) {
+      assertThatThrownBy(() -> Outputs.requireRoomFor(store, "s3://lake/" + key))
+          .hasMessageContaining("is a file");
+    }
+    Outputs.requireRoomFor(store, "s3://lake/a/report");
+    Outputs.requireRoomFor(store, "s3://lake/a/reports/2.csv");
+    store.put("s3://lake/empty/1.csv", new byte[1], Condition.ALWAYS);
+    Outputs.requireRoomFor(store, "s3://lake/empty/2.csv");
+  }
 }

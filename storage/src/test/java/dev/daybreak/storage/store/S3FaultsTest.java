@@ -36,6 +36,8 @@ import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointParams;
 import software.amazon.awssdk.utils.DateUtils;
@@ -274,41 +276,49 @@ class S3FaultsTest {
   }
 
   /** The JDK's server always sends the true date, so this store speaks HTTP by itself. */
-  @Test
-  void aHeadOutlastsAnyJumpsOfTheClock() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "x-amz-request-id: 1\r\n"})
+  void aHeadOutlastsAnyJumpsOfTheClock(String ofRefusal) throws IOException {
     Queue<Integer> hoursAhead = new ConcurrentLinkedQueue<>(List.of(60, -60, 30, -1, 0));
     try (var socket = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
         var jumping =
             ObjectStores.of(
                 new S3Settings(
                     URI.create("http://127.0.0.1:" + socket.getLocalPort()), "k", "s"))) {
-      Thread.startVirtualThread(() -> answerHeads(socket, hoursAhead));
+      Thread.startVirtualThread(() -> answerHeads(socket, hoursAhead, ofRefusal));
       assertThat(jumping.head(URL)).isEmpty();
       assertThat(requests).hasValue(6);
     }
   }
 
   /** Refuses a request that was signed an hour or more from its own time, and finds no key. */
-  private void answerHeads(ServerSocket socket, Queue<Integer> hoursAhead) {
+  private void answerHeads(ServerSocket socket, Queue<Integer> hoursAhead, String ofRefusal) {
+    int hours = 0;
     var signedAt = DateTimeFormatter.ofPattern("'X-Amz-Date: 'yyyyMMdd'T'HHmmssX");
     while (!socket.isClosed()) {
       try (Socket call = socket.accept()) {
-        requests.incrementAndGet();
-        int hours = hoursAhead.size() > 1 ? hoursAhead.remove() : hoursAhead.element();
-        var now = OffsetDateTime.now(ZoneOffset.UTC).plusHours(hours);
         List<String> head =
             new BufferedReader(new InputStreamReader(call.getInputStream(), UTF_8))
                 .lines()
                 .takeWhile(line -> !line.isEmpty())
                 .toList();
+        // A refusal that does not show who sent it is followed by a GET, at the same time of day.
+        if (!ofRefusal.isEmpty() || head.getFirst().startsWith("HEAD")) {
+          requests.incrementAndGet();
+          hours = hoursAhead.size() > 1 ? hoursAhead.remove() : hoursAhead.element();
+        }
+        var now = OffsetDateTime.now(ZoneOffset.UTC).plusHours(hours);
         boolean timely =
             head.stream()
                 .filter(line -> line.startsWith("X-Amz-Date"))
                 .map(line -> OffsetDateTime.parse(line, signedAt))
                 .anyMatch(signed -> Duration.between(signed, now).abs().toMinutes() < 15);
         String reply =
-            "HTTP/1.1 %d X\r\nDate: %s\r\nx-amz-request-id: 1\r\nConnection: close\r\n\r\n"
-                .formatted(timely ? 404 : 403, DateUtils.formatRfc1123Date(now.toInstant()));
+            "HTTP/1.1 %d X\r\nDate: %s\r\n%sConnection: close\r\n\r\n"
+                .formatted(
+                    timely ? 404 : 403,
+                    DateUtils.formatRfc1123Date(now.toInstant()),
+                    timely ? "x-amz-request-id: 1\r\n" : ofRefusal);
         call.getOutputStream().write(reply.getBytes(UTF_8));
       } catch (IOException closed) {
         return;
@@ -321,6 +331,20 @@ class S3FaultsTest {
     play(reply(403, "", -1, ""));
     assertThat(failureOf(() -> store.head(URL))).isEqualTo(Kind.REFUSED);
     assertThat(requests).hasValue(1);
+  }
+
+  @Test
+  void aBareRefusalIsBelievedOnlyIfAGetExplainsIt() {
+    HttpHandler bare =
+        exchange -> {
+          exchange.sendResponseHeaders(403, -1);
+          exchange.close();
+        };
+    play(bare, error(403, "AccessDenied"));
+    assertThat(failureOf(() -> store.head(URL))).isEqualTo(Kind.REFUSED);
+    assertThat(requests).hasValue(2);
+    play(bare);
+    assertThat(failureOf(() -> store.head(URL))).isEqualTo(Kind.TRY_AGAIN);
   }
 
   @Test

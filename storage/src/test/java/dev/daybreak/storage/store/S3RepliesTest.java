@@ -248,4 +248,14 @@ class S3RepliesTest {
     assertThat(store.hasParts(URL, "id")).isFalse();
     assertThat(store.listUploads(URL)).isEmpty();
   }
+
+  @Test
+  void aFolderThatHasOnlyItsMarkerExists() {
+    script.add(reply(200, OWN, LISTED.replace("key/a", "key/")));
+    assertThat(store.list(URL, 1)).isEmpty();
+    assertThat(store.hasFolder(URL + "/")).isTrue();
+    script.clear();
+    script.add(reply(200, OWN, LISTED.replaceAll("<Contents>.*</Contents>", "")));
+    assertThat(store.hasFolder(URL + "/")).isFalse();
+  }
 }

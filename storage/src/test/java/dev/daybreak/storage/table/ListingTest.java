@@ -12,6 +12,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,9 +111,65 @@ class ListingTest {
             .hasMessageContaining("mounted");
       }
       Files.createDirectory(mountPoint.resolve("day=1"));
+      Files.writeString(Files.createDirectory(mountPoint.resolve("day=0")).resolve("a.csv"), "n");
       for (String empty : List.of("/day=1", "/day=1/*.csv", "/day=2", "/day=2/*.csv")) {
         assertThat(tables.pin(declared(mountPoint + empty)).files()).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void whatALeaderMakesBelowABareMountPointIsNoSignOfTheDisk(@TempDir Path mountPoint)
+      throws IOException {
+    try (var local = ObjectStores.fromEnvironment()) {
+      var _ = local.createUpload(mountPoint.toRealPath() + "/reports/one.csv", "job");
+      Files.createDirectories(mountPoint.resolve("table/data/job"));
+      for (String missing : List.of("/scans", "/reports/old", "/table/data/month=02/day=01")) {
+        assertThatThrownBy(() -> new Tables(local).pin(declared(mountPoint + missing)))
+            .hasMessageContaining("mounted");
+      }
+    }
+  }
+
+  @Test
+  void theFirstDayOfAMonthMayHaveNoRows(@TempDir Path table) throws IOException {
+    Path day = Files.createDirectories(table.resolve("month=01/day=31"));
+    Files.writeString(day.resolve("a.csv"), "n\n1\n");
+    Files.createSymbolicLink(table.resolve("month=03"), table.resolve("away"));
+    try (var local = ObjectStores.fromEnvironment()) {
+      var tables = new Tables(local);
+      TableSpec first = declared(table + "/month=02/day=01");
+      assertThat(tables.pin(first).files()).isEmpty();
+      assertThatThrownBy(() -> tables.pin(declared(table + "/month=03/day=01")))
+          .hasMessageContaining("mounted");
+      assertThatThrownBy(() -> tables.pin(first, url -> url.startsWith(table + "/month=02")))
+          .as("what lies outside the shared folder")
+          .hasMessageContaining("mounted");
+    }
+  }
+
+  @Test
+  void anEmptyFolderWhoseNameLooksLikeAGlobIsAnEmptyTable(@TempDir Path lake) throws IOException {
+    Files.createDirectory(lake.resolve("scans [2026]"));
+    Files.writeString(Files.createDirectory(lake.resolve("scans 2")).resolve("a.csv"), "n\n1\n");
+    try (var local = ObjectStores.fromEnvironment()) {
+      for (String rest : List.of("", "/", "/*.csv")) {
+        assertThat(new Tables(local).pin(declared(lake + "/scans [2026]" + rest)).files())
+            .isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aBareMountPointIsNotAnEmptyTable(@TempDir Path mountPoint) {
+    try (var local = ObjectStores.fromEnvironment()) {
+      var tables = new Tables(local);
+      KnownIssue.shows(
+          "bare-mount-point-is-empty-table",
+          "Expecting code to raise a throwable",
+          () ->
+              assertThatThrownBy(() -> tables.pin(declared(mountPoint.toString())))
+                  .hasMessageContaining("mounted"));
     }
   }
 
