@@ -124,6 +124,7 @@ function details(main) {
     showTime({
       "Waiting for other jobs": seconds(time.upstream_s),
       "Queued and planned": seconds(time.queued_s),
+      "Waiting for slots": seconds(time.slot_wait_s),
       Running: seconds(time.running_s),
     });
     showAfter(after);

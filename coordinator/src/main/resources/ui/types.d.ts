@@ -74,7 +74,7 @@ interface JobDetail {
   submission: { sql: string; tables: Record<string, { path: string }>; parameters: Record<string, string> };
   profile: { plan: string; stages: Stage[]; redone: Redo[] };
   after: JobStatus[];
-  time: { upstream_s: number; queued_s: number; running_s: number };
+  time: { upstream_s: number; queued_s: number; slot_wait_s: number; running_s: number };
 }
 
 interface PoolEvent {

@@ -1,5 +1,7 @@
 package dev.daybreak.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
@@ -19,7 +21,8 @@ public record JobDetail(
    *
    * @param upstreamS waiting for the jobs that it comes after
    * @param queuedS being planned, and waiting for its team's turn, for workers or for a slot
-   * @param runningS from its first task on
+   * @param slotWaitS after its first task, with none running for lack of slots
+   * @param runningS the rest, from its first task on
    */
-  public record Time(double upstreamS, double queuedS, double runningS) {}
+  public record Time(double upstreamS, double queuedS, @JsonSetter(nulls = Nulls.AS_EMPTY) double slotWaitS, double runningS) {}
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param overrunning whether a stage stands still on a task that is far overdue
  * @param progress an estimate from 0 to 1
  * @param slotTime of its tasks that have ended
+ * @param slotWaitMicros since its first task, the time in which none ran for lack of slots
  * @param writtenBytes of the runs that it has made for the first time, and of what its tasks are
  *     writing
  */
@@ -26,12 +27,14 @@ public record JobView(
     double progress,
     int crew,
     SlotTime slotTime,
+    long slotWaitMicros,
     long writtenBytes,
     List<StageView> stages) {
 
   /**
    * One stage's progress.
    *
+   * @param splitsMade those that were done for the first time, as far as this leader knows
    * @param needed whether any split of it has yet to be done
    * @param slotTime of its tasks that have ended
    * @param runningMicros the slot time that the others have held so far
@@ -41,6 +44,7 @@ public record JobView(
       int id,
       int splits,
       int splitsDone,
+      int splitsMade,
       int splitsRedone,
       boolean needed,
       int tasksRunning,

@@ -124,10 +124,11 @@ public final class StatusCommand implements Runnable {
     rows.add(
         List.of(
             "time",
-            "%s for other jobs, %s queued and planned, %s running"
+            "%s for other jobs, %s queued and planned, %s waiting for slots, %s running"
                 .formatted(
                     Words.seconds(time.upstreamS()),
                     Words.seconds(time.queuedS()),
+Words.seconds(time.slotWaitS()),
                     Words.seconds(time.runningS()))));
     for (JobStatus other : job.after()) {
       rows.add(List.of("after", label(other.id(), other.name()) + ": " + other.state()));

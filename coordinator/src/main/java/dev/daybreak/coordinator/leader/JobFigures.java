@@ -30,12 +30,14 @@ final class JobFigures {
   /** By stage, the most slot time that has been sent to the log, from which clients are told. */
   private final Map<Integer, Double> shownS = new HashMap<>();
 
+  private final double earlierSlotWaitS;
   private Entry.@Nullable Standing standing;
 
   JobFigures(String job, Ledger ledger) {
     this.job = job;
     inherited = ledger.stagesOf(job);
     standing = ledger.standingOf(job);
+    earlierSlotWaitS = standing == null ? 0 : standing.slotWaitS();
   }
 
   /** How the job stood under the last leader; null once this one has timed it. */
@@ -44,6 +46,10 @@ final class JobFigures {
       standing = null;
     }
     return standing;
+  }
+
+  double slotWaitS(@Nullable JobView view) {
+    return earlierSlotWaitS + (view == null ? 0 : Pool.seconds(view.slotWaitMicros()));
   }
 
   double progress(@Nullable JobView view) {
@@ -106,6 +112,7 @@ final class JobFigures {
             job,
             stage.id(),
             stage.shared(),
+            stage.splitsMade(),
             stage.splitsRedone(),
             stage.startedAt(),
             stage.finishedAt(),
@@ -130,14 +137,20 @@ final class JobFigures {
   private Entry.Stage seen(
       int id, boolean shared, JobView.StageView stage, boolean cutShort, Moment now) {
     double running = Pool.seconds(stage.runningMicros());
+    // This leader cannot tell what was lost before it came, but no split is done first twice.
+    int earlier = inherited.get(id) instanceof Entry.Stage logged ? logged.splitsMade() : 0;
+    int again = Math.clamp((long) earlier + stage.splitsMade() - stage.splits(), 0, stage.splitsMade());
+    double againS = Pool.seconds(stage.slotTime().useful()) * ((double) again / Math.max(1, stage.splitsMade()));
     return new Entry.Stage(
         job,
         id,
         shared,
-        stage.splitsRedone(),
+        stage.splitsMade() - again,
+        stage.splitsRedone() + again,
         now.wallAtIfAny(stage.startedMicros()),
         now.wallAtIfAny(stage.finishedMicros()),
         Pool.seconds(stage.slotTime())
+            .plus(new SlotSeconds(-againS, againS, 0, 0, 0))
             .plus(new SlotSeconds(cutShort ? 0 : running, 0, cutShort ? running : 0, 0, 0)),
         Pool.seconds(stage.medianTaskMicros()),
         Pool.seconds(stage.maxTaskMicros()),
@@ -153,6 +166,7 @@ final class JobFigures {
         job,
         finished.id(),
         finished.shared() != null,
+        logged == null ? 0 : logged.splitsMade(),
         finished.splitsRedone(),
         finished.startedAt(),
         finished.finishedAt(),
@@ -169,6 +183,7 @@ final class JobFigures {
         first.job(),
         first.id(),
         first.shared(),
+        first.splitsMade() + then.splitsMade(),
         first.splitsRedone() + then.splitsRedone(),
         first.startedAt() == null ? then.startedAt() : first.startedAt(),
         first.finishedAt() == null ? then.finishedAt() : first.finishedAt(),

@@ -22,7 +22,7 @@ final class Profiles {
   static JobProfile of(JobRun run, @Nullable JobView view, Pool pool, Moment now) {
     Staging staging = run.staging();
     if (staging == null) {
-      return new JobProfile("", List.of(), run.figures().redone());
+      return new JobProfile("", List.of(), run.figures().redone(), run.figures().slotWaitS(view));
     }
     Map<Integer, JobView.StageView> views = new HashMap<>();
     if (view != null) {
@@ -40,7 +40,7 @@ final class Profiles {
                         staging,
                         pool))
             .toList();
-    return new JobProfile(staging.plan(), stages, run.figures().redone());
+    return new JobProfile(staging.plan(), stages, run.figures().redone(), run.figures().slotWaitS(view));
   }
 
   static JobProfile ended(JobProfile profile, JobState state, IntPredicate toBlame) {
@@ -49,11 +49,11 @@ final class Profiles {
         profile.stages().stream()
             .map(stage -> stage.ended(state, toBlame.test(stage.id())))
             .toList(),
-        profile.redone());
+        profile.redone(), profile.slotWaitS());
   }
 
   private static Entry.Stage unused(String job, int id) {
-    return new Entry.Stage(job, id, false, 0, null, null, SlotSeconds.NONE, 0, 0, Account.NONE);
+    return new Entry.Stage(job, id, false, 0, 0, null, null, SlotSeconds.NONE, 0, 0, Account.NONE);
   }
 
   private static StageProfile stage(

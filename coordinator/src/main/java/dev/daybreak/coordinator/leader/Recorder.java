@@ -119,6 +119,7 @@ final class Recorder {
   private static boolean differs(Entry.Standing standing, Entry.@Nullable Standing logged) {
     boolean wasLate = logged != null && logged.lateEnd() != null;
     return (standing.lateEnd() != null) != wasLate
+        || standing.slotWaitS() - (logged == null ? 0 : logged.slotWaitS()) >= RAN_EVERY_S
         || Math.abs(standing.progress() - (logged == null ? 0 : logged.progress()))
             >= PROGRESS_STEP;
   }

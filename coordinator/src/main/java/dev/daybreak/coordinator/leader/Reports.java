@@ -199,7 +199,7 @@ public final class Reports {
         : new JobProfile(
             "The history had no room to keep this job's SQL, tables and plan.",
             List.of(),
-            List.of());
+            List.of(), 0);
   }
 
   private Stream<LoggedJob> upstreamOf(LoggedJob job) {
@@ -227,7 +227,8 @@ public final class Reports {
             .mapToDouble(other -> Math.min(startS, secondsBetween(submitted, endOf(other))))
             .max()
             .orElse(0);
-    return new JobDetail.Time(upstreamS, startS - upstreamS, totalS - startS);
+    double slotWaitS = Math.min(profile.slotWaitS(), totalS - startS);
+    return new JobDetail.Time(upstreamS, startS - upstreamS, slotWaitS, totalS - startS - slotWaitS);
   }
 
   private Instant endOf(LoggedJob job) {
@@ -246,7 +247,7 @@ public final class Reports {
     Blob profile = Blob.of(last);
     if (profile.size() > MAX_PROFILE_BYTES) {
       profile =
-          Blob.of(new JobProfile("The plan was too large to keep.", List.of(), last.redone()));
+          Blob.of(new JobProfile("The plan was too large to keep.", List.of(), last.redone(), last.slotWaitS()));
     }
     return new Ending(
         state,

@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.daybreak.api.Account;
 import dev.daybreak.api.PoolEvent;
@@ -33,15 +35,21 @@ public sealed interface Entry {
   /**
    * How an unfinished job stood, for the next leader to show until it has timed the job itself.
    *
+   * @param slotWaitS under all leaders so far
    * @param lateEnd its forecast when it was found to be late; null if it is not
    */
-  record Standing(String job, double progress, @Nullable Instant lateEnd) implements Entry {}
+  record Standing(String job, double progress, double slotWaitS, @Nullable Instant lateEnd) implements Entry {}
 
-  /** What a stage has taken under all leaders so far, with its running tasks' time up to then. */
+  /**
+   * What a stage has taken under all leaders so far, with its running tasks' time up to then.
+   *
+   * @param splitsMade those that were done for the first time
+   */
   record Stage(
       String job,
       int id,
       boolean shared,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int splitsMade,
       int splitsRedone,
       @Nullable Instant startedAt,
       @Nullable Instant finishedAt,

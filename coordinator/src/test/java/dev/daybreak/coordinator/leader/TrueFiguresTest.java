@@ -147,6 +147,9 @@ class TrueFiguresTest {
     world.crash(false);
 
     watch(3, () -> assertThat(world.status("a").progress()).isGreaterThanOrEqualTo(before));
+    world.hangs = _ -> false;
+    world.settle();
+    assertThat(world.status("a").slotS().recomputed()).isZero();
   }
 
   @Test
@@ -203,15 +206,22 @@ class TrueFiguresTest {
   @Test
   void aWaitForSlotsAfterTheFirstTaskIsNotShownAsRunning() {
     submitAndScan("a");
-    world.hangs = _ -> false;
+    world.hangs = call -> call instanceof BlockingCall.Advance && call.job().equals("a");
+    world.worker.holdsTasks(true);
+    for (int i = 0; i < 100; i++) {
+      submit("urgent-" + i, "urgent", 1);
+    }
+    pass(1);
     world.worker.defersTasks(true);
+    world.hangs = _ -> false;
     pass(20);
-    assertThat(world.status("a").tasksRunning()).isZero();
+    assertThat(world.status("a").reason()).contains("a slot");
+    assertThat(world.detail("a").time().slotWaitS()).isBetween(19.0, 20.0);
+    assertThat(world.detail("a").time().runningS()).isLessThan(5);
 
-    KnownIssue.shows(
-        "slot-wait-shown-as-running",
-        "time queued",
-        () -> assertThat(world.detail("a").time().queuedS()).as("time queued").isGreaterThan(18));
+    world.crash(false);
+    world.answerTo(world.askToCancel("a"));
+    assertThat(world.detail("a").time().slotWaitS()).isBetween(17.0, 20.0);
   }
 
   @Test
@@ -227,13 +237,8 @@ class TrueFiguresTest {
     assertThat(world.worker.scansDone()).isEqualTo(4);
     StageProfile scan = world.detail("a").profile().stages().getFirst();
 
-    KnownIssue.shows(
-        "redone-work-uncounted-after-failover",
-        "splits redone",
-        () -> {
-          assertThat(scan.splitsRedone()).as("splits redone").isEqualTo(2);
-          assertThat(world.status("a").slotS().recomputed()).isPositive();
-        });
+    assertThat(scan.splitsRedone()).isEqualTo(2);
+    assertThat(world.status("a").slotS().recomputed()).isPositive();
   }
 
   @Test

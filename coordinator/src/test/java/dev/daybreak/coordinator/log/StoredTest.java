@@ -177,7 +177,7 @@ class StoredTest {
                             new PoolEvent(
                                 AT, PoolEvent.Kind.WORKER_LOST, "w", "t", List.of(cost), 3)),
                         new Entry.Worker("w", "host:1", "r", 8, AT, true),
-                        new Entry.Stage("j", 1, true, 2, AT, AT, time, 0.5, 4, account))),
+                        new Entry.Stage("j", 1, true, 0, 2, AT, AT, time, 0.5, 4, account))),
                 new Change.Tallied(
                     new Tally(time, List.of(), handoff, 9, account, Map.of("a", 2.5)))));
     var log = new JobLog();
@@ -238,6 +238,15 @@ class StoredTest {
     bytes[bytes.length / 2] ^= 1;
     assertThatThrownBy(() -> Stored.decode(bytes, Batch.class))
         .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void aSavedStandingStillMeansTheSame() throws IOException {
+    var stage = new Entry.Stage("j", 1, false, 3, 2, AT, null, SlotSeconds.NONE, 1, 2, Account.NONE);
+    var standing = new Entry.Standing("j", 0.5, 4, AT);
+    var batch = new Batch(7, List.of(new Change.Entered(List.of(stage, standing))));
+    Path saved = SAMPLES.resolveSibling("stored-v2").resolve("batch-standing");
+    assertThat(Stored.decode(Files.readAllBytes(saved), Batch.class)).isEqualTo(batch);
   }
 
   @Test

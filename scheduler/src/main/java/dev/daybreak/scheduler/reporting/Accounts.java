@@ -21,6 +21,7 @@ public final class Accounts {
 
   private final State state;
   public final PoolTime poolTime;
+  final Waits waits;
   private long starvedMicros;
   private Use charged = Use.NONE;
   private long processCpuMicros;
@@ -28,12 +29,14 @@ public final class Accounts {
   public Accounts(State state) {
     this.state = state;
     poolTime = new PoolTime(state);
+    waits = new Waits(state);
   }
 
   /** Books the time from the last step to this one, in which nothing was handed out. */
   public void elapse(long micros) {
     Pool pool = state.pool;
     poolTime.elapse(micros);
+    waits.elapse(micros);
     if (!state.jobs.runnable.isEmpty() || !state.vacancies.backlogged.isEmpty()) {
       starvedMicros += micros * Math.max(0, pool.usableSlots - pool.running);
     }
@@ -51,6 +54,8 @@ public final class Accounts {
       } else if (stage.splits.everDone(split) || stage.isRepair()) {
         redoneCost += stage.splits.cost(split);
         stage.stats.splitsRedone++;
+      } else {
+        stage.stats.splitsMade++;
       }
     }
     long busy = report.slotMicros() - report.waitMicros();

@@ -7,5 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobStats {
   public SlotTime slotTime = SlotTime.NONE;
   public long writtenBytes;
+  long slotWaitMicros;
+  boolean waitedForSlots;
   public @Nullable Long startedMicros;
 }

@@ -48,12 +48,12 @@ public final class Views {
     boolean running = stages.stream().anyMatch(stage -> stage.tasksRunning() > 0);
     String waitingFor =
         running
-            ? hindrance(job) instanceof String hindrance ? hindrance : overrun
+            ? Waits.hindrance(job) instanceof String hindrance ? hindrance : overrun
             : stages.stream()
                 .flatMap(stage -> Stream.ofNullable(stage.waitingFor()))
                 .findFirst()
                 .orElse(null);
-    Long forecast = hasForecast(job) && storeTrouble(job) == null ? forecast(job) : null;
+    Long forecast = hasForecast(job) && Waits.storeTrouble(job) == null ? forecast(job) : null;
     double done = 0;
     for (StageState stage : job.stages.values()) {
       done += stage.micros(stage.splits.totalCost() - stage.splits.missingCost());
@@ -67,6 +67,7 @@ public final class Views {
         adoption.holdsBack(job) ? 0 : done / Math.max(1, done + job.estimate.remainingMicros),
         job.crew.members().size(),
         job.stats.slotTime,
+        job.stats.slotWaitMicros,
         job.stats.writtenBytes + unsealedBytes(job),
         stages);
   }
@@ -146,6 +147,7 @@ public final class Views {
         number,
         stage.splits.count(),
         stage.splits.coveredCount(),
+        stats.splitsMade,
         stats.splitsRedone,
         adoption.holdsBack(stage.job) || !stage.satisfied(),
         stage.running,
@@ -167,44 +169,12 @@ public final class Views {
     if (stage.satisfied() || stage.running > 0) {
       return null;
     }
-    if (state.pool.usable.isEmpty()) {
-      return "a worker";
-    }
-    for (int input : stage.inputIds.keySet()) {
-      if (!job.stage(input).satisfied()) {
-        return "lost runs of stage %d to be made again".formatted(input);
-      }
-    }
-    if (hindrance(job) instanceof String hindrance) {
-      return hindrance;
-    }
-    if (job.pausedUntil > state.now) {
-      return stage.suspects.isolated().isEmpty()
-          ? "a retry after a fault"
-          : "a retry of split %d, under which workers keep dying"
-              .formatted(stage.suspects.isolated().first());
-    }
-    if (state.pool.usable.stream().noneMatch(worker -> job.disk.admits(worker, state.now))) {
-      return "disk space";
-    }
-    if (stage.attempts.stream().anyMatch(a -> a.worker.running < a.worker.slots)) {
-      return "its input to arrive";
+    if (accounts.waits.obstacle(stage) instanceof String obstacle) {
+      return obstacle;
     }
     return job.standing.rank == 0 || job.standing.rank == Integer.MAX_VALUE
         ? "a slot"
         : "a slot, behind %d other jobs".formatted(job.standing.rank);
-  }
-
-  /** What holds a job up even though a task of it may be running. */
-  private static @Nullable String hindrance(Job job) {
-    if (job.disk.waitsForTurn) {
-      return "its turn at the workers' disks, which other jobs fill";
-    }
-    return storeTrouble(job) instanceof String trouble ? "the store. " + trouble : null;
-  }
-
-  private static @Nullable String storeTrouble(Job job) {
-    return job.store.trouble(job.stages.values().stream().anyMatch(stage -> stage.running > 0));
   }
 
   private List<PoolView.TeamView> teams() {
