@@ -16,3 +16,4 @@ Once a job had a plan, `Forecasts` dropped its last run's time, and trusted the 
 
 The scheduler says whether its forecast is a guess. If so, and a deadline hangs on the job, the only ground is its last run; the guess can still make it late.
 A first run with a deadline is therefore amber until enough of it has been timed, also while it waits for slots. A job on which no deadline hangs still shows the guess.
+The first version called a forecast timed as soon as a task ended, a moment before the next ranking had used that time. A run on real processes showed it.

@@ -3,6 +3,7 @@
 - **Harm:** misleads
 - **Found by:** an independent tester (a model), in a browser
 - **Test:** `TrueFiguresTest.aFailoverThatLosesNoWorkKeepsTheProgress`, `TrueFiguresTest.workersThatHaveYetToFindANewLeaderAreNotSaidToBeDown`
+- **Open:** what was gained since the last entry is still taken back for a while: 47% became 25% in one real run (`TrueFiguresTest.aFailoverKeepsTheProgressOfTheLastSecond`)
 
 ## How it showed
 

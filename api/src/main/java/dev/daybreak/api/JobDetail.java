@@ -24,5 +24,9 @@ public record JobDetail(
    * @param slotWaitS after its first task, with none running for lack of slots
    * @param runningS the rest, from its first task on
    */
-  public record Time(double upstreamS, double queuedS, @JsonSetter(nulls = Nulls.AS_EMPTY) double slotWaitS, double runningS) {}
+  public record Time(
+      double upstreamS,
+      double queuedS,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) double slotWaitS,
+      double runningS) {}
 }

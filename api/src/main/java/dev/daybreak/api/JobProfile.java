@@ -12,7 +12,11 @@ import java.util.List;
  * @param redone what lost workers made it do again
  * @param slotWaitS since its first task, the time in which none ran for lack of slots
  */
-public record JobProfile(String plan, List<StageProfile> stages, List<Redo> redone, @JsonSetter(nulls = Nulls.AS_EMPTY) double slotWaitS) {
+public record JobProfile(
+    String plan,
+    List<StageProfile> stages,
+    List<Redo> redone,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) double slotWaitS) {
   public static final JobProfile EMPTY = new JobProfile("", List.of(), List.of(), 0);
 
   /** The loss of a worker that held some of the job, and what it cost this job. */

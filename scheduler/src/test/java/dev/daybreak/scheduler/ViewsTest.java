@@ -32,6 +32,20 @@ class ViewsTest {
   }
 
   @Test
+  void aForecastIsAGuessUntilItHasTakenInTheFirstTasksTime() {
+    Rig rig = new Rig(1, 1);
+    rig.submit("job", Rig.scan(0, 10));
+    assertThat(job(rig).guessed()).isTrue();
+    rig.say(
+        "w0", new ToLeader.TaskFinished(rig.tasks.getFirst().order().task(), 100 * SECOND, 0, 1));
+    assertThat(job(rig)).matches(job -> job.guessed() || job.forecastMicros() > 500 * SECOND);
+    rig.pass(2 * SECOND);
+
+    assertThat(job(rig).guessed()).isFalse();
+    assertThat(job(rig).forecastMicros()).isGreaterThan(500 * SECOND);
+  }
+
+  @Test
   void theMedianOfTwoTasksLiesBetweenThem() {
     Rig rig = new Rig(1, 2);
     rig.submit("job", Rig.scan(0, 2));

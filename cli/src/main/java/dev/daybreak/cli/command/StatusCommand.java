@@ -128,7 +128,7 @@ public final class StatusCommand implements Runnable {
                 .formatted(
                     Words.seconds(time.upstreamS()),
                     Words.seconds(time.queuedS()),
-Words.seconds(time.slotWaitS()),
+                    Words.seconds(time.slotWaitS()),
                     Words.seconds(time.runningS()))));
     for (JobStatus other : job.after()) {
       rows.add(List.of("after", label(other.id(), other.name()) + ": " + other.state()));

@@ -139,7 +139,8 @@ final class Forecasts {
   Entry.Standing standingOf(JobRun run, @Nullable JobView view, Moment now) {
     Instant end = endOfPlanned(run, view, now).at();
     boolean late = run.deadline() instanceof Instant deadline && end.isAfter(deadline);
-    return new Entry.Standing(run.id(), run.figures().progress(view), run.figures().slotWaitS(view), late ? end : null);
+    return new Entry.Standing(
+        run.id(), run.figures().progress(view), run.figures().slotWaitS(view), late ? end : null);
   }
 
   /** When every unfinished job will have ended; null if there is none, or that is not known. */

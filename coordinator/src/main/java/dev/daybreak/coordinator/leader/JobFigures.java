@@ -139,8 +139,11 @@ final class JobFigures {
     double running = Pool.seconds(stage.runningMicros());
     // This leader cannot tell what was lost before it came, but no split is done first twice.
     int earlier = inherited.get(id) instanceof Entry.Stage logged ? logged.splitsMade() : 0;
-    int again = Math.clamp((long) earlier + stage.splitsMade() - stage.splits(), 0, stage.splitsMade());
-    double againS = Pool.seconds(stage.slotTime().useful()) * ((double) again / Math.max(1, stage.splitsMade()));
+    int again =
+        Math.clamp((long) earlier + stage.splitsMade() - stage.splits(), 0, stage.splitsMade());
+    double againS =
+        Pool.seconds(stage.slotTime().useful())
+            * ((double) again / Math.max(1, stage.splitsMade()));
     return new Entry.Stage(
         job,
         id,

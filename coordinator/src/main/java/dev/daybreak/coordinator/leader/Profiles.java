@@ -40,7 +40,8 @@ final class Profiles {
                         staging,
                         pool))
             .toList();
-    return new JobProfile(staging.plan(), stages, run.figures().redone(), run.figures().slotWaitS(view));
+    return new JobProfile(
+        staging.plan(), stages, run.figures().redone(), run.figures().slotWaitS(view));
   }
 
   static JobProfile ended(JobProfile profile, JobState state, IntPredicate toBlame) {
@@ -49,7 +50,8 @@ final class Profiles {
         profile.stages().stream()
             .map(stage -> stage.ended(state, toBlame.test(stage.id())))
             .toList(),
-        profile.redone(), profile.slotWaitS());
+        profile.redone(),
+        profile.slotWaitS());
   }
 
   private static Entry.Stage unused(String job, int id) {

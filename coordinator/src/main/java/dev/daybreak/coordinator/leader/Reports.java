@@ -199,7 +199,8 @@ public final class Reports {
         : new JobProfile(
             "The history had no room to keep this job's SQL, tables and plan.",
             List.of(),
-            List.of(), 0);
+            List.of(),
+            0);
   }
 
   private Stream<LoggedJob> upstreamOf(LoggedJob job) {
@@ -228,7 +229,8 @@ public final class Reports {
             .max()
             .orElse(0);
     double slotWaitS = Math.min(profile.slotWaitS(), totalS - startS);
-    return new JobDetail.Time(upstreamS, startS - upstreamS, slotWaitS, totalS - startS - slotWaitS);
+    return new JobDetail.Time(
+        upstreamS, startS - upstreamS, slotWaitS, totalS - startS - slotWaitS);
   }
 
   private Instant endOf(LoggedJob job) {
@@ -247,7 +249,9 @@ public final class Reports {
     Blob profile = Blob.of(last);
     if (profile.size() > MAX_PROFILE_BYTES) {
       profile =
-          Blob.of(new JobProfile("The plan was too large to keep.", List.of(), last.redone(), last.slotWaitS()));
+          Blob.of(
+              new JobProfile(
+                  "The plan was too large to keep.", List.of(), last.redone(), last.slotWaitS()));
     }
     return new Ending(
         state,

@@ -1,8 +1,8 @@
 package dev.daybreak.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.api.Account;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.SlotSeconds;
@@ -38,7 +38,8 @@ public sealed interface Entry {
    * @param slotWaitS under all leaders so far
    * @param lateEnd its forecast when it was found to be late; null if it is not
    */
-  record Standing(String job, double progress, double slotWaitS, @Nullable Instant lateEnd) implements Entry {}
+  record Standing(String job, double progress, double slotWaitS, @Nullable Instant lateEnd)
+      implements Entry {}
 
   /**
    * What a stage has taken under all leaders so far, with its running tasks' time up to then.

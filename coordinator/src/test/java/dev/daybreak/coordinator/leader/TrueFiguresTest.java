@@ -153,6 +153,24 @@ class TrueFiguresTest {
   }
 
   @Test
+  void aFailoverKeepsTheProgressOfTheLastSecond() {
+    submitStuck("a", "a", null);
+    pass(2);
+    world.hangs = BlockingCall.Advance.class::isInstance;
+    world.endHeldTasks();
+    double before = world.status("a").progress();
+    world.crash(false);
+
+    KnownIssue.shows(
+        "progress-jumps-at-failover",
+        "progress shown",
+        () ->
+            assertThat(world.status("a").progress())
+                .as("progress shown")
+                .isGreaterThanOrEqualTo(before));
+  }
+
+  @Test
   void workersThatHaveYetToFindANewLeaderAreNotSaidToBeDown() {
     submitStuck("a", "a", null);
     pass(2);

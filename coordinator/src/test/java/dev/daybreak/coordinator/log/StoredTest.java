@@ -242,7 +242,8 @@ class StoredTest {
 
   @Test
   void aSavedStandingStillMeansTheSame() throws IOException {
-    var stage = new Entry.Stage("j", 1, false, 3, 2, AT, null, SlotSeconds.NONE, 1, 2, Account.NONE);
+    var stage =
+        new Entry.Stage("j", 1, false, 3, 2, AT, null, SlotSeconds.NONE, 1, 2, Account.NONE);
     var standing = new Entry.Standing("j", 0.5, 4, AT);
     var batch = new Batch(7, List.of(new Change.Entered(List.of(stage, standing))));
     Path saved = SAMPLES.resolveSibling("stored-v2").resolve("batch-standing");

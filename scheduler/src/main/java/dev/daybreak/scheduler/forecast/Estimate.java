@@ -29,6 +29,9 @@ public final class Estimate {
   /** What it will lose at those barriers, while the last tasks end. */
   double drainingMicros;
 
+  /** Whether these figures were worked out before enough of it had been timed. */
+  public boolean guessed = true;
+
   /** When it should end. */
   public long forecastMicros;
 

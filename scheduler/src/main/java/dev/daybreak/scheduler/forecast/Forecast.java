@@ -7,10 +7,14 @@ import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Pool;
 import dev.daybreak.scheduler.placement.StageWidth;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Estimates what jobs have left to do, and when they will end. */
 public final class Forecast {
+
+  /** The pace of some stages is taken to speak for others of up to this many times their cost. */
+  private static final int MAX_EXTRAPOLATION = 4;
 
   private Forecast() {}
 
@@ -46,12 +50,29 @@ public final class Forecast {
         busy += job.stage(number).job.estimate.busyMicros;
       }
     }
+    job.estimate.guessed = isGuessed(job);
     job.estimate.busyMicros = busy;
     job.estimate.likelyMicros = remaining - doubtful;
     job.estimate.remainingMicros = remaining;
     job.estimate.barriers = job.laterCostMicros > 0 ? 1 + Tuning.LATER_STAGES : 1;
     job.estimate.spanMicros = span + job.estimate.barriers * longestSplit;
     job.estimate.drainingMicros = job.estimate.barriers * meanSplit / 2;
+  }
+
+  /** Whether too little of the job has been timed to say anything of the rest. */
+  public static boolean isGuessed(Job job) {
+    double timed = 0;
+    double untimed = job.laterCostMicros;
+    List<StageState> stages = new ArrayList<>(job.stages.values());
+    job.borrowed.keySet().forEach(number -> stages.add(job.stage(number)));
+    for (StageState stage : stages) {
+      if (stage.pace.tasks() > 0) {
+        timed += stage.splits.totalCost();
+      } else {
+        untimed += stage.splits.missingCost();
+      }
+    }
+    return timed == 0 || untimed > MAX_EXTRAPOLATION * timed;
   }
 
   /** A task that has run for far longer than was expected is taken to be half done. */

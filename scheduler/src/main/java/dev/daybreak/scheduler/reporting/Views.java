@@ -4,6 +4,7 @@ import dev.daybreak.scheduler.JobView;
 import dev.daybreak.scheduler.PoolView;
 import dev.daybreak.scheduler.core.Micros;
 import dev.daybreak.scheduler.core.State;
+import dev.daybreak.scheduler.forecast.Forecast;
 import dev.daybreak.scheduler.forecast.Lateness;
 import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Job;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class Views {
   /** Less than this is not worth anyone's attention. */
   private static final long OVERRUN_MICROS = 5 * Micros.SECOND;
-
-  /** The pace of some stages is taken to speak for others of up to this many times their cost. */
-  private static final int MAX_EXTRAPOLATION = 4;
 
   private final State state;
   private final Accounts accounts;
@@ -62,7 +60,7 @@ public final class Views {
         waitingFor,
         job.stats.startedMicros,
         forecast,
-        isGuessed(job),
+        job.estimate.guessed || Forecast.isGuessed(job),
         overrun != null,
         adoption.holdsBack(job) ? 0 : done / Math.max(1, done + job.estimate.remainingMicros),
         job.crew.members().size(),
@@ -74,19 +72,6 @@ public final class Views {
 
   private static Stream<Integer> numbers(Job job) {
     return Stream.concat(job.borrowed.keySet().stream(), job.stages.keySet().stream()).sorted();
-  }
-
-  private static boolean isGuessed(Job job) {
-    double timed = 0;
-    double untimed = job.laterCostMicros;
-    for (StageState stage : numbers(job).map(job::stage).toList()) {
-      if (stage.pace.tasks() > 0) {
-        timed += stage.splits.totalCost();
-      } else {
-        untimed += stage.splits.missingCost();
-      }
-    }
-    return timed == 0 || untimed > MAX_EXTRAPOLATION * timed;
   }
 
   /** More slots do not shorten a task that is overdue. */

@@ -1,10 +1,10 @@
 package dev.daybreak.scheduler.reporting;
 
 import dev.daybreak.scheduler.Tuning;
-import java.util.stream.Stream;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.StageState;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says what jobs wait for, and times their waits for slots. */
@@ -36,7 +36,8 @@ final class Waits {
   }
 
   private static Stream<StageState> stagesOf(Job job) {
-    return Stream.concat(job.stages.values().stream(), job.borrowed.keySet().stream().map(job::stage));
+    return Stream.concat(
+        job.stages.values().stream(), job.borrowed.keySet().stream().map(job::stage));
   }
 
   /** What keeps a stage that has work left from running, other than a lack of slots. */
