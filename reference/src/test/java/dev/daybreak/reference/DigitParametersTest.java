@@ -8,6 +8,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DigitParametersTest {
   @TempDir Path folder;
@@ -76,6 +78,29 @@ class DigitParametersTest {
     assertThat(run(sql)).isEqualTo("bare");
     Files.writeString(folder.resolve("u.csv"), "month,word\n9,bare\n09,padded\nall,word\n");
     assertThat(run("SELECT word FROM u WHERE month = $m AND EXISTS (FROM t)")).isEqualTo("bare");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT word FROM u WHERE month = $m",
+        "SELECT n FROM t WHERE coalesce(month, 'all') = $m"
+      })
+  void aNumberFindsItsDigitsInOtherText(String sql) throws IOException {
+    Files.writeString(folder.resolve("u.csv"), "month,word\n09,9\n10,10\n");
+    showsAsText(run(sql));
+  }
+
+  @Test
+  void aNumberFindsItsFolderAmongSeveralWidths() throws IOException {
+    Path wide = Files.createDirectories(folder.resolve("t/month=100"));
+    Files.writeString(wide.resolve("a.csv"), "n\n100\n");
+    showsAsText(run("SELECT n FROM t WHERE month = $m"));
+  }
+
+  private static void showsAsText(String rows) {
+    KnownIssue.shows(
+        "number-parameter-is-text", "but was: \"\"", () -> assertThat(rows).isEqualTo("9"));
   }
 
   private String run(String sql) throws IOException {

@@ -34,6 +34,11 @@ final class ParquetTypes {
       // Spark's are instants, and have no nanoseconds. Other writers do not say.
       meaning = new Meaning(Type.TIMESTAMPTZ, Storage.INT96);
     }
+    if (meaning.type.equals(Type.TIME) && meaning.storage == Storage.INT64 && marks.byFastparquet()) {
+      // It writes a timedelta so, and has no type for a time of day.
+      meaning = new Meaning(Type.INTERVAL, Storage.INT64);
+    }
+    boolean isTime = meaning.type.kind() == Type.Kind.TIMESTAMP || meaning.type.interval();
     boolean optional = element.getRepetition_type() == FieldRepetitionType.OPTIONAL;
     return new FileColumn(
         required(element.getName()),
@@ -44,6 +49,7 @@ final class ParquetTypes {
         marks.calendarOf(meaning.type, meaning.storage),
         meaning.storage == Storage.INT96 ? marks.hivesZone() : null,
         false,
+        marks.byFastparquet() && isTime && width == Long.BYTES,
         element.isSetField_id() ? element.getField_id() : null);
   }
 

@@ -20,6 +20,7 @@ final class WriterMarks {
   private final boolean bySpark;
   private final boolean byDuckDb;
   private final boolean byDaybreak;
+  private final boolean byFastparquet;
   private boolean hivesLegacyDates;
   private @Nullable String hivesZone;
 
@@ -37,6 +38,7 @@ final class WriterMarks {
     String writer = String.valueOf(metadata.getCreated_by());
     byDuckDb = writer.startsWith("DuckDB");
     byDaybreak = writer.startsWith("daybreak ");
+    byFastparquet = writer.startsWith("fastparquet");
     // The oldest releases left their schema, but not their version.
     bySpark =
         marks.containsKey("version")
@@ -47,6 +49,10 @@ final class WriterMarks {
 
   boolean bySpark() {
     return bySpark;
+  }
+
+  boolean byFastparquet() {
+    return byFastparquet;
   }
 
   /** Hive's timestamps have no zone, yet it stores them as the instants that they were in this. */

@@ -10,6 +10,7 @@ import dev.daybreak.storage.Reading;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +127,18 @@ class TableLogsTest {
 
     mark("t/d=1/_committed_22", "{\"added\":[");
     assertThatThrownBy(() -> readRemote("t")).hasMessageContaining("_committed_22");
+  }
+
+  @Test
+  void aRemovedFileThatIsNamedAloneIsRefused() {
+    write("t/part-0-tid-11-a.csv");
+    mark("t/_committed_22", "{\"added\":[],\"removed\":[\"part-0-tid-11-a.csv\"]}");
+    KnownIssue.shows(
+        "databricks-file-named-alone",
+        "Expecting code to raise a throwable",
+        () ->
+            assertThatThrownBy(() -> readRemote("t/part-0-tid-11-a.csv"))
+                .hasMessageContaining("replaced"));
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param calendar that of its dates or timestamps, or null for the Gregorian
  * @param zone from which its writer moved times of day to UTC, if it did
  * @param infinities whether the two outermost counts of nanoseconds stand for infinity
+ * @param missingTimes whether the least count is what pandas has for a missing time, NaT
  */
 public record FileColumn(
     String name,
@@ -20,21 +21,22 @@ public record FileColumn(
     @Nullable LegacyCalendar calendar,
     @Nullable String zone,
     boolean infinities,
+    boolean missingTimes,
     @Nullable Integer fieldId) {
   /** Each value has its length before it. */
   public static final int VARIABLE = -1;
 
   public FileColumn withType(Type other) {
     return new FileColumn(
-        name, other, storage, width, optional, calendar, zone, infinities, fieldId);
+        name, other, storage, width, optional, calendar, zone, infinities, missingTimes, fieldId);
   }
 
   public FileColumn withInfinities(boolean other) {
-    return new FileColumn(name, type, storage, width, optional, calendar, zone, other, fieldId);
+    return new FileColumn(name, type, storage, width, optional, calendar, zone, other, missingTimes, fieldId);
   }
 
   public FileColumn withName(String other) {
     return new FileColumn(
-        other, type, storage, width, optional, calendar, zone, infinities, fieldId);
+        other, type, storage, width, optional, calendar, zone, infinities, missingTimes, fieldId);
   }
 }

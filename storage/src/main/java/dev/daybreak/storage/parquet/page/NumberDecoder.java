@@ -32,6 +32,7 @@ final class NumberDecoder implements PlainDecoder {
   private final @Nullable LegacyCalendar calendar;
   private final @Nullable ZoneRules zone;
   private final boolean infinities;
+  private final boolean missingTimes;
   private final Storage storage;
   private final int width;
 
@@ -53,6 +54,7 @@ final class NumberDecoder implements PlainDecoder {
     calendar = source.calendar();
     zone = source.zone() == null ? null : rulesOf(source.zone());
     infinities = source.infinities();
+    missingTimes = source.missingTimes();
     range = rangeOf(source);
     high = new long[type.nanos() ? capacity : 0];
     storage = source.storage();
@@ -100,6 +102,9 @@ final class NumberDecoder implements PlainDecoder {
     skip(consumed);
     byte[] bytes = page.array();
     int start = page.start() + first * width;
+    if (missingTimes) {
+      refuseMissingTimes(bytes, start, positions, count);
+    }
     if (type.nanos()) {
       return readNanos(bytes, start, positions, count);
     }
@@ -124,6 +129,16 @@ final class NumberDecoder implements PlainDecoder {
       out[i] = calendar.toGregorian(type, out[i]);
     }
     return column;
+  }
+
+  private void refuseMissingTimes(byte[] bytes, int start, int @Nullable [] positions, int count) {
+    for (int i = 0; i < count; i++) {
+      if (getLong(bytes, start + (positions == null ? i : positions[i]) * width) == Long.MIN_VALUE) {
+        throw new MalformedException(
+            ErrorCode.NOT_SUPPORTED,
+            "fastparquet stored a missing time, NaT, as a value. Write the file with has_nulls=True");
+      }
+    }
   }
 
   private void requireWithin(Range range, int count) {

@@ -1,0 +1,93 @@
+package dev.daybreak.storage.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.Type;
+import dev.daybreak.storage.DuckFiles;
+import dev.daybreak.storage.Reading;
+import dev.daybreak.testkit.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.NanoSeconds;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Times whose meaning the writers of pandas do not put into Parquet's own types. */
+class PandasTimesTest {
+  private static final String FASTPARQUET = "fastparquet-python version 2025.12.0 (build 0)";
+
+  /** The start of pyarrow's schema for one column of durations, named d. Its unit follows. */
+  private static final String DURATIONS =
+      "/////3AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABgAAAAEAAAAAAAAAAEAAABkAA";
+
+  @TempDir Path folder;
+
+  private Path holding(String name, long stored) throws IOException {
+    try (DuckFiles files = new DuckFiles(folder)) {
+      return files.write(name, "SELECT '%d'::BIGINT d".formatted(stored), "FORMAT parquet");
+    }
+  }
+
+  private Reading written(String writer, String type, long stored) throws IOException {
+    Path file = holding("t.parquet", stored);
+    FooterEdits.edit(
+        file,
+        footer -> {
+          footer.setCreated_by(writer);
+          SchemaElement column = footer.getSchema().get(1);
+          column.unsetConverted_type();
+          if (type.equals("NANOS")) {
+            var nanos = new TimestampType(false, TimeUnit.NANOS(new NanoSeconds()));
+            column.setLogicalType(LogicalType.TIMESTAMP(nanos));
+          } else {
+            column.setConverted_type(ConvertedType.valueOf(type));
+          }
+        });
+    return Reading.of(file);
+  }
+
+  @Test
+  void fastparquetsTimeIsALengthOfTime() throws IOException {
+    Reading reading = written(FASTPARQUET, "TIME_MICROS", 108_000_000_000L);
+    assertThat(reading.column("d").type()).isEqualTo(Type.INTERVAL);
+    assertThat(reading.csv()).isEqualTo("d\n1 day 06:00:00\n");
+    assertThat(written("other", "TIME_MICROS", 1).column("d").type()).isEqualTo(Type.TIME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NANOS", "TIMESTAMP_MICROS", "TIMESTAMP_MILLIS", "TIME_MICROS"})
+  void fastparquetsMissingTimeIsNotReadAsAValue(String type) throws IOException {
+    Reading reading = written(FASTPARQUET, type, Long.MIN_VALUE);
+    assertThatThrownBy(reading::csv).hasMessageContainingAll("NaT", "has_nulls=True");
+  }
+
+  @Test
+  void itsLeastIntegerIsAValue() throws IOException {
+    assertThat(written(FASTPARQUET, "INT_64", Long.MIN_VALUE).csv())
+        .isEqualTo("d\n" + Long.MIN_VALUE + "\n");
+  }
+
+  private void writeDuration(String name, long count, String unit) throws IOException {
+    var schema = new KeyValue("ARROW:schema").setValue(DURATIONS + unit);
+    FooterEdits.edit(holding(name, count), footer -> footer.setKey_value_metadata(List.of(schema)));
+  }
+
+  @Test
+  void oneSecondIsTheSameInEachOfArrowsUnits() throws IOException {
+    writeDuration("t/seconds.parquet", 1, "YACAAGAAYAAAAAAAAA");
+    writeDuration("t/millis.parquet", 1000, "AABAAEAAQAAAAAAAAA");
+    List<String> values = Reading.of(folder.resolve("t")).csv().lines().skip(1).distinct().toList();
+    KnownIssue.shows(
+        "durations-lose-their-unit", "\"1000\", \"1\"", () -> assertThat(values).hasSize(1));
+  }
+}
