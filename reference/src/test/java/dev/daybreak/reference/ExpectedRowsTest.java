@@ -59,10 +59,11 @@ class ExpectedRowsTest {
 
   @Test
   void aListKeepsItsOrderPastAJoin() {
-    String line =
-        "string_agg(p, '') FROM unnest(['d', 'c']) v(p) JOIN t ON p = s => dc";
+    String line = "string_agg(p, '') FROM unnest(['d', 'c']) v(p) JOIN t ON p = s => dc";
     KnownIssue.shows(
-        "join-loses-list-order", "but was: \"cd\"", () -> ExpectedRows.check(warehouse, TABLE, line));
+        "join-loses-list-order",
+        "but was: \"cd\"",
+        () -> ExpectedRows.check(warehouse, TABLE, line));
   }
 
   private static Iterable<DynamicTest> cases(String file) throws IOException {

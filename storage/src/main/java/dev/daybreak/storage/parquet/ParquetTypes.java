@@ -34,7 +34,9 @@ final class ParquetTypes {
       // Spark's are instants, and have no nanoseconds. Other writers do not say.
       meaning = new Meaning(Type.TIMESTAMPTZ, Storage.INT96);
     }
-    if (meaning.type.equals(Type.TIME) && meaning.storage == Storage.INT64 && marks.byFastparquet()) {
+    if (meaning.type.equals(Type.TIME)
+        && meaning.storage == Storage.INT64
+        && marks.byFastparquet()) {
       // It writes a timedelta so, and has no type for a time of day.
       meaning = new Meaning(Type.INTERVAL, Storage.INT64);
     }

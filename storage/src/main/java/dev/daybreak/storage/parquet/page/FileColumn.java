@@ -32,7 +32,8 @@ public record FileColumn(
   }
 
   public FileColumn withInfinities(boolean other) {
-    return new FileColumn(name, type, storage, width, optional, calendar, zone, other, missingTimes, fieldId);
+    return new FileColumn(
+        name, type, storage, width, optional, calendar, zone, other, missingTimes, fieldId);
   }
 
   public FileColumn withName(String other) {

@@ -133,7 +133,8 @@ final class NumberDecoder implements PlainDecoder {
 
   private void refuseMissingTimes(byte[] bytes, int start, int @Nullable [] positions, int count) {
     for (int i = 0; i < count; i++) {
-      if (getLong(bytes, start + (positions == null ? i : positions[i]) * width) == Long.MIN_VALUE) {
+      if (getLong(bytes, start + (positions == null ? i : positions[i]) * width)
+          == Long.MIN_VALUE) {
         throw new MalformedException(
             ErrorCode.NOT_SUPPORTED,
             "fastparquet stored a missing time, NaT, as a value. Write the file with has_nulls=True");
