@@ -9,6 +9,9 @@ public class JobException extends RuntimeException {
   /** Ends the message of an {@code INPUT_CHANGED} that another node might not report. */
   public static final String UNSEEN_HERE = "If it is there, check the worker's mounts.";
 
+  /** Is in the message of an {@code ACCESS_DENIED} that a node with other keys would not get. */
+  public static final String BAD_KEYS = "It does not accept this node's keys.";
+
   /** Ends the message of a write that a local folder had no room for. */
   public static final String NO_ROOM = "Make room on its file system.";
 

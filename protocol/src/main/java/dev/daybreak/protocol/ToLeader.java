@@ -157,8 +157,16 @@ public sealed interface ToLeader {
    */
   record RunsCopied(long request, List<RunId> runs) implements ToLeader {}
 
-  /** The space for runs, fetched blocks and spills. */
-  record Disk(long usedBytes, long capacityBytes) {}
+  /**
+   * The space for runs, fetched blocks and spills.
+   *
+   * @param limitBytes the worker's setting, which the capacity is below if the disk lacks room
+   */
+  record Disk(long usedBytes, long capacityBytes, long limitBytes) {
+    public Disk(long usedBytes, long capacityBytes) {
+      this(usedBytes, capacityBytes, capacityBytes);
+    }
+  }
 
   /** A worker's runs of one stage. */
   record HeldRuns(StageId stage, List<HeldRun> runs) {}

@@ -20,11 +20,12 @@ public sealed interface Command {
   record StageFailed(String job, int stage, ErrorCode code, String message) implements Command {}
 
   /**
-   * The disks have no room for the job's shared stages. It should do without them, if it still can.
+   * The disks have no room for the job's shared stages, or the store holds them up. It should do
+   * without them.
    */
   record StopSharing(String job) implements Command {}
 
-  /** Most workers have been out of reach for a while: another coordinator should lead. */
+  /** Workers are out of reach, or of no use: a coordinator that has more than these should lead. */
   record HandOver(String reason, int workers) implements Command {}
 
   /** Something for the pool's timeline, such as a lost worker and what it cost. */

@@ -5,6 +5,7 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.blame.Blame;
 import dev.daybreak.scheduler.blame.Crashes;
+import dev.daybreak.scheduler.blame.LoneLeases;
 import dev.daybreak.scheduler.blame.Quarantine;
 import dev.daybreak.scheduler.blame.StoreBlame;
 import dev.daybreak.scheduler.core.Micros;
@@ -70,6 +71,7 @@ public final class Scheduler {
   private final DiskPressure diskPressure;
   private final Blame blame;
   private final Crashes crashes;
+  private final LoneLeases loneLeases;
   private final MissingInputs missingInputs;
   private final Ranking ranking;
   private final Hogging hogging;
@@ -101,6 +103,7 @@ public final class Scheduler {
     diskPressure = new DiskPressure(state, runs, quarantine, diskTurns);
     blame = new Blame(state, quarantine, diskPressure, new StoreBlame(state, attempts, quarantine));
     crashes = new Crashes(state, attempts, blame);
+    loneLeases = new LoneLeases(state, attempts);
     lateParts = new LateParts(state);
     summaries = new Summaries(state, runs, quarantine, lateParts);
     missingInputs = new MissingInputs(state, runs, attempts, quarantine);
@@ -395,7 +398,7 @@ public final class Scheduler {
   }
 
   private void tick() {
-    for (Worker silent : liveness.ping(adoption.expectedWorkers())) {
+    for (Worker silent : liveness.ping(adoption.expectedWorkers(), summaries::isOwedBy)) {
       sessions.invite(silent.member, "went silent");
     }
     quarantine.releaseDue();
@@ -412,6 +415,8 @@ public final class Scheduler {
       blame.review();
       collector.review();
       stragglers.duplicateLate();
+      stealing.moveLoneTasks();
+      loneLeases.review();
       hogging.review();
       Preemption.followRanks(attempts, hogging);
       state

@@ -188,8 +188,12 @@ final class Rig {
   }
 
   void fail(Held task, ErrorCode code) {
+    fail(task, code, "the cause");
+  }
+
+  void fail(Held task, ErrorCode code, String message) {
     tasks.remove(task);
-    say(task.worker, new ToLeader.TaskFailed(task.order.task(), code, "the cause", 1));
+    say(task.worker, new ToLeader.TaskFailed(task.order.task(), code, message, 1));
   }
 
   void complain(Held task, int stage, Range lacked, String... unreachable) {

@@ -10,7 +10,6 @@ import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Rig.Held;
-import dev.daybreak.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,10 +32,7 @@ class StuckWorkTest {
           .forEach(task -> rig.complain(task, 0, producer.range(), producer.worker()));
       rig.pass(SECOND);
     }
-    KnownIssue.shows(
-        "hung-disk",
-        "Expecting empty but was",
-        () -> assertThat(rig.disks.get(producer.worker())).isEmpty());
+    assertThat(rig.disks.get(producer.worker())).isEmpty();
   }
 
   @Test
@@ -46,13 +42,7 @@ class StuckWorkTest {
     rig.forEachTask(40, task -> beginOnce(rig, task));
     assertThat(rig.tasks).hasSize(2);
     rig.forEachTask(600, task -> beginOnce(rig, task));
-    KnownIssue.shows(
-        "two-hung-disks-stall-job",
-        "could not find",
-        () ->
-            assertThat(rig.tasks)
-                .extracting(Held::worker)
-                .containsExactlyInAnyOrder("w0", "w1", "w2"));
+    assertThat(rig.tasks).extracting(Held::worker).containsExactlyInAnyOrder("w0", "w1", "w2");
   }
 
   @Test
@@ -63,10 +53,20 @@ class StuckWorkTest {
     isolate(rig, "small");
     rig.start("w1");
     rig.pass(5 * SECOND);
-    KnownIssue.shows(
-        "alone-behind-long-task",
-        "could not find",
-        () -> assertThat(rig.on("w1")).extracting(Held::job).containsExactly("small"));
+    assertThat(rig.on("w1")).extracting(Held::job).containsExactly("small");
+  }
+
+  @Test
+  void aTaskThatRunsOnEveryWorkerMakesWayForASplitThatMustRunAlone() {
+    Rig rig = new Rig(2, 2);
+    rig.submit("endless", Rig.scan(0, 1));
+    rig.forEachTask(20, task -> beginOnce(rig, task));
+    assertThat(rig.tasks).hasSize(2);
+    isolate(rig, "small");
+    Held lone = rig.tasks.getLast();
+    rig.pass(15 * SECOND);
+    assertThat(rig.on(lone.worker())).containsExactly(lone);
+    assertThat(rig.tasks).extracting(Held::job).contains("endless");
   }
 
   @Test
@@ -75,11 +75,15 @@ class StuckWorkTest {
     isolate(rig, "endless");
     rig.begin(rig.tasks.getFirst());
     rig.tell(new Event.JobAdded("tiny", "other", null, false), Rig.stages("tiny", Rig.scan(0, 1)));
-    rig.pass(20 * SECOND);
-    KnownIssue.shows(
-        "alone-behind-long-task",
-        "could not find",
-        () -> assertThat(rig.tasks).extracting(Held::job).contains("tiny"));
+    rig.forEachTask(20, _ -> rig.finishWhile(task -> task.job().equals("tiny")));
+    assertThat(rig.finished).extracting(Held::job).contains("tiny");
+
+    // The next try has twice as long.
+    Held again = rig.tasks.getFirst();
+    rig.begin(again);
+    rig.submit("next", Rig.scan(0, 1));
+    rig.pass(15 * SECOND);
+    assertThat(rig.tasks).containsExactly(again);
   }
 
   /** Heartbeats queue behind a summary, which here takes 40 s to cross. */
@@ -99,10 +103,7 @@ class StuckWorkTest {
         rig.say("w0", rig.inventory("w0"));
       }
     }
-    KnownIssue.shows(
-        "slow-link-summary-loop",
-        "Expected size: 1 but was: 0",
-        () -> assertThat(rig.commands(Command.StageComplete.class)).hasSize(1));
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
   }
 
   private static void beginOnce(Rig rig, Held task) {

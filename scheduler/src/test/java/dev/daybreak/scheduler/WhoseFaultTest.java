@@ -4,6 +4,7 @@ import static dev.daybreak.scheduler.core.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.testkit.KnownIssue;
 import java.util.List;
@@ -36,21 +37,19 @@ class WhoseFaultTest {
             rig.finish(task);
           }
         });
-    KnownIssue.shows(
-        "throttled-turn",
-        "Expected size: 1 but was: 0",
-        () -> assertThat(rig.commands(Command.StageComplete.class)).hasSize(1));
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
   }
 
   @Test
   void keysThatTheStoreRefusesForAWhileFailNoJob() {
     Rig rig = new Rig(3, 1);
     rig.submit("job", Rig.scan(0, 1));
-    rig.forEachTask(20, task -> rig.fail(task, ErrorCode.ACCESS_DENIED));
-    KnownIssue.shows(
-        "stale-keys",
-        "Every worker was denied",
-        () -> assertThat(rig.commands(Command.StageFailed.class)).isEmpty());
+    rig.forEachTask(120, task -> rig.fail(task, ErrorCode.ACCESS_DENIED, JobException.BAD_KEYS));
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+    assertThat(rig.scheduler.job("job").orElseThrow().waitingFor()).contains("keys");
+
+    rig.forEachTask(10, rig::finish);
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
   }
 
   @Test
@@ -63,24 +62,24 @@ class WhoseFaultTest {
         new Event.JobAdded("job", "team", null, true), Rig.stages("job", Rig.scan(0, 1)));
     rig.tell(new Event.WorkerConnected("w0"));
     rig.forEachTask(20, task -> rig.fail(task, ErrorCode.ACCESS_DENIED));
-    KnownIssue.shows(
-        "one-stale-worker",
-        "Every worker was denied",
-        () -> assertThat(rig.commands(Command.StageFailed.class)).isEmpty());
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+
+    rig.forEachTask(20, task -> rig.fail(task, ErrorCode.ACCESS_DENIED));
+    assertThat(rig.commands(Command.StageFailed.class)).hasSize(1);
   }
 
   @Test
   void aLeaderThatHasSeenOnlySqueezedDisksWaitsForRoom() {
     Rig rig = new Rig(2, 1);
-    rig.disk = new ToLeader.Disk(0, DISK / 100);
+    rig.disk = new ToLeader.Disk(0, DISK / 100, DISK);
     rig.replaceLeader(
         new Event.JobAdded("job", "team", null, true), Rig.stages("job", Rig.scan(0, 4)));
     rig.tell(new Event.WorkerConnected("w0"), new Event.WorkerConnected("w1"));
     rig.forEachTask(25, task -> rig.refuse(task, Map.of("job", DISK / 100)));
-    KnownIssue.shows(
-        "briefly-full",
-        "does not fit",
-        () -> assertThat(rig.commands(Command.StageFailed.class)).isEmpty());
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+
+    rig.forEachTask(60, task -> rig.refuse(task, Map.of("job", DISK / 100)));
+    assertThat(rig.commands(Command.StageFailed.class)).hasSize(1);
   }
 
   @Test
@@ -98,13 +97,9 @@ class WhoseFaultTest {
             rig.refuse(task, Map.of("job", DISK));
           }
         });
-    KnownIssue.shows(
-        "too-large",
-        "could not find.*DISK_FULL",
-        () ->
-            assertThat(rig.commands(Command.StageFailed.class))
-                .extracting(Command.StageFailed::code)
-                .containsExactly(ErrorCode.DISK_FULL));
+    assertThat(rig.commands(Command.StageFailed.class))
+        .extracting(Command.StageFailed::code)
+        .containsExactly(ErrorCode.DISK_FULL);
   }
 
   @Test
@@ -113,10 +108,7 @@ class WhoseFaultTest {
     rig.kill("w0");
     rig.submit("job", Rig.scan(0, 1));
     rig.forEachTask(150, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
-    KnownIssue.shows(
-        "leader-among-the-cut-off",
-        "not to be empty",
-        () -> assertThat(rig.commands(Command.HandOver.class)).isNotEmpty());
+    assertThat(rig.commands(Command.HandOver.class)).isNotEmpty();
   }
 
   /** The worker has reset its request, but the store has all of its bytes and may yet keep it. */
@@ -146,9 +138,6 @@ class WhoseFaultTest {
     rig.forEachTask(5, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
     assertThat(rig.commands(Command.StopSharing.class)).isEmpty();
     rig.forEachTask(35, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
-    KnownIssue.shows(
-        "shared-exchange-waits-for-skipped-folder",
-        "Expected size: 2 but was: 0",
-        () -> assertThat(rig.commands(Command.StopSharing.class)).hasSize(2));
+    assertThat(rig.commands(Command.StopSharing.class)).hasSize(2);
   }
 }

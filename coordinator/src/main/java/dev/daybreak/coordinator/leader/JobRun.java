@@ -429,7 +429,6 @@ final class JobRun implements Commit.Context {
       return;
     }
     if (plan.isShared(stage)) {
-      plan.sharedStageFailed();
       stopSharing();
     } else if (code != ErrorCode.UPLOAD_GONE || !plan.uploads(stage)) {
       failedStage = failure == null ? plan.outlineOf(stage) : failedStage;

@@ -60,9 +60,6 @@ final class Staging {
   /** Sharing has failed it once, and that failure would be charged to any later exchange. */
   private boolean alone;
 
-  /** A shared stage has failed, so a layout that rests on one can never be filled. */
-  private boolean sharedStageFailed;
-
   /** If not null, its next step starts the query over, with these on offer. */
   private @Nullable List<SharedExchange> toOffer;
 
@@ -204,20 +201,18 @@ final class Staging {
     return true;
   }
 
-  /** Starts the query over with nothing shared, for good, unless its output is laid out by then. */
+  /**
+   * Starts the query over with nothing shared, for good. A layout that rests on a shared stage is
+   * given up, as that stage may never be whole again.
+   */
   void goAlone() {
     alone = true;
     toOffer = List.of();
   }
 
-  /** Makes {@link #goAlone} give up even a layout. */
-  void sharedStageFailed() {
-    sharedStageFailed = true;
-  }
-
   private boolean abandonsLayout() {
     return layout != null
-        && sharedStageFailed
+        && alone
         && !sharing.stages().isEmpty()
         && (toOffer != null || offering != null);
   }

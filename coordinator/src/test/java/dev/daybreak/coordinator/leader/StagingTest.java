@@ -16,7 +16,6 @@ import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.Step;
-import dev.daybreak.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,7 @@ class StagingTest {
     assertThat(plan.canAdvance()).isFalse();
 
     plan.goAlone();
-    KnownIssue.shows("shared-remade", "to be true", () -> assertThat(plan.canAdvance()).isTrue());
+    assertThat(plan.canAdvance()).isTrue();
   }
 
   private static Staging after(BlockingCall.PlannedStep... steps) {

@@ -1,5 +1,7 @@
 package dev.daybreak.scheduler.blame;
 
+import dev.daybreak.plan.JobException;
+import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Splits;
 import dev.daybreak.scheduler.lineage.StageState;
@@ -14,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** What the store has lately answered one job's tasks, and so where and how widely it may run. */
 public final class StoreAccess {
   /** A failure whose splits no worker has done since. */
-  record Fault(Attempt attempt, boolean denied, String message, long atMicros) {}
+  record Fault(Attempt attempt, boolean denied, String message, long atMicros) {
+    /** Keys that the store does not know say nothing of what the job may read. */
+    boolean deniesTheJob() {
+      return denied && !attempt.worker.member.badKeys && !message.contains(JobException.BAD_KEYS);
+    }
+  }
 
   /** One for each worker at most. */
   final Map<Worker, Fault> faults = new LinkedHashMap<>();
@@ -31,6 +38,9 @@ public final class StoreAccess {
   public int mostTasks = Integer.MAX_VALUE;
   long lastFailure;
 
+  /** When the store first gave no answer, unless it has served the job since. */
+  @Nullable Long unservedSince;
+
   /** The last failure, unless the store has served the job since. */
   @Nullable Fault lastFault;
 
@@ -40,6 +50,11 @@ public final class StoreAccess {
    */
   public @Nullable String trouble(boolean running) {
     return lastFault == null || (lastFault.denied && running) ? null : lastFault.message;
+  }
+
+  /** Whether the store has failed all of its tries for so long that others should not wait. */
+  public boolean isHeldUp() {
+    return unservedSince != null && lastFailure - unservedSince >= Tuning.RETURN_MICROS;
   }
 
   public boolean admits(Worker worker) {
@@ -56,9 +71,10 @@ public final class StoreAccess {
     passedOver.clear();
     unable.clear();
     lastFault = null;
+    unservedSince = null;
   }
 
-  boolean isDenied(Worker worker) {
+  public boolean isDenied(Worker worker) {
     return faults.get(worker) instanceof Fault fault && fault.denied;
   }
 

@@ -10,6 +10,7 @@ import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -24,11 +25,13 @@ public final class StoreBlame {
   private final State state;
   private final Attempts attempts;
   private final Quarantine quarantine;
+  private final long ledSince;
 
   public StoreBlame(State state, Attempts attempts, Quarantine quarantine) {
     this.state = state;
     this.attempts = attempts;
     this.quarantine = quarantine;
+    this.ledSince = state.now;
   }
 
   void failed(Attempt attempt, boolean denied, String message) {
@@ -52,6 +55,7 @@ public final class StoreBlame {
     }
     if (!denied) {
       access.passedOver.add(worker);
+      access.unservedSince = Objects.requireNonNullElse(access.unservedSince, state.now);
     }
     findWorker(job);
   }
@@ -93,6 +97,7 @@ public final class StoreBlame {
     worker.member.badKeys = false;
     worker.member.storeSuspectUntil = Long.MIN_VALUE;
     access.lastFault = null;
+    access.unservedSince = null;
     // If this worker had failed too, it is the store that has changed.
     boolean storeChanged = access.failedOn.contains(worker);
     if (storeChanged) {
@@ -143,14 +148,18 @@ public final class StoreBlame {
     for (Job job : state.jobs.all()) {
       StoreAccess access = job.store;
       access.faults.values().removeIf(StoreBlame::isOver);
+      if (job.disk.waitsForTurn) {
+        access.unservedSince = null;
+      } else if (access.isHeldUp()) {
+        // A shared scan reads every folder, and its readers may not need the one that fails.
+        var _ = state.shared.tryGiveWay(List.of(job));
+      }
       if (access.faults.isEmpty()) {
         access.clear();
       } else if (isLeftToTheUnable(access) || !tryAnotherWorker(job)) {
         Optional<Fault> denial =
-            access.faults.values().stream()
-                .filter(fault -> fault.denied() && !fault.attempt().worker.member.badKeys)
-                .findFirst();
-        if (denial.isPresent() && !state.pool.isDepleted(state.now)) {
+            access.faults.values().stream().filter(Fault::deniesTheJob).findFirst();
+        if (denial.isPresent() && !mayLackWorkers(job)) {
           verdicts.add(denial.get());
         } else {
           access.faults.values().removeIf(f -> state.now - f.atMicros() > Tuning.RETRY_MICROS);
@@ -158,6 +167,12 @@ public final class StoreBlame {
       }
     }
     return verdicts;
+  }
+
+  /** A new leader does not know of the workers that left just before it came. */
+  private boolean mayLackWorkers(Job job) {
+    return state.pool.isDepleted(state.now)
+        || (job.inherited && state.now - ledSince < Tuning.RETURN_MICROS);
   }
 
   /** Makes sure that some worker may run the job, unless all that are worth a try are denied. */

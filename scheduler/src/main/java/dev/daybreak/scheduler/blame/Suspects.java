@@ -19,6 +19,9 @@ public final class Suspects {
   private final NavigableSet<Integer> isolatedView = Collections.unmodifiableNavigableSet(isolated);
   private boolean onTrial;
 
+  /** How long one of them may keep all other jobs waiting. */
+  long leaseMicros = Tuning.STALE_MICROS;
+
   void presentAtCrash(Range range) {
     for (int split = range.start(); split < range.end(); split++) {
       int count = crashes.getOrDefault(split, 0) + 1;

@@ -21,6 +21,9 @@ public final class DiskAccess {
 
   public boolean waitsForTurn;
 
+  /** The turns that it has lost because the store held it up. */
+  int turnsLost;
+
   /** The workers whose disks it may not add to, and until when. */
   final Map<Worker, Long> fullUntil = new HashMap<>();
 

@@ -116,13 +116,13 @@ public final class DiskPressure {
     }
     keepOff(worker, job, Tuning.RETRY_MICROS);
     boolean filledAlone =
-        use.of(job) >= (1 - Tuning.NEGLIGIBLE) * Math.max(use.total, worker.gauge.capacityBytes);
+        use.of(job) >= (1 - Tuning.NEGLIGIBLE) * Math.max(use.total, worker.disk.limitBytes());
     if (filledAlone) {
       job.disk.exhausted.add(worker);
     }
     long aloneSince = Objects.requireNonNullElse(job.disk.aloneSince, state.now);
     job.disk.aloneSince = aloneSince;
-    return !((filledAlone && surelyTooLarge(worker, job, use, largest))
+    return !((filledAlone && surelyTooLarge(worker, job, use))
         || fitsNowhereSince(job, aloneSince));
   }
 
@@ -168,7 +168,9 @@ public final class DiskPressure {
   }
 
   /** Either one split overflows the largest disk, or the job has filled every disk. */
-  private boolean surelyTooLarge(Worker worker, Job job, Use use, long largestBytes) {
+  private boolean surelyTooLarge(Worker worker, Job job, Use use) {
+    long largestBytes =
+        state.pool.live.stream().mapToLong(w -> w.disk.limitBytes()).max().orElse(0);
     long own = use.of(job);
 
     boolean oneSplit =
@@ -179,7 +181,10 @@ public final class DiskPressure {
         && !state.pool.isDepleted(state.now);
   }
 
-  /** Other programs may be what fills the disks, so this takes a while to conclude. */
+  /**
+   * Other programs may be what fills the disks, so this takes a while to conclude. Room is of no
+   * use on a worker that cannot read the input.
+   */
   private boolean fitsNowhereSince(Job job, long since) {
     // A worker that was full only at first may since have been at work on a long task.
     long lately = since + Tuning.PATIENCE_MICROS / 2 + Tuning.RETRY_MICROS;
@@ -188,6 +193,8 @@ public final class DiskPressure {
             .allMatch(
                 w ->
                     w.member.draining
+                        || w.member.badKeys
+                        || job.store.isDenied(w)
                         || job.disk.fullUntil.getOrDefault(w, Long.MIN_VALUE) >= lately);
   }
 

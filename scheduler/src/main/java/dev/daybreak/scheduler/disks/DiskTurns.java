@@ -14,11 +14,15 @@ import java.util.Set;
  * Has jobs take turns when the disks cannot hold them all.
  *
  * <p>Invariant: a job keeps its turn against all that get one later, however ranks change. So the
- * first always gets on, and two jobs never undo each other's work by turns.
+ * first always gets on, and two jobs never undo each other's work by turns. Only a job that the
+ * store keeps from getting on loses its turn.
  */
 public final class DiskTurns {
   private static final Comparator<Job> ORDER =
       Comparator.<Job>comparingLong(job -> job.disk.turn).thenComparing(Job.BY_RANK);
+
+  private static final Comparator<Job> NEXT =
+      Comparator.<Job>comparingInt(job -> job.disk.turnsLost).thenComparing(Job.BY_RANK);
 
   private final State state;
   private final Attempts attempts;
@@ -46,10 +50,7 @@ public final class DiskTurns {
       return;
     }
     ordered.subList(0, kept).forEach(this::letGo);
-    for (Job job : losers) {
-      holdBack(job);
-      job.stages.values().forEach(stage -> List.copyOf(stage.attempts).forEach(attempts::cancel));
-    }
+    losers.forEach(this::stop);
     width = going.size();
     roomySince = state.now;
   }
@@ -64,6 +65,16 @@ public final class DiskTurns {
   void review() {
     if (waiting.isEmpty()) {
       return;
+    }
+    for (Job job : List.copyOf(going)) {
+      if (job.store.isHeldUp()) {
+        letGo(Collections.min(waiting, NEXT));
+        stop(job);
+        job.disk.turnsLost++;
+        // The disks are no roomier for that, though those that have a turn now hold less.
+        roomySince = state.now;
+        break;
+      }
     }
     double capacity = state.pool.live.stream().mapToDouble(w -> w.disk.capacityBytes()).sum();
     for (Job job : state.jobs.all()) {
@@ -91,7 +102,7 @@ public final class DiskTurns {
 
   private void fillTurns() {
     while (going.size() < width && !waiting.isEmpty()) {
-      letGo(Collections.min(waiting, Job.BY_RANK));
+      letGo(Collections.min(waiting, NEXT));
       roomySince = state.now;
     }
   }
@@ -102,6 +113,11 @@ public final class DiskTurns {
     if (going.add(job)) {
       job.disk.turn = ++lastTurn;
     }
+  }
+
+  private void stop(Job job) {
+    holdBack(job);
+    job.stages.values().forEach(stage -> List.copyOf(stage.attempts).forEach(attempts::cancel));
   }
 
   private void holdBack(Job job) {

@@ -35,6 +35,10 @@ public final class MissingInputs {
   /** The unanswered complaints about one stage. */
   static final class Complaints {
     private final Map<Attempt, Complaint> open = new LinkedHashMap<>();
+
+    /** How often each holder has been found out of reach, however far apart. */
+    private final Map<Worker, Integer> strikes = new HashMap<>();
+
     private int versionRead = -1;
     private long readAt;
   }
@@ -140,7 +144,7 @@ public final class MissingInputs {
         lacked.holders.stream().filter(h -> complaint.unreachable.contains(h.name())).toList();
     if (!accused.isEmpty()) {
       List<Worker> judged = accused.stream().filter(holder -> !hadHitchNow(holder)).toList();
-      judged.forEach(holder -> partWorkers(complaint.attempt, holder, lacked.runs));
+      judged.forEach(holder -> partWorkers(stage, complaint.attempt, holder, lacked.runs));
       return !judged.isEmpty();
     }
     if (complaint.attempt.askedAgainAt.getOrDefault(stage, -1) == stage.version) {
@@ -159,12 +163,15 @@ public final class MissingInputs {
    * costs no finished work, and comes first unless the holder has been out of reach just before. A
    * holder whose disk is slow says so to its consumers, and is never accused.
    */
-  private void partWorkers(Attempt attempt, Worker holder, List<Run> lacked) {
+  private void partWorkers(StageState stage, Attempt attempt, Worker holder, List<Run> lacked) {
     Worker consumer = attempt.worker;
     if (consumer.usable()) {
       boolean again = state.now - holder.member.accusedAt < Tuning.PATIENCE_MICROS;
       holder.member.accusedAt = state.now;
-      if (again) {
+      // A fetch from a disk that hangs takes minutes to fail.
+      int strikes = stage.complaints.strikes.getOrDefault(holder, 0) + 1;
+      stage.complaints.strikes.put(holder, strikes);
+      if (again || strikes >= Tuning.STRIKES) {
         quarantine.impose(holder, "other workers cannot fetch from it");
       }
       if (!holder.usable() || holder == consumer) {

@@ -116,6 +116,10 @@ public final class Summaries {
     }
   }
 
+  public boolean isOwedBy(Worker holder) {
+    return requests.values().stream().anyMatch(request -> request.holder == holder);
+  }
+
   /** Slow is not dead: a holder that gets on with one request has more time for all. */
   public void advanced(Worker holder) {
     holder.summarizedAtPing = state.ping;
@@ -127,7 +131,9 @@ public final class Summaries {
     for (Request request : requests.values()) {
       // Counted in pings, like all silence.
       if (state.ping - Math.max(request.ping, request.holder.summarizedAtPing)
-          >= Tuning.RETURN_MICROS / Tuning.PING_MICROS) {
+          >= Tuning.RETURN_MICROS / Tuning.PING_MICROS
+              + request.holder.member.summaryPings
+              - Tuning.SILENT_PINGS) {
         Worker holder = request.holder;
         runs.drop(
             holder, holder.runs.stream().filter(run -> run.stage == request.round.stage).toList());

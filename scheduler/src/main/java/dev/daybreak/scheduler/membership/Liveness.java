@@ -5,6 +5,7 @@ import dev.daybreak.scheduler.Command;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.core.State;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,29 +18,51 @@ public final class Liveness {
 
   private final State state;
   private long nextPing;
+  private long nextOffer;
   private int largestPool;
   private @Nullable Long cutOffSincePing;
 
   public Liveness(State state) {
     this.state = state;
     this.nextPing = state.now;
+    // A new leader must have the time to find that an upload is damaged, and to replace it.
+    this.nextOffer = state.now + Tuning.PATIENCE_MICROS + Tuning.RETURN_MICROS;
   }
 
   /** Pings the workers if it is time to, and returns those that have been silent too long. */
-  public List<Worker> ping(int expectedWorkers) {
+  public List<Worker> ping(int expectedWorkers, Predicate<Worker> owesSummary) {
     if (state.now < nextPing) {
       return List.of();
     }
     nextPing = state.now + Tuning.PING_MICROS;
     List<Worker> silent =
-        state.pool.live.stream()
-            .filter(worker -> state.ping - worker.lastPingAnswered >= Tuning.SILENT_PINGS)
-            .toList();
+        state.pool.live.stream().filter(worker -> isSilent(worker, owesSummary)).toList();
+    silent.stream().filter(owesSummary).forEach(worker -> worker.member.doubleSummaryPings());
     int poolSize = Math.max(expectedWorkers, state.pool.live.size() - silent.size());
     ToWorker ping = new ToWorker.Ping(++state.ping, poolSize);
     state.pool.live.forEach(worker -> state.outbox.send(worker, ping));
     handOverIfCutOff(poolSize);
+    handOverIfHeldUp();
     return silent;
+  }
+
+  /** Heartbeats queue behind a summary, which on a slow link may take long to cross. */
+  private boolean isSilent(Worker worker, Predicate<Worker> owesSummary) {
+    long pings = state.ping - Math.max(worker.lastPingAnswered, worker.summarizedAtPing);
+    return pings >= Tuning.SILENT_PINGS
+        && (pings >= worker.member.summaryPings || !owesSummary.test(worker));
+  }
+
+  /**
+   * A worker that this leader lacks may reach the store. Only a coordinator with more workers takes
+   * over, so a store that is down for all moves nothing back and forth.
+   */
+  private void handOverIfHeldUp() {
+    if (state.now >= nextOffer && state.jobs.all().stream().anyMatch(job -> job.store.isHeldUp())) {
+      nextOffer = state.now + Tuning.PATIENCE_MICROS;
+      int linked = (int) state.pool.members().stream().filter(member -> member.connected).count();
+      state.outbox.add(new Command.HandOver("The store does not serve its workers", linked));
+    }
   }
 
   /** A drained worker is expected to leave. */

@@ -366,9 +366,27 @@ public final class Placement {
     if (stage.writtenOff == 0 && stage.suspects.isolated().isEmpty()) {
       return true;
     }
+    if (stage.suspects.isolated().contains(split) && isSoonerAloneElsewhere(stage, split, worker)) {
+      return false;
+    }
     return !tried(stage, split, worker)
         || state.pool.usable.stream()
             .allMatch(other -> tried(stage, split, other) || !stage.job.store.admits(other));
+  }
+
+  /**
+   * Whether a split that must run alone would wait for this worker's tasks, and for none of
+   * another's.
+   */
+  boolean isSoonerAloneElsewhere(StageState stage, int split, Worker worker) {
+    return worker.running > 0
+        && state.vacancies.idle.stream()
+            .anyMatch(
+                other ->
+                    other.attempts.isEmpty()
+                        && stage.job.mayUse(other, state.now)
+                        && admits(stage, other)
+                        && !tried(stage, split, other));
   }
 
   private static boolean tried(StageState stage, int split, Worker worker) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds tasks that are far behind the rate of their stage, and has their splits done elsewhere too.
@@ -102,8 +103,27 @@ public final class Stragglers {
         < Lateness.allowedMicros(attempt) * (spare && trusted ? lateWhenIdle : Tuning.VERY_LATE)) {
       return false;
     }
-    // If a duplicate is late too, the work is bigger than was thought, and a third would not help.
-    return stage.writtenOff == 0
-        || stage.attempts.stream().noneMatch(o -> o.writtenOff && o.range.overlaps(attempt.range));
+    return stage.writtenOff == 0 || worthAnotherTry(attempt, elapsed, spare);
+  }
+
+  /**
+   * If a duplicate is late too, the work is most likely bigger than was thought. But both workers
+   * may be stuck, so an idle slot of another gets a try, each after twice the wait.
+   */
+  private boolean worthAnotherTry(Attempt attempt, long elapsed, boolean spare) {
+    Set<Worker> tried =
+        attempt.stage.attempts.stream()
+            .filter(other -> other.writtenOff && other.range.overlaps(attempt.range))
+            .map(other -> other.worker)
+            .collect(Collectors.toSet());
+    return tried.isEmpty()
+        || (spare
+            && elapsed >= Tuning.RETURN_MICROS * Math.pow(2, tried.size() - 1)
+            && state.vacancies.idle.stream()
+                .anyMatch(
+                    other ->
+                        other != attempt.worker
+                            && !tried.contains(other)
+                            && attempt.job().mayUse(other, state.now)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.store;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +30,9 @@ final class S3Calls {
   /** The fault of one machine's clock or credentials, not of the job. */
   private static final Set<String> IGNORED_FOR_NOW =
       Set.of(WrongClock.CODE, "ExpiredToken", "TokenRefreshRequired");
+
+  private static final Set<String> ABOUT_THE_KEYS =
+      Set.of("InvalidAccessKeyId", "SignatureDoesNotMatch");
 
   /** These judge the request itself, so they last even if a gateway sends them. */
   private static final Set<Integer> ABOUT_THE_REQUEST = Set.of(400, 411, 413, 414, 431, 501);
@@ -175,7 +179,7 @@ final class S3Calls {
     String hint =
         status < 500 && status >= 300 && status != 429 && isNoAnswer(failure)
             ? " That is no answer of S3's. Check the endpoint, and any gateway before it."
-            : hint(status);
+            : (ABOUT_THE_KEYS.contains(code) ? " " + JobException.BAD_KEYS : "") + hint(status);
     return new StoreException(
         kind, "The store answered %d %s for %s.%s".formatted(status, code, url, hint));
   }

@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -373,7 +374,8 @@ class S3FaultsTest {
   void aRefusalIsNotRetriedAndQuotesNoSecret() {
     play(error(403, "SignatureDoesNotMatch"));
     assertThatThrownBy(() -> store.get(URL))
-        .hasMessageContainingAll("403 SignatureDoesNotMatch", URL, "credentials")
+        .hasMessageContainingAll(
+            "403 SignatureDoesNotMatch", URL, "credentials", JobException.BAD_KEYS)
         .hasMessageNotContaining("top-secret")
         .hasNoCause();
     assertThat(requests).hasValue(1);

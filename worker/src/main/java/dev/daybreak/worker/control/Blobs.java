@@ -119,7 +119,7 @@ final class Blobs {
   }
 
   ToLeader.Disk disk() {
-    return new ToLeader.Disk(usedBytes, capacityBytes);
+    return new ToLeader.Disk(usedBytes, capacityBytes, limitBytes);
   }
 
   int count() {
