@@ -143,8 +143,14 @@ public final class Coordinator implements AutoCloseable {
       // It is run again before the first upload, as it is when the state is in a local folder.
     }
     Consumer<String> outputCheck = guard::recheck;
+    var witness = new Witness(store, config.state());
     var calls =
-        new BlockingCalls(store, config.state(), planning, outputCheck.andThen(trial::requireFor));
+        new BlockingCalls(
+            store,
+            config.state(),
+            planning,
+            outputCheck.andThen(trial::requireFor),
+            witness::requireMounted);
     var links = new WorkerLinks();
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
@@ -156,7 +162,7 @@ public final class Coordinator implements AutoCloseable {
             config.members(),
             disk,
             credentials,
-            new Witness(store, config.state()),
+            witness,
             calls,
             links,
             config.rates(),

@@ -43,10 +43,22 @@ public final class BlockingCalls {
   private final String stateUrl;
   private final Planning planning;
   private final Consumer<String> outputCheck;
+  private final Runnable stateCheck;
 
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
   public BlockingCalls(
       ObjectStore store, String stateUrl, Planning planning, Consumer<String> outputCheck) {
+    this(store, stateUrl, planning, outputCheck, () -> {});
+  }
+
+  /** The same, with a check that throws {@link StoreException} while the state is not mounted. */
+  public BlockingCalls(
+      ObjectStore store,
+      String stateUrl,
+      Planning planning,
+      Consumer<String> outputCheck,
+      Runnable stateCheck) {
+    this.stateCheck = stateCheck;
     this.outputCheck = outputCheck;
     this.store = store;
     this.publishing = new Publishing(store);
@@ -104,9 +116,12 @@ public final class BlockingCalls {
   }
 
   /** The state folder is the pool's own, so a refusal there is no job's fault. */
-  private static <T> T onState(Supplier<T> call) {
+  private <T> T onState(Supplier<T> call) {
     try {
-      return call.get();
+      stateCheck.run();
+      T result = call.get();
+      stateCheck.run();
+      return result;
     } catch (StoreException e) {
       throw e.kind() != StoreException.Kind.REFUSED
           ? e

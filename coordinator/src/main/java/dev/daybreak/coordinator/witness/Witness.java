@@ -122,7 +122,7 @@ public final class Witness {
   }
 
   /** A folder that has been unmounted looks empty, and takes writes that nobody will find. */
-  private void requireMounted() {
+  public void requireMounted() {
     if (hasSeenOwner && ObjectStores.isLocal(owner) && !Files.exists(Path.of(owner))) {
       throw erased();
     }
