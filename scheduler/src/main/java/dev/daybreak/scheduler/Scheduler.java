@@ -328,7 +328,10 @@ public final class Scheduler {
       }
       case ToLeader.Writing(Map<String, Long> bytesByJob) ->
           worker.stats.unsealedBytes = new HashMap<>(bytesByJob);
-      case ToLeader.DiskFull report -> diskPressure.reported(worker, report);
+      case ToLeader.DiskFull report -> {
+        adoption.dropKept(worker);
+        diskPressure.reported(worker, report);
+      }
       case ToLeader.Outranked _ -> {} // The leader's host acts on it.
       case ToLeader.Leaving() -> draining.setLeaving(worker.member, true);
       case ToLeader.RunsLost report -> runsLost(report);

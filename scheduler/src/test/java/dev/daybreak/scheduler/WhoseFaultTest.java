@@ -9,6 +9,7 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Only a job's own fault fails it, and its own trouble holds up no other job. */
@@ -100,6 +101,25 @@ class WhoseFaultTest {
     assertThat(rig.commands(Command.StageFailed.class))
         .extracting(Command.StageFailed::code)
         .containsExactly(ErrorCode.DISK_FULL);
+  }
+
+  @Test
+  void theRunsOfAJobWhosePlanIsUnreadMakeWayOnAFullDisk() {
+    Rig rig = new Rig(1, 1);
+    rig.submit("unread", Rig.scan(0, 2));
+    rig.finishAll();
+    rig.replaceLeader(new Event.JobsLoading(Set.of("unread")));
+    rig.tell(new Event.WorkerConnected("w0"));
+    rig.submit("other", Rig.scan(0, 1));
+    assertThat(rig.disks.get("w0")).hasSize(2);
+
+    rig.refuse(rig.tasks.getFirst(), Map.of("unread", DISK));
+    assertThat(rig.disks.get("w0")).isEmpty();
+
+    rig.tell(
+        new Event.JobAdded("unread", "team", null, true), Rig.stages("unread", Rig.scan(0, 2)));
+    rig.forEachTask(10, rig::finish);
+    assertThat(rig.finished).filteredOn(task -> task.job().equals("unread")).hasSize(4);
   }
 
   @Test

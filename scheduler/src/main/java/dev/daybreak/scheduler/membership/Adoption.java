@@ -76,6 +76,16 @@ public final class Adoption {
     }
   }
 
+  /** A plan may stay unread for long, and its runs must not keep other jobs off a full disk. */
+  public void dropKept(Worker worker) {
+    kept.forEach(
+        (id, holders) -> {
+          if (state.jobs.find(id) == null && holders.remove(worker) != null) {
+            state.outbox.send(worker, new ToWorker.DropJob(id));
+          }
+        });
+  }
+
   public boolean waiting() {
     return open && inheritedAny;
   }
