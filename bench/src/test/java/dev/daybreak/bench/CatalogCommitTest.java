@@ -15,6 +15,7 @@ import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -329,5 +330,16 @@ class CatalogCommitTest {
     assertThat(catalog.tables().tableExists(TableIdentifier.parse(name))).isFalse();
     left.set(0);
     assertThat(rows(renamed.get())).containsExactly("1");
+  }
+
+  @Test
+  void aNewTableThatIsDroppedAfterALostReplyIsNotMadeAgain() {
+    var table = TableIdentifier.parse(name);
+    loseReply(504, () -> catalog.tables().dropTable(table, false));
+    var _ = write(1, Mode.CREATE);
+    KnownIssue.shows(
+        "dropped-new-table-returns",
+        "made again",
+        () -> assertThat(catalog.tables().tableExists(table)).as("made again").isFalse());
   }
 }

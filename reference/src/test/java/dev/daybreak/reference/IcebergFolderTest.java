@@ -10,6 +10,7 @@ import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.table.Tables;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -282,5 +283,16 @@ class IcebergFolderTest {
     String job = file.getParent().getFileName().toString();
     new TableSweep(t.store, Catalog.NONE, t.url(), job, _ -> {}).discard();
     assertThat(file).exists();
+  }
+
+  @Test
+  void aVersionThatLandsAfterADropIsNotLeftForOtherEngines() {
+    append(1);
+    assertThatThrownBy(() -> t.writeInterrupted("SELECT 2 AS n", APPEND, VERSION, this::drop))
+        .hasMessageContaining("were deleted while the job ran");
+    KnownIssue.shows(
+        "stray-version-stays",
+        "not to exist",
+        () -> assertThat(t.metadata("v2" + VERSION)).doesNotExist());
   }
 }

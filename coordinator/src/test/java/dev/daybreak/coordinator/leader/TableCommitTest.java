@@ -18,6 +18,7 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -365,5 +366,27 @@ class TableCommitTest {
     world.settle();
     assertThat(looks).hasValue(1);
     assertOutcome(world, JobState.SUCCEEDED, JOB, "old");
+  }
+
+  @Test
+  void aJobDoesNotSucceedWithAHintThatHidesItsRows() {
+    World world =
+        start(
+            FaultyStore.of(
+                store,
+                (method, url, real) -> {
+                  if (method.equals("put") && url.endsWith("version-hint.text")) {
+                    throw new StoreException(StoreException.Kind.REFUSED, "Denied.");
+                  }
+                  return real.get();
+                }),
+            Mode.APPEND);
+    world.settle();
+    boolean succeeded = world.status(JOB).state() == JobState.SUCCEEDED;
+    Path hint = Path.of(IcebergUrl.place(table), "metadata/version-hint.text");
+    KnownIssue.shows(
+        "first-refused-hint-stays-behind",
+        "version-hint.text.*content",
+        () -> assertThat(hint).hasContent(succeeded ? "2" : "1"));
   }
 }

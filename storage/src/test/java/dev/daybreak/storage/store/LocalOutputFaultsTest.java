@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException.Kind;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -216,5 +217,16 @@ class LocalOutputFaultsTest {
         .downcallHandle(
             linker.defaultLookup().findOrThrow("setfsuid"), FunctionDescriptor.ofVoid(JAVA_INT))
         .invokeExact(user);
+  }
+
+  @Test
+  void aWorkerThatSeesABareMountPointSaysSo() throws IOException {
+    String id = store.createUpload(url, "job");
+    String unmounted = Files.createDirectory(folder.resolve("bare")).resolve("out.csv").toString();
+    Kind kind = failureOf(() -> store.uploadPart(unmounted, id, 1, List.of()));
+    KnownIssue.shows(
+        "bare-mount-point-loses-upload",
+        "but was: UPLOAD_GONE",
+        () -> assertThat(kind).isEqualTo(Kind.TRY_AGAIN));
   }
 }
