@@ -2,12 +2,14 @@
 
 import json
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
 
 import pytest
 
-from daybreak import Unreachable, connection
+from daybreak import Refused, Unreachable, connection
 
 
 @pytest.mark.parametrize("leading", [True, False])
@@ -54,3 +56,46 @@ def test_a_gateways_reply_is_not_the_leaders(status: int) -> None:
         finally:
             server.shutdown()
     assert paths == ["/v1/jobs/j1/cancel"]
+
+
+@contextmanager
+def answering(*replies: tuple[int, object]) -> Iterator[connection.LeaderConnection]:
+    """A connection to a server that gives these replies, one to each request."""
+    left = list(replies)
+
+    class Scripted(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            status, body = left.pop(0)
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Scripted) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield connection.LeaderConnection([f"http://127.0.0.1:{server.server_port}"], "token", None, patience_s=60)
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize(
+    ("status", "code"),
+    [(504, 504), (502, "BAD_GATEWAY"), (500, "INTERNAL_SERVER_ERROR"), (429, "THROTTLED"), (404, "NotFound")],
+)
+def test_a_gateways_error_is_a_lost_reply(status: int, code: object) -> None:
+    with answering((status, {"code": code, "message": "No upstream"}), (200, {"id": "j1"})) as leader:
+        assert leader.send("POST", "/v1/jobs") == {"id": "j1"}
+
+
+@pytest.mark.parametrize(("status", "code"), [(401, "UNAUTHENTICATED"), (500, "INTERNAL_ERROR")])
+def test_the_pools_refusal_is_final(status: int, code: str) -> None:
+    with answering((status, {"code": code, "message": "No."})) as leader, pytest.raises(Refused):
+        leader.send("POST", "/v1/jobs")
+
+
+def test_a_token_that_ends_after_an_unanswered_try_leaves_the_outcome_open() -> None:
+    with (
+        answering((504, "Timeout"), (401, {"code": "UNAUTHENTICATED", "message": "Revoked."})) as leader,
+        pytest.raises(Unreachable, match="may have taken effect"),
+    ):
+        leader.send("POST", "/v1/jobs")

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import ssl
 import time
 import uuid
@@ -19,6 +20,8 @@ from .model import DaybreakError, Refused, Unreachable
 FIRST_TIMEOUT_S = 3.0
 PAUSE_BETWEEN_ROUNDS_S = 0.2
 CLUSTER_FILE_VERSION = 1
+ERROR_STATUSES = (400, 401, 403, 404, 405, 409, 503)
+INTERNAL_CODES = ("INTERNAL_ERROR", "OUT_OF_MEMORY")
 
 
 def read_cluster_file(path: str | os.PathLike[str] | None = None) -> tuple[list[str], str, Path | None]:
@@ -36,6 +39,15 @@ def read_cluster_file(path: str | os.PathLike[str] | None = None) -> tuple[list[
         raise DaybreakError(f"{file} needs a newer client.")
     authority = file.parent / cluster["authority"] if cluster.get("authority") else None
     return coordinators, token, authority
+
+
+def _is_own_error(status: int, body: object) -> bool:
+    """A gateway may have passed the request on, whatever it then says, so its error is no refusal."""
+    if not isinstance(body, dict) or not all(isinstance(body.get(key), str) for key in ("code", "message")):
+        return False
+    if status == HTTPStatus.INTERNAL_SERVER_ERROR:
+        return body["code"] in INTERNAL_CODES
+    return status in ERROR_STATUSES and re.fullmatch("[A-Z][A-Z0-9_]*", body["code"]) is not None
 
 
 class _NoRedirects(HTTPRedirectHandler):
@@ -64,6 +76,7 @@ class LeaderConnection:
         data = None if body is None else json.dumps(body).encode()
         # All tries of a change share one name, so that a copy that arrives late does nothing.
         headers = self._headers if method == "GET" else self._headers | {"Idempotency-Key": str(uuid.uuid4())}
+        may_have_acted = False
         while True:
             urls = list(self._coordinators)
             silent = []
@@ -74,12 +87,16 @@ class LeaderConnection:
                     )
                 except (OSError, HTTPException, json.JSONDecodeError) as error:
                     troubles[url] = str(error)
+                    unsent = isinstance(getattr(error, "reason", None), ConnectionRefusedError)
+                    may_have_acted |= method != "GET" and not held_s and not unsent
                     if isinstance(error, TimeoutError):
                         silent.append(url)
                     continue
                 if status == HTTPStatus.OK:
                     self._coordinators = [url, *(other for other in urls if other != url)]
                     return reply
+                if status == HTTPStatus.UNAUTHORIZED and may_have_acted:
+                    raise Unreachable(f"{reply['message']} An earlier try got no answer, and may have taken effect.")
                 if status != HTTPStatus.SERVICE_UNAVAILABLE:
                     raise Refused(reply["code"], reply["message"])
                 troubles[url] = reply["message"]
@@ -109,6 +126,6 @@ class LeaderConnection:
         except HTTPError as error:
             with error, suppress(ValueError):
                 failure = json.load(error)
-                if isinstance(failure, dict) and {"code", "message"} <= failure.keys():
+                if _is_own_error(error.code, failure):
                     return error.code, failure
             raise HTTPException(f"it answered {error.code}, and not as a coordinator does") from error

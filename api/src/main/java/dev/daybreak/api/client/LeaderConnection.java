@@ -2,6 +2,7 @@ package dev.daybreak.api.client;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_MULT_CHOICE;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -48,6 +50,7 @@ final class LeaderConnection {
   private static final int CONNECT_TIMEOUT_MS = 1000;
   private static final Duration FIRST_REPLY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
+  private static final Set<Integer> ERROR_STATUSES = Set.of(400, 401, 403, 404, 405, 409, 503);
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
   private record Reply(int status, byte[] body, @Nullable String location) {}
@@ -98,7 +101,7 @@ final class LeaderConnection {
           lastLeader = target;
           return answer;
         }
-        ApiError error = Api.JSON.readValue(reply.body(), ApiError.class);
+        ApiError error = errorIn(reply);
         if (reply.status() == HTTP_UNAUTHORIZED && mayHaveActed) {
           throw new UnreachableException(
               error.message() + " An earlier try got no answer, and may have taken effect.");
@@ -162,7 +165,37 @@ final class LeaderConnection {
     } catch (JacksonException _) {
       // It is some page, or was cut short.
     }
-    throw new IOException("its reply, with status %d, is not the API's".formatted(reply.status()));
+    throw foreign(reply, "");
+  }
+
+  /** A gateway may have passed the request on, whatever it then says, so its error is no refusal. */
+  private static ApiError errorIn(Reply reply) throws IOException {
+    JsonNode body;
+    try {
+      body = Api.JSON.readTree(reply.body());
+    } catch (JacksonException _) {
+      throw foreign(reply, "");
+    }
+    if (!body.path("message").isString()) {
+      throw foreign(reply, "");
+    }
+    if (!body.path("code").isString() || !isOwn(reply.status(), body.path("code").asString())) {
+      throw foreign(reply, ": " + body.path("message").asString());
+    }
+    return Api.JSON.treeToValue(body, ApiError.class);
+  }
+
+  /** A later version may have more codes. But gateways answer 500 too, after they have acted. */
+  private static boolean isOwn(int status, String code) {
+    return status == HTTP_INTERNAL_ERROR
+        ? Stream.of(ErrorCode.values())
+            .anyMatch(own -> own.fault() == ErrorCode.Fault.INTERNAL && own.name().equals(code))
+        : ERROR_STATUSES.contains(status) && code.matches("[A-Z][A-Z0-9_]*");
+  }
+
+  private static IOException foreign(Reply reply, String detail) {
+    return new IOException(
+        "its reply, with status %d, is not the API's%s".formatted(reply.status(), detail));
   }
 
   private boolean leads(String coordinator) {

@@ -22,6 +22,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientTest {
   private static final String JOB = "{\"id\": \"j1\", \"state\": \"running\"}";
@@ -163,6 +165,40 @@ class ClientTest {
       assertThatThrownBy(() -> client.revoke("a", Grants.NONE))
           .hasMessageContaining("not the API's");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          504 | {"message": "Endpoint request timed out"}
+          504 | {"code": 504, "message": "upstream request timeout"}
+          502 | {"code": "BAD_GATEWAY", "message": "No upstream"}
+          500 | {"code": "INTERNAL_SERVER_ERROR", "message": "No upstream"}
+          429 | {"code": "THROTTLED", "message": "Later"}
+          404 | {"code": "NotFound", "message": "No route"}
+          403 | {"message": "Forbidden"}
+          400 | {"code": "BAD_REQUEST"}
+          500 | null
+          """)
+  void aGatewaysErrorIsALostReply(int status, String body) throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    String gateway =
+        serve(
+            exchange -> {
+              keys.add(Api.JSON.readValue(exchange.getRequestBody(), Submission.class).key());
+              boolean first = keys.size() == 1;
+              reply(exchange, first ? status : 200, first ? body : JOB);
+            });
+    assertThat(client(gateway).submit(SUBMISSION).id()).isEqualTo("j1");
+    assertThat(keys).hasSize(2).containsOnly(keys.getFirst());
+  }
+
+  @Test
+  void aFaultOfTheCoordinatorsIsFinal() throws IOException {
+    String leader = serve(e -> reply(e, 500, "{\"code\": \"INTERNAL_ERROR\", \"message\": \"!\"}"));
+    assertThatThrownBy(() -> client(leader).nodes()).isInstanceOf(RefusedException.class);
   }
 
   private static Client client(String... coordinators) {
