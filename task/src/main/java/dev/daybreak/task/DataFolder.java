@@ -2,6 +2,7 @@ package dev.daybreak.task;
 
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.plan.Use;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -29,10 +30,7 @@ record DataFolder(ObjectStore store, String url) {
       if (ObjectStores.isLocal(url) && !Files.isDirectory(Path.of(url))) {
         throw StoreException.unmounted(url);
       }
-      Optional<ObjectInfo> old = look(file);
-      if (old.isEmpty() && !put(file, content)) {
-        old = Optional.of(store.head(file).orElseThrow(() -> vanished(file)));
-      }
+      Optional<ObjectInfo> old = putUnlessTaken(file, content);
       boolean kept = old.isEmpty() || (old.get().size() == bytes && has(old.get(), content));
       Billing.charge(Use.storeWrite(bytes).plus(Use.storeWait(Billing.microsSince(startNanos))));
       return kept;
@@ -56,27 +54,30 @@ record DataFolder(ObjectStore store, String url) {
     return true;
   }
 
-  private Optional<ObjectInfo> look(String file) {
+  /** What has the name already. If nothing has, the content is written. */
+  private Optional<ObjectInfo> putUnlessTaken(String file, Iterable<ByteBuffer> content) {
+    Optional<ObjectInfo> old;
     try {
-      return store.head(file);
+      old = store.head(file);
     } catch (StoreException e) {
-      // S3 answers so for a free key, if it may not be listed.
       if (e.kind() != StoreException.Kind.REFUSED) {
         throw e;
       }
-      return Optional.empty();
+      // S3 answers so for a free key that may not be listed, and also for one that is taken.
+      return rivalOf(file, () -> store.put(file, content, Condition.IF_ABSENT));
     }
+    return old.isPresent() ? old : rivalOf(file, () -> RewriteGuard.put(store, file, content));
   }
 
-  private boolean put(String file, Iterable<ByteBuffer> content) {
+  private Optional<ObjectInfo> rivalOf(String file, Runnable put) {
     try {
-      RewriteGuard.put(store, file, content);
-      return true;
+      put.run();
+      return Optional.empty();
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;
       }
-      return false;
+      return Optional.of(store.head(file).orElseThrow(() -> vanished(file)));
     }
   }
 

@@ -168,7 +168,9 @@ final class LeaderConnection {
     throw foreign(reply, "");
   }
 
-  /** A gateway may have passed the request on, whatever it then says, so its error is no refusal. */
+  /**
+   * A gateway may have passed the request on, whatever it then says, so its error is no refusal.
+   */
   private static ApiError errorIn(Reply reply) throws IOException {
     JsonNode body;
     try {

@@ -157,7 +157,9 @@ public final class Leadership {
     JobLog log = JobLog.of(raft.state());
     var _ = firstTestimony.join();
     strayPlans.discardThoseNotIn(log);
-    var core = new LeaderCore(tools.name(), epoch, log, tools.tuning(), tools.rates(), now());
+    var core =
+        new LeaderCore(
+            tools.name(), epoch, log, raft.baseVersion(), tools.tuning(), tools.rates(), now());
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     List<Object> taken = new ArrayList<>();
     while (stop.get() == null) {

@@ -73,8 +73,13 @@ public sealed interface BlockingCall {
     LIVE
   }
 
-  /** Completes the upload. If that fails in any way, it goes on as {@link Inquire}. */
-  record Publish(String job, String url, Upload upload, Doubt doubt) implements BlockingCall {}
+  /**
+   * Completes the upload. If that fails in any way, it goes on as {@link Inquire}.
+   *
+   * @param doubtFrom given if the job may have committed to its table even before it pinned that
+   */
+  record Publish(String job, String url, Upload upload, Doubt doubt, @Nullable Instant doubtFrom)
+      implements BlockingCall {}
 
   /**
    * Asks the store what has become of an upload, and changes nothing that could tell.
@@ -101,6 +106,7 @@ public sealed interface BlockingCall {
    * @param published the upload that it completed, if any
    * @param mayHaveStrays whether it may have opened an upload whose id was never logged
    * @param spared the upload of a later job to the same key
+   * @param mayBeRestored whether it may have committed after a backup that has been restored
    */
   record Clean(
       String job,
@@ -109,18 +115,20 @@ public sealed interface BlockingCall {
       @Nullable String published,
       boolean mayHaveStrays,
       @Nullable String spared,
-      boolean hasStoredPlans)
+      boolean hasStoredPlans,
+      boolean mayBeRestored)
       implements BlockingCall {
     /**
      * Aborts one upload that nothing will use. A table's is the same for every leader, and stays.
      */
     public static Clean of(Open open, String uploadId) {
       List<String> unused = IcebergUrl.is(open.url()) ? List.of() : List.of(uploadId);
-      return new Clean(open.job(), open.url(), unused, null, false, null, false);
+      return new Clean(open.job(), open.url(), unused, null, false, null, false, false);
     }
 
     Clean sparing(@Nullable String other) {
-      return new Clean(job, url, uploadIds, published, mayHaveStrays, other, hasStoredPlans);
+      return new Clean(
+          job, url, uploadIds, published, mayHaveStrays, other, hasStoredPlans, mayBeRestored);
     }
   }
 

@@ -24,9 +24,11 @@ final class Cleanup {
 
   private long sweptMicros;
   private final boolean inherited;
+  private final boolean mayBeRestored;
 
-  Cleanup(Upload logged, boolean inherited, long nowMicros) {
+  Cleanup(Upload logged, boolean inherited, boolean mayBeRestored, long nowMicros) {
     this.inherited = inherited;
+    this.mayBeRestored = mayBeRestored;
     // A leader opens an upload only while the witness holds none, and logs any doubt with the id.
     if (inherited && (logged.id() == null || logged.afterDoubt())) {
       unloggedOpens = 1;
@@ -69,8 +71,8 @@ final class Cleanup {
             || Stream.concat(Stream.ofNullable(ended.query()), ended.steps().stream())
                 .anyMatch(blob -> blob.bytes() == null);
     Upload upload = ended.upload();
-    // An abandoned upload may have been completed late, which leaves the last one open.
-    boolean closed = published && (table || upload.abandoned().isEmpty());
+    // An abandoned or a forgotten upload may have been completed, which leaves the last one open.
+    boolean closed = published && (table || (upload.abandoned().isEmpty() && !mayBeRestored));
     List<String> open =
         Stream.concat(Stream.ofNullable(closed ? null : upload.id()), upload.abandoned().stream())
             .toList();
@@ -81,7 +83,8 @@ final class Cleanup {
         published ? upload.id() : null,
         unloggedOpens > 0,
         null,
-        hasStoredPlans);
+        hasStoredPlans,
+        mayBeRestored);
   }
 
   static long firstPauseMicros(LoggedJob ended, @Nullable Staging staging) {

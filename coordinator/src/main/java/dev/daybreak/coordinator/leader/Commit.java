@@ -1,11 +1,13 @@
 package dev.daybreak.coordinator.leader;
 
 import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.iceberg.WrittenFiles;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,15 @@ final class Commit {
   private final String url;
   private final Context context;
 
+  /**
+   * Whether its table may have a commit that the log has forgotten. A table can tell so, unless it
+   * has lost its history since, so this doubt alone seldom ends a job.
+   */
+  private final boolean mayBeForgotten;
+
+  /** Such a job that waited for others may have pinned its table again, after that commit. */
+  private final @Nullable Instant forgottenFrom;
+
   /** The logged state that has been acted on. Nothing more is done until the log moves on. */
   private @Nullable Upload handled;
 
@@ -99,11 +110,14 @@ final class Commit {
   /** Until then such a call may be under way. */
   private long quietFromMicros;
 
-  Commit(String job, String url, Upload logged, Context context) {
-    this.job = job;
-    this.url = url;
+  Commit(LoggedJob logged, boolean mayBeRestored, Context context) {
+    this.job = logged.id();
+    this.url = logged.output();
     this.context = context;
-    if (logged.publishable()) {
+    mayBeForgotten = mayBeRestored && IcebergUrl.is(url);
+    boolean pinsLate = !logged.submission().after().isEmpty();
+    forgottenFrom = mayBeForgotten && pinsLate ? logged.submitted().at() : null;
+    if (logged.upload().publishable()) {
       note(BlockingCall.Doubt.LIVE);
     }
   }
@@ -196,14 +210,14 @@ final class Commit {
       context.failInDoubt(
           """
           The output may have been published at %s, and then removed or replaced: the store's reply \
-          was lost, and it keeps no trace. Find out whether it was read before you submit the job \
+          was lost%s, and it keeps no trace. Find out whether it was read before you submit the job \
           again. A bucket with versioning can always tell."""
-              .formatted(url));
+              .formatted(url, mayBeForgotten ? " or the pool was restored from a backup" : ""));
     }
   }
 
   private BlockingCall publish(Upload upload) {
-    return new BlockingCall.Publish(job, url, upload, doubt());
+    return new BlockingCall.Publish(job, url, upload, doubt(), forgottenFrom);
   }
 
   private void note(BlockingCall.Doubt call) {
@@ -219,7 +233,7 @@ final class Commit {
 
   private BlockingCall.Doubt doubt() {
     if (doubtFromMicros == null) {
-      return BlockingCall.Doubt.NONE;
+      return mayBeForgotten ? BlockingCall.Doubt.PAST : BlockingCall.Doubt.NONE;
     }
     return context.now().micros() < quietFromMicros
         ? BlockingCall.Doubt.LIVE

@@ -122,7 +122,13 @@ final class JobRun implements Commit.Context {
   /** The outline of the stage whose failure is the job's, if one's is. */
   private int failedStage = -1;
 
-  JobRun(LoggedJob job, boolean inherited, Context leader) {
+  /**
+   * Takes a job on.
+   *
+   * @param mayBeRestored whether it is older than this generation. If that began from a backup,
+   *     which nothing tells, the job may have done more than the log knows
+   */
+  JobRun(LoggedJob job, boolean inherited, boolean mayBeRestored, Context leader) {
     this.id = job.id();
     this.leader = leader;
     this.phase = job.ending() == null ? Phase.WAITING : Phase.ENDED;
@@ -133,8 +139,8 @@ final class JobRun implements Commit.Context {
     this.uploadVersion = job.version();
     this.committingVersion = job.upload().committing() ? job.version() : Long.MAX_VALUE;
     this.figures = new JobFigures(id, leader.log().ledger());
-    this.cleanup = new Cleanup(job.upload(), inherited, leader.now().micros());
-    this.commit = new Commit(id, job.output(), job.upload(), this);
+    this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, leader.now().micros());
+    this.commit = new Commit(job, mayBeRestored, this);
   }
 
   LoggedJob logged() {

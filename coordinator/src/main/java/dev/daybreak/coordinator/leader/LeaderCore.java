@@ -57,6 +57,7 @@ public final class LeaderCore {
 
   private final long epoch;
   private final JobLog log;
+  private final long baseVersion;
   private final Outbox outbox;
   private final LogRoom room;
   private final History history;
@@ -93,16 +94,30 @@ public final class LeaderCore {
   private long trimAtMicros;
   private long limitsAtMicros;
 
+  /** Takes over in a cluster's first generation. */
+  public LeaderCore(String name, long epoch, JobLog log, Tuning tuning, Rates rates, Moment now) {
+    this(name, epoch, log, 0, tuning, rates, now);
+  }
+
   /**
    * Takes over.
    *
    * @param log this leader's own copy of all that was committed before it, which the witness holds
+   * @param baseVersion of the log that this generation began with, which may have been a backup
    */
-  public LeaderCore(String name, long epoch, JobLog log, Tuning tuning, Rates rates, Moment now) {
+  public LeaderCore(
+      String name,
+      long epoch,
+      JobLog log,
+      long baseVersion,
+      Tuning tuning,
+      Rates rates,
+      Moment now) {
     this(
         name,
         epoch,
         log,
+        baseVersion,
         tuning,
         rates,
         PlanMemory.DEFAULT_BYTES,
@@ -114,6 +129,7 @@ public final class LeaderCore {
       String name,
       long epoch,
       JobLog log,
+      long baseVersion,
       Tuning tuning,
       Rates rates,
       long planBytes,
@@ -121,6 +137,7 @@ public final class LeaderCore {
       Moment now) {
     this.epoch = epoch;
     this.log = log;
+    this.baseVersion = baseVersion;
     this.now = now;
     outbox = new Outbox(epoch);
     room = new LogRoom(log, heapBytes);
@@ -289,7 +306,7 @@ public final class LeaderCore {
   }
 
   private JobRun adopt(LoggedJob job, boolean inherited) {
-    var run = new JobRun(job, inherited, host);
+    var run = new JobRun(job, inherited, job.number() <= baseVersion, host);
     runs.put(job.id(), run);
     if (job.ending() == null) {
       admission.add(run);

@@ -10,6 +10,7 @@ import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
+import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -43,6 +44,9 @@ final class TablePublishing {
       // The commit meets the same trouble, and knows what it means.
     }
     var commit = new TableCommit(store, catalog, publish.url(), publish.job(), outputCheck);
+    if (publish.doubtFrom() instanceof Instant from) {
+      commit.mayHaveCommittedFrom(from);
+    }
     return switch (commit.publish(files, TableCommit.Doubt.valueOf(publish.doubt().name()))) {
       case TableCommit.Committed() -> new BlockingCall.Published();
       case TableCommit.Rejected(JobException cause) -> unpublished(BlockingCall.Failed.of(cause));
@@ -62,7 +66,7 @@ final class TablePublishing {
     if (clean.published() != null) {
       sweepOf(clean.job(), clean.url()).tidy();
     } else if (!clean.uploadIds().isEmpty()) {
-      sweepOf(clean.job(), clean.url()).discard();
+      sweepOf(clean.job(), clean.url()).discard(clean.mayBeRestored());
     }
   }
 

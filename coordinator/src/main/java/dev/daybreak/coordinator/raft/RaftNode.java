@@ -55,6 +55,7 @@ public final class RaftNode implements AutoCloseable {
   }
 
   private final Generation generation;
+  private final long baseVersion;
   private final LogMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -73,6 +74,7 @@ public final class RaftNode implements AutoCloseable {
       Runnable onRoleChange)
       throws IOException {
     this.generation = generation;
+    baseVersion = base.position().version();
     machine = new LogMachine(generation, base, onRoleChange);
     group = RaftGroupId.valueOf(disk.raftGroup(generation.group()));
     disk.prepareFor(generation);
@@ -111,6 +113,11 @@ public final class RaftNode implements AutoCloseable {
 
   public Generation generation() {
     return generation;
+  }
+
+  /** The version of the job log that the generation began with. */
+  public long baseVersion() {
+    return baseVersion;
   }
 
   /** False once Ratis has shut itself down, or has failed to write its log. */

@@ -133,7 +133,8 @@ class HopelessCommitTest {
                   default -> throw new AssertionError(method);
                 });
     var upload = new Upload(0, "id", List.of("e"), true, null, List.of(), false);
-    var call = new BlockingCall.Publish(JOB, "s3://lake/t.csv", upload, BlockingCall.Doubt.NONE);
+    var call =
+        new BlockingCall.Publish(JOB, "s3://lake/t.csv", upload, BlockingCall.Doubt.NONE, null);
     assertThat(new Publishing(bucket).publish(call))
         .isInstanceOfSatisfying(
             BlockingCall.Unpublished.class,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
 import dev.daybreak.coordinator.FakeTable;
+import dev.daybreak.coordinator.FaultyStore;
+import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.Condition;
@@ -35,6 +37,25 @@ class RestoredJobTest {
     world.settle();
     assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(Path.of(output)).hasContent("a");
+  }
+
+  @Test
+  void aJobThatFindsItsObjectLeavesNoSecondUpload() {
+    String output = root.resolve("out.csv").toString();
+    // A bucket has no receipt. In a folder, removing that would remove the upload too.
+    ObjectStore bucket =
+        FaultyStore.of(
+            store, (method, _, real) -> method.equals("discardReceipt") ? null : real.get());
+    var world = new World(bucket, store, root.resolve("state"));
+    world.submit(JOB, World.job(output), null);
+    world.runUntil(() -> !world.backUp().jobs().isEmpty());
+    Snapshot backup = world.backUp();
+    assertThat(backup.jobs().getFirst().upload().id()).isNull();
+    world.settle();
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(store.hasParts(output, world.logged(JOB).upload().id())).isFalse();
   }
 
   @Test

@@ -52,6 +52,7 @@ final class World {
   private Snapshot witnessed = committed.since(0);
   private LeaderCore leader;
   private long epoch;
+  private long baseVersion;
   private long micros;
   private long requests;
   private boolean workerIsUp = true;
@@ -147,6 +148,7 @@ final class World {
     pending.clear();
     hung.clear();
     committed = oldDisks ? JobLog.of(witnessed) : committed;
+    baseVersion = oldDisks ? witnessed.position().version() : baseVersion;
     elect();
     return left;
   }
@@ -242,6 +244,7 @@ final class World {
             "leader",
             ++epoch,
             JobLog.of(witnessed),
+            baseVersion,
             Tuning.DEFAULT,
             Rates.UNKNOWN,
             planBytes,

@@ -1,7 +1,9 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -65,6 +67,11 @@ record JobTrace(StoreIo io, String root, String job) {
         .anyMatch(id -> id != null && table.snapshot(id) == null);
   }
 
+  /** Whether the table, of whatever name, lies in the folder that the job writes to. */
+  boolean sharesFolderWith(TableMetadata table) {
+    return IcebergUrl.place(IcebergUrl.of(StoreIo.plain(table.location()))).equals(root);
+  }
+
   /** Whether the URL is of a manifest, or a list of them, that the job wrote. */
   boolean isManifest(String url) {
     return url.startsWith(NextVersion.manifestPrefix(root, job));
@@ -77,6 +84,20 @@ record JobTrace(StoreIo io, String root, String job) {
     // Version 1 of the format numbers no snapshot, and a table may leave it at any time.
     return kept >= table.lastSequenceNumber() - since
         && (since > 0 || leadsBack(table, base == null ? null : base.snapshot()));
+  }
+
+  /** Whether the table still has every ancestor of its current snapshot from that time on. */
+  static boolean isWholeFrom(Instant time, TableMetadata table) {
+    if (table.currentSnapshot() == null) {
+      return true;
+    }
+    for (Snapshot each :
+        SnapshotUtil.ancestorsOf(table.currentSnapshot().snapshotId(), table::snapshot)) {
+      if (each.parentId() == null || each.timestampMillis() < time.toEpochMilli()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean leadsBack(TableMetadata table, @Nullable Long base) {

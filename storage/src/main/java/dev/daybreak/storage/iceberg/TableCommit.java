@@ -9,6 +9,7 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -72,6 +73,7 @@ public final class TableCommit {
   private final JobTrace trace;
   private Doubt earlier = Doubt.NONE;
   private Doubt own = Doubt.NONE;
+  private @Nullable Instant doubtFrom;
 
   /** Whether this call has sent a commit. Even a refusal may answer a proxy's second copy of it. */
   private boolean sent;
@@ -94,6 +96,11 @@ public final class TableCommit {
     this.job = job;
     home = catalog.homeOf(url, io);
     trace = new JobTrace(io, root, job);
+  }
+
+  /** For a job in doubt that may have committed even before its base, but not before this time. */
+  public void mayHaveCommittedFrom(Instant time) {
+    doubtFrom = time;
   }
 
   /**
@@ -180,9 +187,9 @@ public final class TableCommit {
       TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
     boolean replaced =
         base != null && (table == null || !base.uuid().equals(String.valueOf(table.uuid())));
-    if ((replaced ? sent || isInDoubt() : base == null && isInDoubt())
+    if ((replaced ? sent || isInDoubt() : (base == null || doubtFrom != null) && isInDoubt())
         && io.metadataFiles(root).stream().anyMatch(file -> trace.isManifest(file.url()))
-        && home.hasRenamed(trace::hasSnapshotIn)) {
+        && home.hasRenamed(this::hasTakenFiles)) {
       return true;
     }
     if (replaced) {
@@ -191,8 +198,9 @@ public final class TableCommit {
     if (table == null) {
       return false;
     }
-    // A pool that was restored from a backup has no doubt, yet may have committed.
-    boolean whole = JobTrace.isWholeSince(base, table);
+    boolean whole =
+        JobTrace.isWholeSince(base, table)
+            && (doubtFrom == null || JobTrace.isWholeFrom(doubtFrom, table));
     if (trace.hasManifestIn(table) || (!whole && trace.hasLiveFileIn(table))) {
       return true;
     }
@@ -200,6 +208,11 @@ public final class TableCommit {
       throw deleted();
     }
     return false;
+  }
+
+  private boolean hasTakenFiles(TableMetadata other) {
+    return trace.hasSnapshotIn(other)
+        || (trace.sharesFolderWith(other) && StoreIo.about(root, () -> trace.hasLiveFileIn(other)));
   }
 
   private void requireFiles(WrittenFiles written) {

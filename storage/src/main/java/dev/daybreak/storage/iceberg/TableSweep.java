@@ -76,9 +76,20 @@ public final class TableSweep {
 
   /** For a job that has been found not to have committed: deletes all that it wrote. */
   public void discard() {
+    discard(false);
+  }
+
+  /**
+   * The same, for a pool's job.
+   *
+   * @param mayBeRestored whether that finding may have forgotten a commit, even one so old that its
+   *     manifests have expired, or that another table has taken the name
+   */
+  public void discard(boolean mayBeRestored) {
     List<String> data = dataFiles();
     List<String> manifests = manifests();
-    if ((!data.isEmpty() || !manifests.isEmpty()) && mayBeInUse(!manifests.isEmpty())) {
+    if ((!data.isEmpty() || !manifests.isEmpty())
+        && mayBeInUse(mayBeRestored || !manifests.isEmpty(), mayBeRestored)) {
       return;
     }
     data.forEach(io::deleteFile);
@@ -90,13 +101,13 @@ public final class TableSweep {
   }
 
   /** A leader that woke late may have committed, or the pool before a backup was restored. */
-  private boolean mayBeInUse(boolean mayHaveSent) {
+  private boolean mayBeInUse(boolean mayHaveSent, boolean mayBeRestored) {
     try {
       return io.briefly(
           root,
           () ->
               table() instanceof TableMetadata table
-                  ? mayHaveFiles(table)
+                  ? mayHaveFiles(table) || (mayBeRestored && home.hasRenamed(this::mayBeRenamed))
                   : mayHaveSent && home.hasRenamed(this::mayBeRenamed));
     } catch (JobException unreadable) {
       return mayHaveSent;
@@ -104,9 +115,7 @@ public final class TableSweep {
   }
 
   private boolean mayBeRenamed(TableMetadata other) {
-    return trace.hasSnapshotIn(other)
-        || (IcebergUrl.place(IcebergUrl.of(StoreIo.plain(other.location()))).equals(root)
-            && mayHaveFiles(other));
+    return trace.hasSnapshotIn(other) || (trace.sharesFolderWith(other) && mayHaveFiles(other));
   }
 
   private boolean mayHaveFiles(TableMetadata table) {
