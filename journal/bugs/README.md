@@ -51,7 +51,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker joined with a table that it had built for a lost plan](stale-join-table.md)
 - [A job that started over filtered a scan by its abandoned plan's keys](stale-key-filter.md)
 - [The first leader deleted a stranger's files under `plans` in its state folder](state-deletes-plans-folder.md)
+- [A failed job's sweep deleted files that an older snapshot had](sweep-deletes-tagged-files.md)
 - [An unfinished table's files were read as plain Parquet](uncommitted-table-is-read.md)
+- [A leader without the mount made its bare mount point look mounted](unmounted-leader-fills-mount-point.md)
 - [A leader without the shared mount read a table as empty](unmounted-leader-reads-nothing.md)
 - [`up` on a copied or renamed folder used the original's state and credentials](up-on-copy.md)
 - [A job that was uploading during an upgrade succeeded with a cut or unreadable output](upgrade-cuts-output.md)
@@ -66,6 +68,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [EXCEPT ALL BY NAME was a union](by-name.md)
 - [Tables before a comma took part in a later join](comma-before-a-lateral.md)
 - [Two uses of a correlated WITH kept different rows](correlated-with.md)
+- [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md) (open)
 - [strptime took day 366 of a common year](day-366.md)
 - [`decimal_mark` made numbers of addresses, and merged versions](decimal-mark.md)
 - [DECIMAL '0.0825' was rounded](decimal-of-trino.md)
@@ -74,11 +77,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Parentheses right after DISTINCT ON were lost](distinct-on.md)
 - [In any case, i matched the dotless i](dotless-i.md)
 - [Four clauses were accepted and then dropped](dropped-clauses.md)
+- [Arrow's durations lose their unit](durations-lose-their-unit.md) (open)
+- [An empty folder with brackets in its name was read as a glob](empty-folder-taken-for-glob.md)
 - [An empty .parquet.gzip part was skipped](empty-part.md)
 - [A spreadsheet's empty rows at the end counted as rows](empty-rows.md)
 - [A string with escapes changed later strings](escaped-string.md)
 - [A job succeeded alone, and failed beside other jobs](fails-beside-other-jobs.md)
 - [False bounds from fastparquet hid rows](fastparquet-categorical-bounds.md)
+- [fastparquet's missing time was read as a day in 1677](fastparquet-missing-time.md)
+- [fastparquet's timedeltas were read as times of day](fastparquet-timedelta.md)
 - [format ignored a field's fill](fill-of-a-format.md)
 - [A filter hid a finer type in a file that was not examined](finer-type.md)
 - [A record above an empty column was taken for a header](first-line.md)
@@ -93,6 +100,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A function read a key that the query did not name](hidden-key.md)
 - [An imported Iceberg file lost a column when another took its old name](imported-file-after-rename.md)
 - [Trino's instants were times on a clock](instant-of-trino.md)
+- [A join loses the order of a list's items](join-loses-list-order.md) (open)
 - [A null hid a key that came twice](json.md)
 - [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
 - [(?m)^ missed the last, empty line](line-after-the-last-line-feed.md)
@@ -103,16 +111,22 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [ORDER BY took the later of two output columns with one name](name-in-order-by.md)
 - [Trino's formats read only one length of a month's name](name-of-a-month.md)
 - [An interval with a null number of months was only half null](null-months.md)
+- [A number parameter misses 09 in other text than folders of one width](number-parameter-is-text.md) (open)
 - [A number as a parameter was compared as text with folders such as month=09](number-parameter-misses-month-folders.md)
 - [strptime read +530 as 53 hours](offset.md)
+- [A CSV file of only empty rows made a group for its partition](only-padding-counts.md)
 - [The items of a list lost their order](order-of-a-list.md)
 - [Ties of arg_max and mode ignored a subquery's order](order-of-a-subquery.md)
 - [An aggregate of the outer query was computed in the subquery](outer-aggregate.md)
+- [An output below the name of an object was hidden from listings](output-hidden-below-object.md)
 - [Two parameters were compared as text beside a number](parameter-between-compares-text.md)
+- [A parameter was compared as a number with a text column that only had a folder's name](parameter-meets-namesake.md)
+- [A number parameter still missed month=09 one step away](parameter-still-misses-month.md)
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
 - [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
 - [PIVOT dropped its aggregate's FILTER](pivot.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
+- [A renamed table that failed to load counted as absent](renamed-table-fails-to-load.md)
 - [A repeated header was read as a row](repeated-header.md)
 - [Files that Databricks or Hudi had replaced were read](replaced.md)
 - [The last second before a zone changed had the new offset, before 1970](second-before-a-zone-changes.md)
@@ -129,6 +143,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A last row of totals doubled a sum](total.md)
 - [TRIM with FROM left other spaces](trim-with-from.md)
 - [try_divide of a sum had only six places](try-divide-of-a-sum.md)
+- [Beside an alias of it, a key's own name meant the alias](twin-key-means-the-alias.md)
 - [Two keys of a ROLLUP with one value became one key](twin-keys.md)
 - [A unit after ::INTERVAL became an alias](unit-after-a-cast.md)
 - [INTERVAL '2' dow counted seconds](unit-that-is-a-keyword.md)
@@ -151,6 +166,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One unfinished job stopped all trimming of the history](history-never-trimmed.md)
 - [A small gzip file of metadata killed each leader in turn](iceberg-metadata-kills-leaders.md)
 - [A batch of large jobs passed the size of a Raft entry](large-batch-deposes-leader.md)
+- [A new coordinator that started before `state` was mounted founded a pool of its own](late-mount-founds-own-pool.md) (open)
 - [A leader that alone could not reach S3 led on, if its state was a folder](leader-without-store-stays.md)
 - [Delete files multiplied the plan beyond the heap](many-deletes-crash.md)
 - [Many dependents stalled the leader's loop for minutes](many-dependents-stall-leader.md)
@@ -184,6 +200,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## A job hangs, kills a worker, or fails for no fault of its own
 
 - [A subquery that used another's alias was an internal error](alias-of-a-subquery.md)
+- [A split that had to run alone waited for ever, or shut other jobs out for ever](alone-behind-long-task.md)
+- [After a change of leader, disks that were full for a moment failed a job](briefly-full.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
 - [Writes failed as BAD_DATA if any writer's clock had been ahead of the leader's](clock-behind-fails-tables.md)
 - [A jump of the wall clock failed jobs for `--time`](clock-jump-passes-time-limit.md)
@@ -198,33 +216,62 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A deposed leader aborted its successor's upload](deposed-leader-aborts-upload.md)
 - [A fetch never ended after the worker had been out of descriptors](descriptors-fetch.md)
 - [A worker that was out of descriptors never reconnected to a coordinator](descriptors-link.md)
+- [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
+- [A hot `string_agg` beside another aggregate kills a small worker](hot-string-agg-exhausts-heap.md) (open)
 - [A cut window that reached over 2,048 rows failed as INTERNAL_ERROR](hot-window-long-offset.md)
+- [A healthy worker was blamed for ever for another's hung disk](hung-disk.md)
+- [A join on a cast tried every pair if a subquery was written before it](join-key-after-subquery.md)
+- [A join of an integer to a double tried every pair](join-of-integer-and-double.md)
+- [A join's table copied a repeated text once for each row](join-unpacks-repeated-text.md)
 - [A large output of wide rows failed after its scan, for the size of its plan](large-output-plan-limit.md)
 - [A late second PUT changed a data file's ETag under KMS, and failed a reader](late-put-changes-kms-etag.md)
+- [The leader kept only workers that lacked the store](leader-among-the-cut-off.md)
 - [A disk that was full for a moment failed a job as ACCESS_DENIED](local-open-denied.md)
+- [A table of groups doubled its text unforeseen](long-keys.md)
 - [A window over 1,000 large, even partitions needed more than 2,000 stages](many-hot-partitions.md)
+- [A table of 3,000 wide partitions ran its worker out of heap](many-partitions-crash-worker.md)
 - [Names such as interval, div and range were taken for syntax](name-as-syntax.md)
 - [A new leader charged a shared exchange to each of its readers](new-leader-bills-shared-exchange.md)
 - [A cast failed on a zone's name in a row that a join removes](objection-on-a-removed-row.md)
 - [One worker with a bad temporary folder failed Parquet jobs for good](one-bad-temp-folder-fails-jobs.md)
 - [A file of one column was refused for its semicolons](one-column.md)
+- [A new leader failed a job on the word of one worker with stale keys](one-stale-worker.md)
 - [A worker under another uid uploaded anew for ever](other-uid-never-uploads.md)
 - [A job with `overwrite` failed for an output that was written before it was accepted](overwrite-after-409-fails.md)
 - [id-$n was read as one name](parameter-after-minus.md)
+- [A Parquet dictionary was held twice, and reserved once](parquet-dictionary-exhausts-heap.md)
 - [A worker that was once out of descriptors failed every local read](poisoned-class.md)
 - [A rank of texts that begin alike grouped its rows again and again](rank-of-long-prefix.md)
 - [Runs that were made again counted twice against `--written`](remade-runs-pass-written-limit.md)
+- [A window's sort sized its batches by codes, not by text](repeated-text-crashes-workers.md)
+- [NOT IN of several columns tried every pair](rows-not-in-subquery.md)
+- [A shared exchange sized its pieces by codes, not by text](shared-exchange-crashes-workers.md)
+- [Jobs waited for a throttled folder that they all filtered out](shared-exchange-waits-for-skipped-folder.md)
+- [Readers that were uploading had their shared exchange remade for ever](shared-remade.md)
+- [A summary that was slow to cross was asked for again for ever](slow-link-summary-loop.md)
+- [A sort copied a repeated text once for each row, and killed its worker](sort-unpacks-repeated-text.md)
+- [Unnesting a text costs the square of its parts](split-into-many-parts.md) (open)
+- [A rotation of keys failed jobs at once](stale-keys.md)
 - [Old keys on the leader alone failed a job for good](stale-leader-fails-jobs.md)
 - [Overwriting a colleague's file in a sticky folder stayed committing](sticky-folder-commits-for-ever.md)
 - [Three seconds of a gateway's 404 failed a job as INPUT_CHANGED](store-gateway-404.md)
 - [Three seconds of a gateway's 302 failed a job as ACCESS_DENIED](store-redirect-fails-job.md)
 - [One kill during a local write failed the jobs that came after](sweep-fails-readers.md)
+- [A table failed for memory where one object succeeded](table-file-does-not-spill.md)
 - [A worker that could not start a thread failed a job as out of memory](thread-limit-fails-job.md)
 - [A worker that could not start a thread neither went on nor exited](thread-limit-wedges-workers.md)
+- [A job beside a throttled upload kills a small worker](throttled-heap.md) (open)
+- [A job waited for the disks behind one that the store held up](throttled-turn.md)
+- [A job that fitted nowhere never failed beside a worker with stale keys](too-large.md)
+- [A task that stuck on two workers was never tried on a third](two-hung-disks-stall-job.md)
+- [A local `state` that was away for seconds failed appends for good](unmounted-state-fails-append.md)
+- [The runs of a job whose plan was unread kept other jobs off a disk](unread-plan-holds-disk.md)
 - [A store that lost every upload was uploaded to for ever](upload-always-gone.md)
+- [A spilled part was read back a whole chunk at a time](uploads-exhaust-heap.md)
 - [A job that wrote to a view's name stayed committing for ever](view-name-hang.md)
 - [550 million rows of 110 numbers failed after their scan](wide-output-bounds.md)
+- [A table of many wide partitions was written again for ever](wide-partitions-hang.md)
 - [A stage of wide rows was made again for ever, because its summary could not be sent](wide-rows-summary.md)
 - [A subquery in ORDER BY could not read a WITH query](with-in-order-by.md)
 
@@ -242,14 +289,26 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`down` on a copy of a folder killed the original's nodes](down-on-copy-kills-original.md)
 - [`drain --wait` exited with 0 while the worker held the only copy of needed runs](drain-wait-returns-early.md)
 - [A sound job was refused when a column had no value](empty-night-refused.md)
+- [An ended job's page stayed open after its token was revoked](ended-page-outlives-token.md)
 - [`find("")` gave the newest job](find-of-empty-key.md)
+- [A late job turned green after a failover](green-after-failover.md)
+- [A job that would be late turned green as it started](green-as-chained-job-starts.md)
 - [Hadoop's temporary file made a table unusable](hadoop-temp-file.md)
 - [After `up` was stopped, `down` left nodes running](interrupted-up-orphans-nodes.md)
+- [A job does not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md) (open)
 - [A plain 409 ended as OUTCOME_UNKNOWN](lost-race-unknown.md)
+- [The median of two tasks was the longer one](median-of-two-tasks.md)
 - [A file's name that is not UTF-8 was reported as a replaced input](message.md)
+- [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
+- [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md) (open)
+- [Work that the next leader redid was not counted as redone](redone-work-uncounted-after-failover.md)
+- [A job failed though a copy of its commit had landed](refused-commit-rejected-unseen.md)
 - [A revocation that worked was reported as refused](repeated-revoke-reports-refusal.md)
 - [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
+- [A job's and the pool's slot time fell](slot-time-falls.md) (open)
+- [A wait for slots was shown as running](slot-wait-shown-as-running.md)
 - [An upload that the store opened as it answered SlowDown stayed open](slowdown-leaves-upload.md)
+- [Four kinds of valid query were newly refused](small-new-refusals.md)
 - [Snappy manifests were called damaged](snappy-manifests.md)
 - [`up` took the nodes of a deleted folder for a new cluster's](up-adopts-deleted-pool.md)
 - [A job from 0.1.0 failed on a `\N` that it used to take for text](upgrade-fails-backslash-n.md)
