@@ -16,4 +16,4 @@ The scan's quick tests accepted more than the sample's own.
 
 The quick tests accept less, and the rest goes to the sample's test. The plan now has the separator for which an order of dates was found, as an optional field. A NATURAL join reads its tables as strictly as `SELECT *`.
 
-**Cost:** a number of 16 or 17 digits in an inferred DOUBLE column takes the slow test. It was not timed. Declared columns are as before.
+**Cost:** a number of 16 or 17 digits in an inferred DOUBLE column takes the slow test. A tester found a CSV file of such numbers 2.2 times as slow to read, on a busy machine. Declared columns are as before.
