@@ -116,8 +116,13 @@ public final class JoinOrder {
     return Nodes.select(nest.order(), join.outputs());
   }
 
-  /** The right side of an outer, semi or anti join. It can join any tree that has what it needs. */
-  private record Attachment(JoinKind kind, Node node, List<Expr> conditions, Set<Symbol> needs) {}
+  /**
+   * The right side of an outer, semi or anti join. It can join any tree that has what it needs.
+   *
+   * @param earlier the nest's conditions that are written before it
+   */
+  private record Attachment(
+      JoinKind kind, Node node, List<Expr> conditions, Set<Symbol> needs, List<Expr> earlier) {}
 
   /**
    * A possible next join, and what it uses up.
@@ -166,7 +171,8 @@ public final class JoinOrder {
           List<Expr> on = Joins.conditions(join);
           Set<Symbol> needs = Exprs.symbols(on);
           needs.removeAll(join.right().outputs());
-          attachments.add(new Attachment(join.kind(), apply(join.right()), on, needs));
+          attachments.add(
+              new Attachment(join.kind(), apply(join.right()), on, needs, List.copyOf(conditions)));
         }
         case Node.Join join when join.kind() != JoinKind.FULL -> add(Joins.flipped(join));
         case Node.Project project when deep && isNested(project) -> {
@@ -276,7 +282,22 @@ public final class JoinOrder {
           }
         }
       }
+      moves.removeIf(move -> deep && attachments.stream().anyMatch(each -> guards(each, move)));
       return moves;
+    }
+
+    /** Whether it may drop rows of one side, and is written before a key that may reject them. */
+    private static boolean guards(Attachment attachment, Move move) {
+      return move.trees().stream().anyMatch(tree -> tree.outputs().containsAll(attachment.needs()))
+          && move.conditions().stream()
+              .anyMatch(each -> Failures.mayReject(each) && !attachment.earlier().contains(each));
+    }
+
+    /** The waiting conditions on one side that are written before one that may reject its rows. */
+    private List<Expr> guardsOn(Node side, List<Expr> used) {
+      int last =
+          used.stream().filter(Failures::mayReject).mapToInt(conditions::indexOf).max().orElse(0);
+      return conditions.subList(0, last).stream().filter(each -> Exprs.within(each, side)).toList();
     }
 
     /**
@@ -294,22 +315,25 @@ public final class JoinOrder {
               .toList();
       List<Expr> quiet =
           between.stream().filter(each -> !Exprs.calls(each, Function.ERROR)).toList();
-      Move usual = joining(left, right, equalities, quiet);
+      Move usual = joining(left, right, equalities, quiet, deep);
       List<Expr> withKeys =
           between.stream().filter(each -> quiet.contains(each) || isComparison(each)).toList();
       return withKeys.size() > quiet.size() && triesManyPairs(usual.join())
-          ? joining(left, right, equalities, withKeys)
+          ? joining(left, right, equalities, withKeys, true)
           : usual;
     }
 
-    private Move joining(Node left, Node right, Equalities equalities, List<Expr> used) {
+    private Move joining(
+        Node left, Node right, Equalities equalities, List<Expr> used, boolean guarded) {
       List<Expr> on = Nodes.concat(equalities.between(left.outputs(), right.outputs()), used);
-      Node.Join join = inner(left, right, on);
+      List<Expr> onLeft = guarded ? guardsOn(left, used) : List.of();
+      List<Expr> onRight = guarded ? guardsOn(right, used) : List.of();
+      Node.Join join = inner(Nodes.filter(left, onLeft), Nodes.filter(right, onRight), on);
       return new Move(
           join,
           List.of(left, right),
           null,
-          used,
+          Nodes.concat(used, Nodes.concat(onLeft, onRight)),
           on.isEmpty(),
           used.stream().anyMatch(Failures::mayReject),
           estimator.bytesOfCandidate(join));

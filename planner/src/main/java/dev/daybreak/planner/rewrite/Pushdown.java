@@ -165,6 +165,8 @@ public final class Pushdown {
       }
       default -> {}
     }
+    // A condition lifted out of a semi join may use columns that the join did not give.
+    boolean lifts = !join.outputs().containsAll(Exprs.symbols(kept));
     Node joined =
         new Node.Join(
             join.kind(),
@@ -172,8 +174,9 @@ public final class Pushdown {
             push(join.right(), toRight),
             List.of(),
             on,
-            join.outputs());
-    return Nodes.filter(joined, kept);
+            lifts ? join.left().outputs() : join.outputs());
+    Node filtered = Nodes.filter(joined, kept);
+    return lifts ? Nodes.select(filtered, join.outputs()) : filtered;
   }
 
   /** Whether each condition that may reject a value would take along all that come before it. */

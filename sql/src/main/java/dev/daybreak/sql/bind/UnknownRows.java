@@ -23,6 +23,9 @@ final class UnknownRows {
   /** Each further column doubles the searches by known columns. */
   private static final int MAX_KEYED_COLUMNS = 3;
 
+  /** Of all copies of the subquery, since nested subqueries multiply their copies. */
+  private static final int MAX_COPIED_OPERATORS = 400;
+
   private final Context context;
   private final Node rows;
   private final List<Expr> outer;
@@ -38,11 +41,18 @@ final class UnknownRows {
 
   /** Some of these have a row just when there is such a row. */
   List<Node> searches() {
-    Stream<Node> searches =
-        outer.size() <= MAX_KEYED_COLUMNS && Trees.freeSymbols(rows).isEmpty()
-            ? IntStream.range(0, (1 << outer.size()) - 1).mapToObj(this::byKnownColumns)
-            : Stream.of(withInnerNull(), withOuterNull());
-    return searches.map(search -> Trees.copy(search, context)).toList();
+    return uncopied().map(search -> Trees.copy(search, context)).toList();
+  }
+
+  private Stream<Node> uncopied() {
+    int copies = MAX_COPIED_OPERATORS / Nodes.find(rows, Node.class).size();
+    int masks = (1 << outer.size()) - 1;
+    if (outer.size() <= MAX_KEYED_COLUMNS && masks <= copies && Trees.freeSymbols(rows).isEmpty()) {
+      return IntStream.range(0, masks).mapToObj(this::byKnownColumns);
+    }
+    return copies >= 2
+        ? Stream.of(withInnerNull(), withOuterNull())
+        : Stream.of(Nodes.filter(rows, notDifferent()));
   }
 
   /** Equal in the columns of a mask, with a null on either side in each of the others. */
