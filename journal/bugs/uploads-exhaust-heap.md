@@ -16,3 +16,6 @@ that nothing reserved, and many uploads run at once.
 ## Fix
 
 It is spilled, and so read, in blocks of 128 KiB.
+
+That first broke outputs with a large footer, as `ReadBackTest` showed in the full check: the same class holds each row group's metadata, which was then
+read back in pieces, and the job failed. Such records now stay whole.

@@ -76,7 +76,7 @@ final class OutputParts {
           chunk -> {
             part.add(chunk.bytes());
             if (chunk.metadata().length > 0) {
-              metadata.add(chunk.metadata());
+              metadata.addWhole(chunk.metadata());
             }
           });
       encoder(sink.layout())

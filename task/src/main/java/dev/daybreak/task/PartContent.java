@@ -36,8 +36,17 @@ final class PartContent implements Iterable<ByteBuffer>, AutoCloseable {
     return bytes;
   }
 
-  /** Takes over the array. */
+  /** Takes over the array, which may come back in several buffers. */
   void add(byte[] block) {
+    add(block, SPILLED_BLOCK_BYTES);
+  }
+
+  /** The same, for a record that must come back as one buffer. */
+  void addWhole(byte[] record) {
+    add(record, record.length);
+  }
+
+  private void add(byte[] block, int pieceBytes) {
     bytes += block.length;
     if (bytes > ObjectStore.MAX_PART_BYTES) {
       throw new JobException(
@@ -48,8 +57,8 @@ final class PartContent implements Iterable<ByteBuffer>, AutoCloseable {
     if (spilledBlocks == 0 && memory.tryResize(bytes)) {
       held.add(ByteBuffer.wrap(block));
     } else {
-      for (int from = 0; from < block.length; from += SPILLED_BLOCK_BYTES) {
-        spilled.append(0, 1, block, from, Math.min(SPILLED_BLOCK_BYTES, block.length - from));
+      for (int from = 0; from < block.length; from += pieceBytes) {
+        spilled.append(0, 1, block, from, Math.min(pieceBytes, block.length - from));
         spilledBlocks++;
       }
     }
