@@ -39,10 +39,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An output took the name of a folder in a bucket](output-hides-folder.md)
 - [Overwriting partitions put back rows that pyiceberg had deleted](pyiceberg-delete-undone.md)
 - [The Python client sent an enum's name for its value](python-enum-parameter.md)
+- [A refused look at a data file counted as a free name](refused-look-overwrites-data-file.md)
 - [A commit that was repeated unseen, after a rename, deleted the table's live files](renamed-after-retried-commit.md)
 - [Overwriting partitions put back rows that CREATE OR REPLACE had removed](replaced-table-unnoticed.md)
 - [After a restore, a job overwrote its own committed file](restored-job-destroys-table.md)
 - [After a restore, a job committed the file of its earlier input](restored-job-keeps-old-file.md)
+- [After a restore, a job deleted a renamed table's files, or committed a second time](restored-job-sweeps-renamed-table.md)
 - [An old backup of the state erased the coordinators' newer logs](restored-state-erases-disks.md)
 - [New files of a table at s3a:// were named s3://, which Spark cannot read](s3a-table.md)
 - [A manifest or a list that was cut short read as empty, and an append dropped every earlier row](short-manifest-drops-rows.md)
@@ -245,6 +247,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rank of texts that begin alike grouped its rows again and again](rank-of-long-prefix.md)
 - [Runs that were made again counted twice against `--written`](remade-runs-pass-written-limit.md)
 - [A window's sort sized its batches by codes, not by text](repeated-text-crashes-workers.md)
+- [After a NOT IN of several columns, a join on a cast tries every pair](row-not-in-hides-pairs.md) (open)
 - [NOT IN of several columns tried every pair](rows-not-in-subquery.md)
 - [A shared exchange sized its pieces by codes, not by text](shared-exchange-crashes-workers.md)
 - [Jobs waited for a throttled folder that they all filtered out](shared-exchange-waits-for-skipped-folder.md)
@@ -290,11 +293,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`drain --wait` exited with 0 while the worker held the only copy of needed runs](drain-wait-returns-early.md)
 - [A sound job was refused when a column had no value](empty-night-refused.md)
 - [An ended job's page stayed open after its token was revoked](ended-page-outlives-token.md)
+- [An EXISTS that cast an outer column failed unless the query selected that column](exists-casts-outer-column.md)
 - [`find("")` gave the newest job](find-of-empty-key.md)
+- [A gateway's JSON error was taken for the pool's refusal, so a job was run twice](gateway-json-is-refusal.md)
 - [A late job turned green after a failover](green-after-failover.md)
 - [A job that would be late turned green as it started](green-as-chained-job-starts.md)
 - [Hadoop's temporary file made a table unusable](hadoop-temp-file.md)
 - [After `up` was stopped, `down` left nodes running](interrupted-up-orphans-nodes.md)
+- [A cast became the key of a large join ahead of the subquery that guarded it](key-passes-its-guard.md)
 - [A job does not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md) (open)
 - [A plain 409 ended as OUTCOME_UNKNOWN](lost-race-unknown.md)
 - [The median of two tasks was the longer one](median-of-two-tasks.md)
@@ -304,6 +310,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Work that the next leader redid was not counted as redone](redone-work-uncounted-after-failover.md)
 - [A job failed though a copy of its commit had landed](refused-commit-rejected-unseen.md)
 - [A revocation that worked was reported as refused](repeated-revoke-reports-refusal.md)
+- [After a restore, a job that found its own object left its second upload open](restored-job-leaves-upload.md)
+- [A chain of NOT INs of three columns was refused as too large](row-in-chain-too-large.md)
 - [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
 - [A job's and the pool's slot time fell](slot-time-falls.md) (open)
 - [A wait for slots was shown as running](slot-wait-shown-as-running.md)
