@@ -85,6 +85,7 @@ class SharedScansTest {
             List.of(),
             List.of(),
             Map.of(),
+            Map.of(),
             TextSchema.PLAIN,
             null);
     var split = new Split(List.of(), List.of(), 1, 100 * MILLI, null);

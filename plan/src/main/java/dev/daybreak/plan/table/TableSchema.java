@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Field;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param digits the VARCHAR columns that are known to hold only whole numbers, such as {@code 09},
  *     and so may also stand where a number is needed
  * @param folderChecks the partition columns whose folders are not yet known to agree with the files
+ * @param durations what the columns count that Arrow wrote as durations
  * @param fieldIds null if files' columns are matched by name
  * @param ofFirstVersion whether 0.1.0 pinned it, which had no type for nanoseconds and took \N for
  *     text. Scans then refuse neither
@@ -35,6 +37,7 @@ public record TableSchema(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> valueless,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> digits,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, FolderCheck> folderChecks,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, ChronoUnit> durations,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = TextSchema.Plain.class)
         TextSchema text,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldIds fieldIds,
@@ -57,6 +60,7 @@ public record TableSchema(
     valueless = Objects.requireNonNullElse(valueless, List.of());
     digits = Objects.requireNonNullElse(digits, List.of());
     folderChecks = Objects.requireNonNullElse(folderChecks, Map.of());
+    durations = Objects.requireNonNullElse(durations, Map.of());
     text = Objects.requireNonNullElse(text, TextSchema.PLAIN);
   }
 
@@ -70,6 +74,7 @@ public record TableSchema(
       List<String> valueless,
       List<String> digits,
       Map<String, FolderCheck> folderChecks,
+      Map<String, ChronoUnit> durations,
       TextSchema text,
       @Nullable FieldIds fieldIds) {
     this(
@@ -82,6 +87,7 @@ public record TableSchema(
         valueless,
         digits,
         folderChecks,
+        durations,
         text,
         fieldIds,
         false);
@@ -97,6 +103,7 @@ public record TableSchema(
         Map.of(),
         List.of(),
         List.of(),
+        Map.of(),
         Map.of(),
         TextSchema.PLAIN,
         null);
@@ -114,6 +121,7 @@ public record TableSchema(
         unusable,
         List.of(),
         List.of(),
+        Map.of(),
         Map.of(),
         TextSchema.PLAIN,
         ids);
@@ -142,6 +150,7 @@ public record TableSchema(
         valueless,
         digits,
         folderChecks,
+        durations,
         otherText,
         fieldIds,
         first);

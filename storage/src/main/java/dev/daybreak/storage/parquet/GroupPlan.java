@@ -10,8 +10,10 @@ import dev.daybreak.plan.table.FolderCheck;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.source.Bounds;
+import dev.daybreak.storage.source.Durations;
 import dev.daybreak.storage.source.Pruning;
 import dev.daybreak.storage.source.ScanRequest;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ record GroupPlan(
       if (group.offset() < piece.offset() || group.offset() - piece.offset() >= piece.length()) {
         continue;
       }
+      requireUnits(piece.file(), footer, group, request);
       Pruning.Verdict verdict =
           Pruning.judge(
               request.filters(), column -> boundsOf(column, piece.file(), footer, group, request));
@@ -67,6 +70,22 @@ record GroupPlan(
       plans.add(allPass ? plan : plan.withLookup(footer, request));
     }
     return plans;
+  }
+
+  /** The table's other files were compared when it was pinned, but only those in the sample. */
+  private static void requireUnits(
+      PinnedFile file, Footer footer, Footer.Group group, ScanRequest request) {
+    for (Symbol column : request.columns()) {
+      ChronoUnit expected = request.schema().durations().get(column.name());
+      int position = expected == null ? -1 : storedPosition(footer, column);
+      ChronoUnit unit = position < 0 ? null : footer.columns().get(position).unit();
+      if (expected != null
+          && unit != null
+          && unit != expected
+          && group.chunks().get(position).bounds().mayHaveValues()) {
+        throw Durations.mixed(column.name(), expected, "other files", unit, file.url()).refusal();
+      }
+    }
   }
 
   private GroupPlan withLookup(Footer footer, ScanRequest request) {

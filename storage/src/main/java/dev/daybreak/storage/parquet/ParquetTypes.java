@@ -52,6 +52,7 @@ final class ParquetTypes {
         meaning.storage == Storage.INT96 ? marks.hivesZone() : null,
         false,
         marks.byFastparquet() && isTime && width == Long.BYTES,
+        meaning.type.equals(Type.BIGINT) ? marks.unitOf(required(element.getName())) : null,
         element.isSetField_id() ? element.getField_id() : null);
   }
 

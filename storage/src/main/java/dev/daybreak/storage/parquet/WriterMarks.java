@@ -6,13 +6,14 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.parquet.page.LegacyCalendar;
 import dev.daybreak.storage.parquet.page.Storage;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.jspecify.annotations.Nullable;
 
-/** What a footer says of how its writer meant dates and timestamps. */
+/** What a footer says of how its writer meant dates, timestamps and durations. */
 final class WriterMarks {
   private static final String PREFIX = "org.apache.spark.";
 
@@ -23,6 +24,7 @@ final class WriterMarks {
   private final boolean byFastparquet;
   private boolean hivesLegacyDates;
   private @Nullable String hivesZone;
+  private Map<String, ChronoUnit> durations = Map.of();
 
   WriterMarks(FileMetaData metadata) {
     if (metadata.isSetKey_value_metadata()) {
@@ -30,6 +32,10 @@ final class WriterMarks {
         String key = required(entry.getKey());
         hivesLegacyDates |= key.equals("writer.date.proleptic") && "false".equals(entry.getValue());
         hivesZone = key.equals("writer.time.zone") ? entry.getValue() : hivesZone;
+        if (key.equals("ARROW:schema") && metadata.getSchemaSize() > 0) {
+          int columns = required(metadata.getSchema()).getFirst().getNum_children();
+          durations = ArrowDurations.unitsIn(String.valueOf(entry.getValue()), columns);
+        }
         if (key.startsWith(PREFIX)) {
           marks.put(key.substring(PREFIX.length()), String.valueOf(entry.getValue()));
         }
@@ -53,6 +59,11 @@ final class WriterMarks {
 
   boolean byFastparquet() {
     return byFastparquet;
+  }
+
+  /** What a column counts, if Arrow wrote it as a duration. */
+  @Nullable ChronoUnit unitOf(String column) {
+    return durations.get(column);
   }
 
   /** Hive's timestamps have no zone, yet it stores them as the instants that they were in this. */

@@ -6,6 +6,7 @@ import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.source.Bounds;
+import dev.daybreak.storage.source.Durations;
 import dev.daybreak.storage.source.Inferred;
 import dev.daybreak.storage.source.Widening;
 import dev.daybreak.storage.text.TextValues;
@@ -30,6 +31,7 @@ final class ColumnEvidence {
   private final Map<Type, String> typesOfNulls = new LinkedHashMap<>();
 
   private final TextValues text = new TextValues();
+  private final Durations durations;
   private String textFrom = "";
   private Inferred.@Nullable Refused refused;
 
@@ -38,6 +40,11 @@ final class ColumnEvidence {
 
   ColumnEvidence(String name) {
     this.name = name;
+    durations = new Durations(name);
+  }
+
+  Durations durations() {
+    return durations;
   }
 
   String name() {
@@ -66,6 +73,12 @@ final class ColumnEvidence {
               .formatted(name, url));
     } else if (column.storage() != Storage.NULL && column.storage() != Storage.UNREADABLE) {
       (values.isEmpty() ? typesOfNulls : types).putIfAbsent(column.type(), url);
+    }
+    if (column.unit() != null) {
+      boolean hasValues =
+          footer.groups().stream()
+              .anyMatch(group -> group.chunks().get(position).bounds().mayHaveValues());
+      durations.add(column.unit(), hasValues, url);
     }
     if (beyondDouble == null) {
       beyondDouble =

@@ -110,6 +110,10 @@ final class DatabricksCommits {
     }
   }
 
+  static boolean isOfAWrite(String url) {
+    return !writeOf(url).isEmpty();
+  }
+
   /** Empty for a file of another writer. */
   private static String writeOf(String url) {
     Matcher write = WRITE.matcher(nameOf(url));

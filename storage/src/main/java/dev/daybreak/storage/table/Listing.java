@@ -5,6 +5,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -99,6 +100,10 @@ record Listing(String root, List<PinnedFile> files) {
               .formatted(lost.getFirst()));
     }
     logs.refuseFilesOfTables(named.stream().map(ObjectInfo::url).toList(), all);
+    if (single.isPresent() && DatabricksCommits.isOfAWrite(root)) {
+      DatabricksCommits.refuseDeadFiles(
+          store, List.of(root), beside(store, root, beforeLongListing));
+    }
     refuseEmptyParts(named, all, spec.format());
     return new Listing(
         root,
@@ -106,6 +111,17 @@ record Listing(String root, List<PinnedFile> files) {
             .filter(file -> file.size() > 0)
             .map(file -> new PinnedFile(file.url(), file.size(), file.etag()))
             .toList());
+  }
+
+  /** A file may be open to the pool though its folder is not. */
+  private static List<ObjectInfo> beside(
+      ObjectStore store, String file, Runnable beforeLongListing) {
+    try {
+      return list(store, Partitions.folderOf(file), beforeLongListing);
+    } catch (StoreException e) {
+      TableLogs.rethrowUnlessRefused(e);
+      return List.of();
+    }
   }
 
   /** The folder above the first name from here on that has a wildcard, if one has. */

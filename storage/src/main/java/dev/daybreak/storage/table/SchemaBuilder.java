@@ -12,9 +12,11 @@ import dev.daybreak.plan.table.TableSchema.Origin;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.plan.table.Unusable;
+import dev.daybreak.storage.source.Durations;
 import dev.daybreak.storage.source.FolderValue;
 import dev.daybreak.storage.source.Inferred;
 import dev.daybreak.storage.source.ScanRequest;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +38,7 @@ final class SchemaBuilder {
   private final Map<String, Doubt> doubts = new TreeMap<>();
   private final List<String> digits = new ArrayList<>();
   private final Map<String, FolderCheck> folderChecks = new TreeMap<>();
+  private final Map<String, ChronoUnit> durations = new TreeMap<>();
 
   private SchemaBuilder(TableSpec spec, Survey survey) {
     this.spec = spec;
@@ -63,6 +66,7 @@ final class SchemaBuilder {
           .forEach(this::addDeclared);
       requireSomeDeclaredColumn();
     }
+    columns.forEach(column -> addUnit(column.name()));
     TextSchema text = survey.text(spec, columns);
     doubts.putAll(text.doubts());
     partitions.all().forEach(this::addPartition);
@@ -81,8 +85,15 @@ final class SchemaBuilder {
         valueless,
         digits,
         folderChecks,
+        durations,
         text.withDoubts(doubts),
         null);
+  }
+
+  private void addUnit(String column) {
+    Durations seen = survey.durationsOf(column);
+    durations.compute(column, (_, _) -> seen.unit());
+    unusable.compute(column, (_, earlier) -> earlier == null ? seen.objection() : earlier);
   }
 
   private void addDeclared(Field column) {

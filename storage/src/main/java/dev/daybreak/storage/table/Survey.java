@@ -16,6 +16,7 @@ import dev.daybreak.plan.table.Unusable;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.source.Bounds;
+import dev.daybreak.storage.source.Durations;
 import dev.daybreak.storage.source.Inferred;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.source.Pruning;
@@ -174,6 +175,11 @@ final class Survey {
     return evidence != null && evidence.text() != null && declared.type().equals(Type.BINARY)
         ? evidence.binaryInText().why()
         : null;
+  }
+
+  Durations durationsOf(String column) {
+    ColumnEvidence evidence = seen.get(ScanRequest.keyOf(column));
+    return evidence == null ? new Durations(column) : evidence.durations();
   }
 
   boolean isText(String column) {

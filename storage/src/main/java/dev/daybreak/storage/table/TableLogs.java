@@ -244,7 +244,7 @@ final class TableLogs {
     }
   }
 
-  private static void rethrowUnlessRefused(StoreException e) {
+  static void rethrowUnlessRefused(StoreException e) {
     if (e.kind() != StoreException.Kind.REFUSED) {
       throw e;
     }

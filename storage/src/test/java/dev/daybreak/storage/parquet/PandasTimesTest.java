@@ -3,11 +3,17 @@ package dev.daybreak.storage.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.storage.DuckFiles;
 import dev.daybreak.storage.Reading;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.parquet.format.ConvertedType;
@@ -29,6 +35,9 @@ class PandasTimesTest {
   /** The start of pyarrow's schema for one column of durations, named d. Its unit follows. */
   private static final String DURATIONS =
       "/////3AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABgAAAAEAAAAAAAAAAEAAABkAA";
+
+  private static final String SECONDS = "YACAAGAAYAAAAAAAAA";
+  private static final String MILLIS = "AABAAEAAQAAAAAAAAA";
 
   @TempDir Path folder;
 
@@ -83,11 +92,41 @@ class PandasTimesTest {
   }
 
   @Test
-  void oneSecondIsTheSameInEachOfArrowsUnits() throws IOException {
-    writeDuration("t/seconds.parquet", 1, "YACAAGAAYAAAAAAAAA");
-    writeDuration("t/millis.parquet", 1000, "AABAAEAAQAAAAAAAAA");
-    List<String> values = Reading.of(folder.resolve("t")).csv().lines().skip(1).distinct().toList();
-    KnownIssue.shows(
-        "durations-lose-their-unit", "\"1000\", \"1\"", () -> assertThat(values).hasSize(1));
+  void durationsOfOneUnitAreCounts() throws IOException {
+    writeDuration("t/a.parquet", 1, SECONDS);
+    writeDuration("t/b.parquet", 2, SECONDS);
+    holding("t/plain.parquet", 3);
+    writeDuration("t/under-a-damaged-schema.parquet", 4, "");
+    assertThat(Reading.of(folder.resolve("t")).csv()).isEqualTo("d\n1\n2\n3\n4\n");
+  }
+
+  @Test
+  void durationsOfTwoUnitsAreNotMixed() throws IOException {
+    writeDuration("t/a.parquet", 1, SECONDS);
+    writeDuration("t/b.parquet", 1000, MILLIS);
+    Path table = folder.resolve("t");
+    for (Reading reading :
+        List.of(Reading.of(table), Reading.of(table, new Field("d", Type.BIGINT)))) {
+      assertThatThrownBy(() -> reading.table().schema().requireUsable("d"))
+          .hasMessageContainingAll("seconds in", "a.parquet", "milliseconds in", "b.parquet");
+    }
+  }
+
+  @Test
+  void aUnitBeyondTheSampleIsNotMixedThoughAFilterWouldSkipItsFile() throws IOException {
+    writeDuration("t/0.parquet", 1000, MILLIS);
+    for (int i = 1; i < 5_000; i++) {
+      Files.createLink(folder.resolve("t/%d.parquet".formatted(i)), folder.resolve("t/0.parquet"));
+    }
+    writeDuration("t/0x.parquet", 1, SECONDS);
+    Reading reading = Reading.of(folder.resolve("t"));
+    reading.table().schema().requireUsable("d");
+    Expr second =
+        new Call(
+            Function.EQUAL,
+            List.of(reading.column("d"), new Literal.Exact(Type.BIGINT, BigInteger.valueOf(1000))),
+            Type.BOOLEAN);
+    assertThatThrownBy(() -> reading.where(second).csv())
+        .hasMessageContainingAll("milliseconds in other files", "0x.parquet");
   }
 }

@@ -10,7 +10,6 @@ import dev.daybreak.storage.Reading;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,12 +132,14 @@ class TableLogsTest {
   void aRemovedFileThatIsNamedAloneIsRefused() {
     write("t/part-0-tid-11-a.csv");
     mark("t/_committed_22", "{\"added\":[],\"removed\":[\"part-0-tid-11-a.csv\"]}");
-    KnownIssue.shows(
-        "databricks-file-named-alone",
-        "Expecting code to raise a throwable",
-        () ->
-            assertThatThrownBy(() -> readRemote("t/part-0-tid-11-a.csv"))
-                .hasMessageContaining("replaced"));
+    assertThatThrownBy(() -> readRemote("t/part-0-tid-11-a.csv")).hasMessageContaining("replaced");
+
+    write("t/part-0-tid-22-b.csv");
+    assertThat(readRemote("t/part-0-tid-22-b.csv")).hasLineCount(2);
+    write("t/part-0-tid-33-c.csv");
+    mark("t/_started_33", "");
+    assertThatThrownBy(() -> readRemote("t/part-0-tid-33-c.csv"))
+        .hasMessageContaining("never committed");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.daybreak.storage.parquet.page;
 
 import dev.daybreak.plan.Type;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone from which its writer moved times of day to UTC, if it did
  * @param infinities whether the two outermost counts of nanoseconds stand for infinity
  * @param missingTimes whether the least count is what pandas has for a missing time, NaT
+ * @param unit what its integers count, if they are durations
  */
 public record FileColumn(
     String name,
@@ -22,22 +24,43 @@ public record FileColumn(
     @Nullable String zone,
     boolean infinities,
     boolean missingTimes,
+    @Nullable ChronoUnit unit,
     @Nullable Integer fieldId) {
   /** Each value has its length before it. */
   public static final int VARIABLE = -1;
 
   public FileColumn withType(Type other) {
     return new FileColumn(
-        name, other, storage, width, optional, calendar, zone, infinities, missingTimes, fieldId);
+        name,
+        other,
+        storage,
+        width,
+        optional,
+        calendar,
+        zone,
+        infinities,
+        missingTimes,
+        unit,
+        fieldId);
   }
 
   public FileColumn withInfinities(boolean other) {
     return new FileColumn(
-        name, type, storage, width, optional, calendar, zone, other, missingTimes, fieldId);
+        name, type, storage, width, optional, calendar, zone, other, missingTimes, unit, fieldId);
   }
 
   public FileColumn withName(String other) {
     return new FileColumn(
-        other, type, storage, width, optional, calendar, zone, infinities, missingTimes, fieldId);
+        other,
+        type,
+        storage,
+        width,
+        optional,
+        calendar,
+        zone,
+        infinities,
+        missingTimes,
+        unit,
+        fieldId);
   }
 }
