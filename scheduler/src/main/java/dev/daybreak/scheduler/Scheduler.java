@@ -115,8 +115,9 @@ public final class Scheduler {
     replicator = new Replicator(state, runs);
     replicationPolicy = new ReplicationPolicy(state, ranking, replicator);
     collector = new RunCollector(state, runs, replicator);
-    draining = new Draining(state, attempts, replicator);
-    sessions = new Sessions(state, term, runs, attempts, accounts, crashes, replicationPolicy);
+    draining = new Draining(state, attempts, replicator, adoption);
+    sessions =
+        new Sessions(state, term, runs, attempts, accounts, crashes, adoption, replicationPolicy);
     views = new Views(state, accounts, adoption);
     nextTick = nowMicros;
   }
@@ -144,6 +145,9 @@ public final class Scheduler {
     sessions.announceLosses();
     adoption.closeIfHeard();
     Set<Job> newlyRunnable = settle();
+    if (ticks) {
+      draining.advance();
+    }
     ranking.rankIfDue();
 
     placement.place(newlyRunnable);
@@ -409,7 +413,6 @@ public final class Scheduler {
     crashes.forgetOld();
 
     replicator.forgetUnanswerable();
-    draining.advance();
     summaries.giveUpOverdue();
     lateParts.lookAgain();
     attempts.touchBlocked();

@@ -70,6 +70,71 @@ class StuckWorkTest {
   }
 
   @Test
+  void aDuplicateIsNotStoppedForTheSakeOfATwinThatHangs() {
+    Rig rig = new Rig(2, 2);
+    rig.submit("job", Rig.scan(0, 1));
+    rig.forEachTask(20, task -> beginOnce(rig, task));
+    Held duplicate = rig.tasks.getLast();
+    rig.tell(new Event.Drain(rig.tasks.getFirst().worker(), true));
+    isolate(rig, "small");
+    rig.pass(30 * SECOND);
+    assertThat(rig.on(duplicate.worker())).contains(duplicate).hasSize(2);
+  }
+
+  @Test
+  void aLongTaskMakesWayForASplitThatMustRunAloneAndHasLongerNextTime() {
+    Rig rig = new Rig(1, 2);
+    rig.submit("long", Rig.scan(0, 1));
+    rig.begin(rig.tasks.getFirst());
+    isolate(rig, "small");
+    rig.pass(70 * SECOND);
+    assertThat(rig.tasks).extracting(Held::job).containsExactly("small");
+
+    rig.finish(rig.tasks.getFirst());
+    Held again = rig.tasks.getFirst();
+    rig.begin(again);
+    isolate(rig, "next");
+    rig.pass(100 * SECOND);
+    assertThat(rig.tasks).contains(again);
+    rig.pass(30 * SECOND);
+    assertThat(rig.tasks).extracting(Held::job).containsExactly("next");
+  }
+
+  @Test
+  void aSplitThatMustRunAloneEndsBesideAJobOfManyEndlessTasks() {
+    Rig rig = new Rig(2, 3);
+    rig.submit("endless", Rig.scan(0, 4));
+    List.copyOf(rig.tasks).forEach(rig::begin);
+    isolate(rig, "small");
+    rig.submit("more", Rig.scan(0, 50));
+    rig.forEachTask(
+        600,
+        task -> {
+          List<Held> here = rig.on(task.worker());
+          if (here.stream().noneMatch(other -> other.order().alone())) {
+            beginOnce(rig, task);
+          } else if (task.order().alone()
+              && here.stream().noneMatch(other -> rig.started.contains(other.order().task()))) {
+            rig.finish(task);
+          }
+        });
+    assertThat(rig.finished).extracting(Held::job).containsExactly("small");
+  }
+
+  @Test
+  void aSplitThatMustRunAloneLeavesATaskThatCannotBeStopped() {
+    Rig rig = new Rig(2, 2);
+    rig.submit("hung", Rig.scan(0, 1));
+    rig.forEachTask(20, task -> beginOnce(rig, task));
+    isolate(rig, "small");
+    String stuck = rig.tasks.getLast().worker();
+    // The rig gives back only the tasks that it lists.
+    rig.tasks.removeIf(task -> task.worker().equals(stuck));
+    rig.pass(3 * MINUTE);
+    assertThat(rig.tasks).extracting(Held::job).contains("small");
+  }
+
+  @Test
   void aSplitThatRunsAloneDoesNotShutOthersOutForEver() {
     Rig rig = new Rig(1, 2);
     isolate(rig, "endless");

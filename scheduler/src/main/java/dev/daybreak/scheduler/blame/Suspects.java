@@ -22,6 +22,9 @@ public final class Suspects {
   /** How long one of them may keep all other jobs waiting. */
   long leaseMicros = Tuning.STALE_MICROS;
 
+  /** How long any task of the stage may keep a split that must run alone waiting. */
+  long graceMicros = Tuning.PATIENCE_MICROS;
+
   void presentAtCrash(Range range) {
     for (int split = range.start(); split < range.end(); split++) {
       int count = crashes.getOrDefault(split, 0) + 1;

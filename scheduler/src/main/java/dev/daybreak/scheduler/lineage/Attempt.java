@@ -49,7 +49,7 @@ public final class Attempt {
   public boolean recalled;
 
   public boolean cancelled;
-  long cancelledMicros;
+  public long cancelledMicros;
 
   /** The version of each input at which it was last told to ask the holders again. */
   final Map<StageState, Integer> askedAgainAt = new HashMap<>();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Takes over what a registering worker holds.
@@ -84,6 +85,20 @@ public final class Adoption {
             state.outbox.send(worker, new ToWorker.DropJob(id));
           }
         });
+  }
+
+  /** The jobs that may need the worker's runs, though none of those is yet known to be needed. */
+  List<String> undecidedOn(Worker worker) {
+    Stream<String> unread =
+        kept.entrySet().stream()
+            .filter(job -> !job.getValue().getOrDefault(worker, List.of()).isEmpty())
+            .map(Map.Entry::getKey);
+    Stream<String> held =
+        worker.jobs.stream()
+            .filter(job -> holdsBack(job) || mayCome(job.id))
+            .filter(job -> worker.runs.stream().anyMatch(run -> run.stage.job == job))
+            .map(job -> job.id);
+    return Stream.concat(unread, held).toList();
   }
 
   public boolean waiting() {

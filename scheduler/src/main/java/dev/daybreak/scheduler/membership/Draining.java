@@ -15,12 +15,14 @@ public final class Draining {
   private final State state;
   private final Attempts attempts;
   private final Replicator replicator;
+  private final Adoption adoption;
   private final Set<Member> members = new LinkedHashSet<>();
 
-  public Draining(State state, Attempts attempts, Replicator replicator) {
+  public Draining(State state, Attempts attempts, Replicator replicator, Adoption adoption) {
     this.state = state;
     this.attempts = attempts;
     this.replicator = replicator;
+    this.adoption = adoption;
   }
 
   public void order(Member member, boolean ordered) {
@@ -49,6 +51,7 @@ public final class Draining {
     }
   }
 
+  /** Call once the step's changes have been followed through the jobs' lineage. */
   public void advance() {
     for (Member member : members) {
       Worker worker = member.live();
@@ -58,7 +61,8 @@ public final class Draining {
       worker.unstarted().forEach(attempts::recall);
       List<Run> stranded = worker.runs.stream().filter(Draining::stranded).toList();
       stranded.forEach(replicator::enqueue);
-      boolean drained = stranded.isEmpty() && worker.attempts.isEmpty();
+      boolean drained =
+          stranded.isEmpty() && worker.attempts.isEmpty() && adoption.undecidedOn(worker).isEmpty();
       if (drained && !member.drained) {
         state.outbox.add(
             new Command.Notice(

@@ -11,6 +11,7 @@ import dev.daybreak.scheduler.lineage.Attempts;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.Run;
 import dev.daybreak.scheduler.lineage.Runs;
+import dev.daybreak.scheduler.lineage.SharedStages;
 import dev.daybreak.scheduler.replication.ReplicationPolicy;
 import dev.daybreak.scheduler.reporting.Accounts;
 import dev.daybreak.scheduler.reporting.LossCosts;
@@ -32,6 +33,7 @@ public final class Sessions {
   private final Attempts attempts;
   private final Accounts accounts;
   private final Crashes crashes;
+  private final Adoption adoption;
   private final ReplicationPolicy replicationPolicy;
   private final Set<String> newlyLost = new LinkedHashSet<>();
 
@@ -42,6 +44,7 @@ public final class Sessions {
       Attempts attempts,
       Accounts accounts,
       Crashes crashes,
+      Adoption adoption,
       ReplicationPolicy replicationPolicy) {
     this.state = state;
     this.term = term;
@@ -49,6 +52,7 @@ public final class Sessions {
     this.attempts = attempts;
     this.accounts = accounts;
     this.crashes = crashes;
+    this.adoption = adoption;
     this.replicationPolicy = replicationPolicy;
   }
 
@@ -87,6 +91,8 @@ public final class Sessions {
     newlyLost.add(member.name);
     replicationPolicy.sessionEnded(worker);
     LossCosts touched = new LossCosts();
+    List<String> undecided = adoption.undecidedOn(worker);
+    undecided.stream().filter(job -> !SharedStages.isOwner(job)).forEach(touched::name);
     int tasks = worker.attempts.size();
     for (Attempt attempt : List.copyOf(worker.attempts)) {
       touched.add(attempt.job(), 1, attempt.heldMicros(state.now));
@@ -98,7 +104,7 @@ public final class Sessions {
       job.forget(worker);
       worker.drop(job);
     }
-    if (member.draining && touched.byJob().isEmpty()) {
+    if (member.draining && undecided.isEmpty() && touched.byJob().isEmpty()) {
       state.outbox.add(
           new Command.Notice(
               Command.Notice.Kind.STOPPED, member.name, "stopped after a drain", List.of()));

@@ -49,29 +49,14 @@ public final class Stealing {
   /** A task that must run alone waits for its worker's other tasks, which may never end. */
   public void moveLoneTasks() {
     for (Attempt attempt : attempts.all()) {
-      long waited = state.now - attempt.sinceMicros;
-      if (!attempt.alone || !attempt.queued() || waited < Tuning.STUCK_MICROS) {
-        continue;
-      }
-      if (placement.isSoonerAloneElsewhere(attempt.stage, attempt.range.start(), attempt.worker)) {
+      if (attempt.alone
+          && attempt.queued()
+          && state.now - attempt.sinceMicros >= Tuning.STUCK_MICROS
+          && placement.isSoonerAloneElsewhere(
+              attempt.stage, attempt.range.start(), attempt.worker)) {
         attempts.recall(attempt);
-      } else if (waited >= Tuning.STALE_MICROS) {
-        attempt.worker.attempts.stream()
-            .filter(Stealing::runsElsewhereToo)
-            .forEach(attempts::cancel);
       }
     }
-  }
-
-  private static boolean runsElsewhereToo(Attempt attempt) {
-    return attempt.started
-        && attempt.stage.attempts.stream()
-            .anyMatch(
-                twin ->
-                    twin.worker != attempt.worker
-                        && twin.started
-                        && !twin.cancelled
-                        && twin.range.contains(attempt.range));
   }
 
   /** Whether an idle slot would take its splits. If not, they would only come back here. */

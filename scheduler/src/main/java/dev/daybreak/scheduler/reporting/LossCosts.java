@@ -22,6 +22,11 @@ public final class LossCosts {
                     new Command.Notice.Cost(payer.id, sum.tasks() + tasks, sum.micros() + part)));
   }
 
+  /** The job is touched, at a cost that is not known. */
+  public void name(String job) {
+    byJob.putIfAbsent(job, new Command.Notice.Cost(job, 0, 0));
+  }
+
   public List<Command.Notice.Cost> byJob() {
     return List.copyOf(byJob.values());
   }
