@@ -1,12 +1,10 @@
 package dev.daybreak.reference;
 
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,15 +53,6 @@ class ExpectedRowsTest {
   @TestFactory
   Iterable<DynamicTest> edgeValuesAreRight() throws IOException {
     return cases("values");
-  }
-
-  @Test
-  void aListKeepsItsOrderPastAJoin() {
-    String line = "string_agg(p, '') FROM unnest(['d', 'c']) v(p) JOIN t ON p = s => dc";
-    KnownIssue.shows(
-        "join-loses-list-order",
-        "but was: \"cd\"",
-        () -> ExpectedRows.check(warehouse, TABLE, line));
   }
 
   private static Iterable<DynamicTest> cases(String file) throws IOException {

@@ -40,7 +40,6 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlPivot;
 import org.apache.calcite.sql.SqlUnpivot;
@@ -120,7 +119,10 @@ final class FromBinder {
         int apart = drawnIn;
         done = lateral ? null : done;
         Table joined = text.at(join, () -> join(left, apart, right, lateral, join, scope));
-        item = lateral || pairsAllRows(join) ? inOrderOfItems(joined, left, right) : joined;
+        item =
+            join.getJoinType() == JoinType.RIGHT
+                ? inOrder(joined, right, left)
+                : inOrder(joined, left, right);
       }
     }
     return cross(done, item);
@@ -129,7 +131,7 @@ final class FromBinder {
   private static Table cross(@Nullable Table left, Table right) {
     return left == null
         ? right
-        : inOrderOfItems(
+        : inOrder(
             new Table(
                 Trees.join(JoinKind.INNER, left.node(), right.node(), List.of()),
                 Nodes.concat(left.columns(), right.columns())),
@@ -137,20 +139,17 @@ final class FromBinder {
             right);
   }
 
-  private static boolean pairsAllRows(SqlJoin join) {
-    return join.getJoinType() == JoinType.CROSS
-        || (join.getCondition() instanceof SqlLiteral on && Boolean.TRUE.equals(on.getValue()));
-  }
-
-  /**
-   * Where each row of one side gets all rows of the other, such as a list's, they keep their order.
-   */
-  private static Table inOrderOfItems(Table joined, Table left, Table right) {
-    List<SortKey> order = Nodes.concat(left.order(), right.orderBeside(left.node()));
-    return !(left.order().isEmpty() && right.order().isEmpty())
-            && order.stream().map(SortKey::symbol).allMatch(joined.node().outputs()::contains)
-        ? new Table(joined.node(), joined.columns(), order)
-        : joined;
+  /** The joined rows keep the order of the side that leads, and within that the other's. */
+  private static Table inOrder(Table joined, Table leading, Table other) {
+    if (leading.order().isEmpty() && other.order().isEmpty()) {
+      return joined;
+    }
+    List<Symbol> given = joined.node().outputs();
+    List<SortKey> order = Nodes.concat(leading.order(), other.orderBeside(leading.node()));
+    return new Table(
+        joined.node(),
+        joined.columns(),
+        order.stream().allMatch(key -> given.contains(key.symbol())) ? order : leading.order());
   }
 
   private Table item(SqlNode item, Scope scope) {
