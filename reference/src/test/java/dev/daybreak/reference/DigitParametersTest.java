@@ -1,6 +1,7 @@
 package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
@@ -8,7 +9,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
+import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,11 @@ class DigitParametersTest {
         "nullif(month, $m) IS NULL | 9",
         "greatest(month, $m) = '10' | 10",
         "least(month, $m) = '08' | 8",
+        "least(month, $last, $m) = '08' | 8",
+        "greatest(NULL, $m, $last, month) = '10' | 8 9 10",
+        "coalesce(month, 'all') = $m | 9",
+        "if(n = 8, 'all', month) IN ($m, 'all') | 8 9",
+        "if(n = 8, 'all', month) <= $m | 9",
         "month = $m::VARCHAR OR n = 8 | 8",
         "month = '9' OR concat(month, $m) = '089' | 8"
       })
@@ -83,24 +89,53 @@ class DigitParametersTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT word FROM u WHERE month = $m",
-        "SELECT n FROM t WHERE coalesce(month, 'all') = $m"
+        "month = $m",
+        "$m = month",
+        "month <> $m",
+        "month > $m",
+        "month BETWEEN $m AND $last",
+        "month NOT IN ($m, 'all')",
+        "month IS DISTINCT FROM $m",
+        "month = coalesce($m, month)",
+        "month IN (SELECT $m)",
+        "least(month, 'z', $m) = '10'",
+        "strftime(DATE '2026-09-01' + n::INT, '%m') = $m"
       })
-  void aNumberFindsItsDigitsInOtherText(String sql) throws IOException {
-    Files.writeString(folder.resolve("u.csv"), "month,word\n09,9\n10,10\n");
-    showsAsText(run(sql));
+  void otherDigitsAreNotTakenForTextInSilence(String condition) {
+    assertThatThrownBy(() -> run("SELECT n FROM v WHERE " + condition))
+        .hasMessageContaining("would compare differently as a number");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "month = $last | 10",
+        "month = $padded | 9",
+        "month < $last | 9",
+        "month NOT IN ($last, 'all') | 9",
+        "(month IN ($last, $year)) IS NULL | 0",
+        "month IS DISTINCT FROM $last | 0 1 9",
+        "month IN ($m, '09') | 9",
+        "month IN (SELECT $last) | 10",
+        "month = $m::VARCHAR OR n = 0 | 0",
+        "month IN ($m::VARCHAR, $last) | 10",
+        "TRY_CAST(month AS BIGINT) = $m::BIGINT | 9",
+        "n > 1 AND month = $m::INT | 9",
+        "n <> 9 AND month <> $m | 1 10",
+        "n > 1 AND concat('2025', month) < $year | 9 10"
+      })
+  void otherTextIsComparedWhereBothReadingsAgree(String condition, String rows) throws IOException {
+    assertThat(run("SELECT n FROM v WHERE " + condition)).isEqualTo(rows);
   }
 
   @Test
-  void aNumberFindsItsFolderAmongSeveralWidths() throws IOException {
+  void foldersOfSeveralWidthsAreNotMissedInSilence() throws IOException {
     Path wide = Files.createDirectories(folder.resolve("t/month=100"));
     Files.writeString(wide.resolve("a.csv"), "n\n100\n");
-    showsAsText(run("SELECT n FROM t WHERE month = $m"));
-  }
-
-  private static void showsAsText(String rows) {
-    KnownIssue.shows(
-        "number-parameter-is-text", "but was: \"\"", () -> assertThat(rows).isEqualTo("9"));
+    assertThatThrownBy(() -> run("SELECT n FROM t WHERE month = $m")).hasMessageContaining("'09'");
+    assertThat(run("SELECT n FROM t WHERE month = $last")).isEqualTo("10");
   }
 
   private String run(String sql) throws IOException {
@@ -108,14 +143,20 @@ class DigitParametersTest {
       Path place = Files.createDirectories(folder.resolve("t/month=%02d".formatted(month)));
       Files.writeString(place.resolve("a.csv"), "n\n" + month + "\n");
     }
-    var parameters = Map.of("m", "9", "padded", "09", "last", "10");
+    Path inside = folder.resolve("v.parquet");
+    try (DuckDb duck = DuckDb.open()) {
+      duck.execute(
+          "COPY (FROM (VALUES (0, NULL), (1, 'all'), (9, '09'), (10, '10')) v(n, month)) TO "
+              + DuckDb.quote(inside));
+    }
+    var parameters = Map.of("m", "9", "padded", "09", "last", "10", "year", "2026");
     Path output = folder.resolve("out.csv");
     Files.deleteIfExists(output);
     var columns = List.of(new Field("month", Type.VARCHAR), new Field("word", Type.VARCHAR));
     var words = new TableSpec(folder + "/u.csv", null, columns, List.of(), TextOptions.NONE);
     Reference.run(
         sql,
-        Map.of("t", TableSpec.of(folder + "/t"), "u", words),
+        Map.of("t", TableSpec.of(folder + "/t"), "u", words, "v", TableSpec.of(inside.toString())),
         output.toString(),
         ObjectStores.fromEnvironment(),
         TestTable.options()

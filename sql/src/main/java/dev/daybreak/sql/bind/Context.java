@@ -49,10 +49,6 @@ final class Context {
     this.now = now;
   }
 
-  boolean hasDigitColumns() {
-    return tables.values().stream().anyMatch(table -> !table.digits().isEmpty());
-  }
-
   long size() {
     return size;
   }

@@ -317,7 +317,7 @@ final class ExprBinder {
           ErrorCode.SYNTAX_ERROR, literal, "An escape here is not a whole Unicode character.");
     }
     Literal string = Literal.of(value);
-    if (DigitColumns.isNumber(value) && context.hasDigitColumns() && text.isParameter(literal)) {
+    if (DigitColumns.isNumber(value) && text.isParameter(literal)) {
       context.numberParameters.add(string);
     }
     return string;

@@ -1,0 +1,136 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.scalar.Functions;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Compares text with a parameter such as 9, which may be a code or a number. It fails the job at a
+ * value for which the two would differ, such as 09, and is a comparison of text for all others.
+ */
+final class AmbiguousDigits {
+  private static final int MAX_DIGITS = 18;
+
+  /** From this length it may be a year or a month, rightly ordered as the start of longer dates. */
+  private static final int PREFIX_DIGITS = 4;
+
+  private static final Literal ZERO = Literal.of("0");
+
+  private AmbiguousDigits() {}
+
+  /** It is led by a plain condition, by which a scan can skip rows or a join can match them. */
+  static Expr comparison(Call call, Expr text, Expr parameter) {
+    Expr asNumbers =
+        new Call(
+            call.function(),
+            call.args().stream().map(AmbiguousDigits::number).toList(),
+            Type.BOOLEAN);
+    Expr checked = checked(differ(call, asNumbers, text, parameter), text, call);
+    if (!(parameter instanceof Literal.Text digits)) {
+      boolean isKey = call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT;
+      return isKey
+          ? Build.and(Exprs.test(call.function(), unpadded(text), unpadded(parameter)), checked)
+          : checked;
+    }
+    return switch (call.function()) {
+      case EQUAL -> in(new Call(Function.IN, List.of(text, digits), Type.BOOLEAN), List.of(digits));
+      case NOT_EQUAL -> Build.and(call, checked);
+      case NOT_DISTINCT -> checked;
+      default -> {
+        Literal pastSuspects = Literal.of(digits.value().length() < PREFIX_DIGITS ? ":" : "1");
+        Expr suspect =
+            Build.and(
+                Exprs.test(Function.GREATER_EQUAL, text, ZERO),
+                Exprs.test(Function.LESS, text, pastSuspects));
+        yield Build.and(Build.or(call, suspect), checked);
+      }
+    };
+  }
+
+  /** The parameters are among the list's constants. */
+  static Expr in(Call call, List<Expr> parameters) {
+    List<Expr> padded =
+        parameters.stream()
+            .flatMap(parameter -> padded(((Literal.Text) parameter).value()).stream())
+            .filter(form -> !call.args().contains(form))
+            .toList();
+    if (padded.isEmpty()) {
+      return call;
+    }
+    Expr text = call.args().getFirst();
+    return Build.and(
+        new Call(Function.IN, Nodes.concat(call.args(), padded), Type.BOOLEAN),
+        checked(
+            new Call(Function.IN, Nodes.concat(List.of(text), padded), Type.BOOLEAN),
+            text,
+            Exprs.TRUE));
+  }
+
+  /** LEAST or GREATEST, among whose arguments are the texts and the parameters. */
+  static Expr extreme(Call call, List<Expr> texts, List<Expr> parameters) {
+    Expr result = call;
+    for (Expr text : parameters.isEmpty() ? List.<Expr>of() : texts) {
+      List<Expr> doubts =
+          parameters.stream()
+              .map(
+                  parameter ->
+                      differ(
+                          Exprs.test(Function.LESS, text, parameter),
+                          Exprs.test(Function.LESS, number(text), number(parameter)),
+                          text,
+                          parameter))
+              .toList();
+      result = checked(Exprs.connect(Function.OR, doubts), text, result);
+    }
+    return result;
+  }
+
+  /** Null if it is no number. */
+  static Expr number(Expr text) {
+    return Coercion.cast(Function.TRY_CAST, text, Type.BIGINT);
+  }
+
+  private static Expr unpadded(Expr text) {
+    return Functions.call("ltrim", List.of(text, ZERO));
+  }
+
+  private static List<Expr> padded(String digits) {
+    return IntStream.rangeClosed(1, MAX_DIGITS - digits.length())
+        .<Expr>mapToObj(zeros -> Literal.of("0".repeat(zeros) + digits))
+        .toList();
+  }
+
+  private static Expr differ(Expr asText, Expr asNumbers, Expr text, Expr parameter) {
+    Expr length = Functions.call("strlen", List.of(parameter));
+    Expr others = Functions.call("ltrim", List.of(text, Literal.of("0123456789")));
+    return Build.and(
+        Build.or(
+            Exprs.test(Function.LESS, length, Build.bigint(PREFIX_DIGITS)),
+            Exprs.test(Function.STARTS_WITH, text, ZERO)),
+        Exprs.test(Function.NOT_EQUAL, asText, asNumbers),
+        Exprs.test(Function.EQUAL, Functions.call("strlen", List.of(others)), Build.bigint(0)),
+        Build.isNotNull(number(text)),
+        Build.isNotNull(number(parameter)));
+  }
+
+  private static Expr checked(Expr inDoubt, Expr text, Expr result) {
+    Expr message =
+        Functions.call(
+            "concat",
+            List.of(
+                Literal.of("The text '"),
+                text,
+                Literal.of(
+                    "' meets a parameter of digits, and would compare differently as a number. For numbers write column::BIGINT and $name::BIGINT, and for text $name::VARCHAR.")));
+    return Build.ifElse(inDoubt, Call.of(Function.ERROR, result.type(), message), result);
+  }
+}

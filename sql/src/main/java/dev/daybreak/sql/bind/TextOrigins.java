@@ -1,0 +1,142 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Sets;
+import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableSchema;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows text through a bound query, to tell where each value may have come from. */
+final class TextOrigins {
+  enum Origin {
+    /** Partition folders whose digits have one width. */
+    FOLDER,
+    /** A parameter that is written as a whole number. */
+    PARAMETER,
+    /** A constant with no digit, such as 'all'. */
+    WORD,
+    /** Text by the user's own word: any other constant, or a file's declared column. */
+    STATED,
+    /** Any other column, or computed text. Its digits may be numbers or codes. */
+    UNKNOWN
+  }
+
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+  private static final Set<AggregateFunction> PICKING =
+      Set.of(
+          AggregateFunction.MIN,
+          AggregateFunction.MAX,
+          AggregateFunction.ARG_MIN,
+          AggregateFunction.ARG_MAX);
+
+  private final Context context;
+  private final Map<Symbol, Set<Origin>> origins = new HashMap<>();
+
+  TextOrigins(Context context) {
+    this.context = context;
+  }
+
+  /** Call it for each operator, inputs first. */
+  void follow(Node node) {
+    switch (node) {
+      case Node.Scan n -> {
+        TableSchema table = Objects.requireNonNull(context.tables.get(n.table()));
+        n.columns().forEach(column -> origins.put(column, Set.of(originIn(table, column.name()))));
+      }
+      case Node.Values n -> n.rows().forEach(row -> flow(row, n.outputs()));
+      case Node.Project n -> flow(n.exprs(), n.outputs());
+      case Node.Expand n -> n.projections().forEach(row -> flow(row, n.outputs()));
+      case Node.Union n -> n.inputs().forEach(input -> flow(input.outputs(), n.outputs()));
+      case Node.Shared n -> flow(n.input().outputs(), n.outputs());
+      case Node.Aggregate n ->
+          n.calls().forEach(call -> pick(call.function(), call.args(), call.output()));
+      case Node.Window n ->
+          n.calls().forEach(call -> pick(call.aggregate(), call.args(), call.output()));
+      default -> {}
+    }
+  }
+
+  private static Origin originIn(TableSchema table, String column) {
+    // Of several widths, 7 and 007 may be two codes, and the column's order is in doubt.
+    if (table.digits().contains(column) && !table.text().doubts().containsKey(column)) {
+      return Origin.FOLDER;
+    }
+    boolean declared =
+        table.origin() == TableSchema.Origin.DECLARED
+            && table.fieldIds() == null
+            && !table.isPartition(column);
+    return declared ? Origin.STATED : Origin.UNKNOWN;
+  }
+
+  /** Without an aggregate it is a window function, which gives one of its texts or no text. */
+  private void pick(@Nullable AggregateFunction function, List<? extends Expr> args, Symbol to) {
+    if (function == null) {
+      args.stream().filter(arg -> arg.type().equals(to.type())).forEach(arg -> give(to, arg));
+    } else if (PICKING.contains(function)) {
+      give(to, args.getFirst());
+    }
+  }
+
+  private void flow(List<? extends Expr> values, List<Symbol> outputs) {
+    for (int i = 0; i < outputs.size(); i++) {
+      give(outputs.get(i), values.get(i));
+    }
+  }
+
+  private void give(Symbol output, Expr value) {
+    origins.merge(output, of(value), (a, b) -> Set.copyOf(Sets.union(a, b)));
+  }
+
+  /** Empty for a value that is always null, or fails. */
+  Set<Origin> of(Expr value) {
+    if (!value.type().equals(Type.VARCHAR)) {
+      return Set.of(Origin.STATED);
+    }
+    return switch (value) {
+      case Symbol symbol -> origins.getOrDefault(symbol, Set.of(Origin.UNKNOWN));
+      case Literal.Null _ -> Set.of();
+      case Call call when call.function() == Function.ERROR -> Set.of();
+      case Literal _ when context.numberParameters.contains(value) -> Set.of(Origin.PARAMETER);
+      case Literal.Text text when DIGIT.matchesNoneOf(text.value()) -> Set.of(Origin.WORD);
+      case Literal _ -> Set.of(Origin.STATED);
+      // A literal's cast to VARCHAR is bound as a COALESCE of it twice, and asks for text.
+      case Call(var function, var args, _)
+          when function == Function.COALESCE && args.getFirst() instanceof Literal.Text first ->
+          first.equals(args.getLast()) ? Set.of(Origin.STATED) : of(first);
+      case Call call -> {
+        List<Expr> choices = choicesOf(call);
+        Set<Origin> all = EnumSet.noneOf(Origin.class);
+        choices.forEach(choice -> all.addAll(of(choice)));
+        yield choices.isEmpty() ? Set.of(Origin.UNKNOWN) : all;
+      }
+    };
+  }
+
+  /** The arguments of which the call gives one, if it is such a call. */
+  private static List<Expr> choicesOf(Call call) {
+    List<Expr> args = call.args();
+    return switch (call.function()) {
+      case CASE ->
+          IntStream.range(0, args.size())
+              .filter(i -> i % 2 == 1 || i == args.size() - 1)
+              .mapToObj(args::get)
+              .toList();
+      case COALESCE, LEAST, GREATEST -> args;
+      default -> List.of();
+    };
+  }
+}
