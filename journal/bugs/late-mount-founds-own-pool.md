@@ -2,8 +2,7 @@
 
 - **Harm:** pool down
 - **Found by:** an independent tester (a model), of the fixes to the leader
-- **Test:** `WitnessTest.aGenerationThatWasFoundedBelowABareMountPointIsOverOnceTheStateIsMounted`
-- **Open:** no fix has been tried
+- **Test:** `LateMountTest.aNewCoordinatorJoinsOnceTheStateIsMounted`, `WitnessTest.aGenerationThatWasFoundedBelowABareMountPointIsOverOnceTheStateIsMounted`
 
 ## How it showed
 
@@ -16,4 +15,6 @@ An empty folder and an empty disk pass for a first start. `Witness.isOver` compa
 
 ## Fix
 
-None yet. Comparing groups in `isOver` is not enough, since the disk would then be refused: a log that never took an entry must not count as ahead.
+A first generation is over once a local `state` has another group. A disk that holds only such a generation, and never took an entry in it, is emptied, and joins as a new one.
+A log with any entry is kept and refused as before, so a pool's only coordinator, which elects itself, still needs its folder emptied.
+A first try asked for a folder with no snapshot, but every member starts with one. It costs a look at `state/owner` with each look at a local `state`, in the first generation.

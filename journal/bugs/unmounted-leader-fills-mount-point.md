@@ -14,4 +14,4 @@ Any entry in a missing folder's parent counted as a sign of the disk, and the le
 
 ## Fix
 
-Only a file that is not hidden counts, at any depth below the nearest folder that exists and that the job may read. A folder that the leader does have, such as the mount point, still reads as empty: `bare-mount-point-is-empty-table`.
+Only a file that is not hidden counts, at any depth below the nearest folder that exists and that the job may read. A folder that the leader does have, such as the mount point, took [another fix](bare-mount-point-is-empty-table.md).

@@ -3,6 +3,7 @@ package dev.daybreak.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.OperatorToken;
+import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.Peers;
 import dev.daybreak.coordinator.host.Supervisor;
@@ -147,10 +148,10 @@ public final class Coordinator implements AutoCloseable {
     var calls =
         new BlockingCalls(
             store,
-            config.state(),
+            new StateFolder(config.state(), witness::requireMounted),
             planning,
             outputCheck.andThen(trial::requireFor),
-            witness::requireMounted);
+            guard.allowed());
     var links = new WorkerLinks();
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
@@ -179,6 +180,9 @@ public final class Coordinator implements AutoCloseable {
     var api = new ApiServer(self, credentials.tls(), authentication, supervisor, submitter, guard);
     closers.push(api::close);
     supervisor.start();
+    if (supervisor.raft().isPresent()) {
+      calls.disks().lookAround();
+    }
   }
 
   @Override

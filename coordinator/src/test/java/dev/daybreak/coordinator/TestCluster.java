@@ -40,6 +40,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.condition.OS;
 
 /** Real coordinators in this process, on loopback, with a fake worker. */
@@ -58,6 +59,8 @@ final class TestCluster implements AutoCloseable {
   final List<Member> members = new ArrayList<>();
   final Set<Integer> cutFromStore = ConcurrentHashMap.newKeySet();
   final Set<Integer> outOfThreads = ConcurrentHashMap.newKeySet();
+  final Map<Integer, Path> otherStates = new ConcurrentHashMap<>();
+  final List<String> alsoAllowed = new ArrayList<>();
   private final Map<Integer, Coordinator> running = new ConcurrentHashMap<>();
   private final NodeCredentials credentials;
   private Transport worker;
@@ -145,10 +148,10 @@ final class TestCluster implements AutoCloseable {
             members.get(node).name(),
             dir(node),
             List.copyOf(members),
-            state().toString(),
+            otherStates.getOrDefault(node, state()).toString(),
             root.resolve("credentials"),
             TOKEN,
-            List.of(root.toString()),
+            Stream.concat(Stream.of(root.toString()), alsoAllowed.stream()).toList(),
             List.of(),
             Rates.UNKNOWN,
             null);

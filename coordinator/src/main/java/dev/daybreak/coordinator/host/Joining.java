@@ -116,9 +116,26 @@ final class Joining {
     }
     // A state of 0.1.0 or 0.2.0 names no owner.
     witness.requireOwner(pool, last == null || last.generation().members().contains(self));
+    if (last != null && hasFoundedAlone(last.generation())) {
+      LOG.warn("This node began a pool of its own before the state was mounted, and gives it up.");
+      forgetDisk();
+    }
     if (last != null && disk.isAheadOf(last.generation())) {
       throw olderState();
     }
+  }
+
+  /** A member that missed all of this state's first generation looks the same, but for its list. */
+  private boolean hasFoundedAlone(Generation current) throws IOException {
+    return disk.hasOnlyStrayOf(current)
+        && (current.number() == 1 || !witness.wereMembers(configured));
+  }
+
+  private synchronized void forgetDisk() throws IOException {
+    disk.clear();
+    note = null;
+    joinedOnce = false;
+    over.set(0);
   }
 
   /** A list takes effect only where it is news, so that no stale file brings an old one back. */

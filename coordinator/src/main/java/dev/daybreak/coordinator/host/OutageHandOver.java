@@ -1,11 +1,13 @@
 package dev.daybreak.coordinator.host;
 
+import dev.daybreak.coordinator.disks.KnownDisks;
 import dev.daybreak.storage.store.Outage;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * When a leader that gets no answer from S3 lets another try, though its state store works. S3 may
- * be down for all, so it waits twice as long each time.
+ * When a leader that gets no answer from S3, or lacks a shared disk, lets another try, though its
+ * state store works. All may have that fault, so it waits twice as long each time.
  */
 final class OutageHandOver {
   private static final Duration FIRST_WAIT = Duration.ofSeconds(20);
@@ -13,22 +15,31 @@ final class OutageHandOver {
   private static final Duration FORGOTTEN_AFTER = Duration.ofHours(2);
 
   private final Outage outage;
+  private final KnownDisks disks;
   private int doublings;
   private long madeNanos;
 
-  OutageHandOver(Outage outage) {
+  OutageHandOver(Outage outage, KnownDisks disks) {
+    this.disks = disks;
     this.outage = outage;
   }
 
   void termBegan() {
     outage.forget();
+    var _ = disks.takeMiss();
   }
 
-  boolean isDue() {
-    if (System.nanoTime() - madeNanos > FORGOTTEN_AFTER.toNanos()) {
+  /** Why it is due, if it is. */
+  @Nullable String reason() {
+    Duration sinceMade = Duration.ofNanos(System.nanoTime() - madeNanos);
+    if (sinceMade.compareTo(FORGOTTEN_AFTER) > 0) {
       doublings = 0;
     }
-    return outage.length().compareTo(FIRST_WAIT.multipliedBy(1L << doublings)) > 0;
+    Duration wait = FIRST_WAIT.multipliedBy(1L << doublings);
+    if (disks.takeMiss() && (doublings == 0 || sinceMade.compareTo(wait) > 0)) {
+      return "it lacks a shared disk";
+    }
+    return outage.length().compareTo(wait) > 0 ? "S3 does not answer it" : null;
   }
 
   void made() {

@@ -74,7 +74,7 @@ public final class Supervisor implements AutoCloseable {
       WorkerLinks links,
       Rates rates,
       Outage outage) {
-    this.outageHandOver = new OutageHandOver(outage);
+    this.outageHandOver = new OutageHandOver(outage, calls.disks());
     this.self = self;
     this.joining = new Joining(self, members, credentials.clusterId(), disk, witness);
     this.disk = disk;
@@ -227,9 +227,11 @@ public final class Supervisor implements AutoCloseable {
       stopLeading("its log has stalled");
     } else if (current != null && current.isLoopStill()) {
       stopLeading("its loop stands still");
-    } else if (current != null && outageHandOver.isDue() && !node.liveFollowers().isEmpty()) {
+    } else if (current != null
+        && outageHandOver.reason() instanceof String why
+        && !node.liveFollowers().isEmpty()) {
       outageHandOver.made();
-      stopLeading("S3 does not answer it");
+      stopLeading(why);
     }
     if (epoch > lastEpochLed) {
       outageHandOver.termBegan();

@@ -3,6 +3,10 @@ package dev.daybreak.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
+import dev.daybreak.api.Grants;
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.disks.KnownDisks;
+import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.ErrorCode;
@@ -21,6 +25,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,30 +45,30 @@ public final class BlockingCalls {
   private final ObjectStore store;
   private final Publishing publishing;
   private final TablePublishing tables;
-  private final String stateUrl;
+  private final StateFolder state;
   private final Planning planning;
   private final Consumer<String> outputCheck;
-  private final Runnable stateCheck;
+  private final KnownDisks disks;
 
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
   public BlockingCalls(
       ObjectStore store, String stateUrl, Planning planning, Consumer<String> outputCheck) {
-    this(store, stateUrl, planning, outputCheck, () -> {});
+    this(store, new StateFolder(stateUrl, () -> {}), planning, outputCheck, List.of());
   }
 
-  /** The same, with a check that throws {@link StoreException} while the state is not mounted. */
+  /** The same, where the state and the allowed local folders may come to be unmounted. */
   public BlockingCalls(
       ObjectStore store,
-      String stateUrl,
+      StateFolder state,
       Planning planning,
       Consumer<String> outputCheck,
-      Runnable stateCheck) {
-    this.stateCheck = stateCheck;
+      List<String> allowed) {
+    this.disks = new KnownDisks(store, state, allowed);
     this.outputCheck = outputCheck;
     this.store = store;
     this.publishing = new Publishing(store);
     this.tables = new TablePublishing(store, planning.catalog(), outputCheck);
-    this.stateUrl = stateUrl;
+    this.state = state;
     this.planning = planning;
   }
 
@@ -74,17 +79,19 @@ public final class BlockingCalls {
         case BlockingCall.Pin pin -> pin(pin);
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
-        case BlockingCall.Open open when IcebergUrl.is(open.url()) -> tables.open(open);
         case BlockingCall.ListFiles list -> listFiles(list);
+        case BlockingCall.Open open ->
+            onDisk(open.url(), () -> IcebergUrl.is(open.url()) ? tables.open(open) : open(open));
         case BlockingCall.Publish publish when IcebergUrl.is(publish.url()) ->
-            tables.publish(publish, () -> listedFiles(publish));
+            onDisk(publish.url(), () -> tables.publish(publish, () -> listedFiles(publish)));
         case BlockingCall.Inquire inquire when IcebergUrl.is(inquire.url()) ->
             tables.inquire(inquire);
         case BlockingCall.Clean clean when IcebergUrl.is(clean.url()) -> cleanTable(clean);
-        case BlockingCall.Open open -> open(open);
-        case BlockingCall.Publish publish -> publishing.publish(publish);
-        case BlockingCall.Inquire inquire -> publishing.inquire(inquire, BlockingCall.Doubt.NONE);
-        case BlockingCall.Abort abort -> publishing.abort(abort);
+        case BlockingCall.Publish publish ->
+            onDisk(publish.url(), () -> publishing.publish(publish));
+        case BlockingCall.Inquire inquire ->
+            onDisk(inquire.url(), () -> publishing.inquire(inquire, BlockingCall.Doubt.NONE));
+        case BlockingCall.Abort abort -> onDisk(abort.url(), () -> publishing.abort(abort));
         case BlockingCall.Clean clean -> clean(clean);
       };
     } catch (JobException e) {
@@ -105,9 +112,9 @@ public final class BlockingCalls {
   private BlockingCall.Failed failed(JobException failure) {
     if (failure.code() == ErrorCode.ACCESS_DENIED
         && failure.getCause() instanceof StoreException
-        && !ObjectStores.isLocal(stateUrl)) {
+        && !ObjectStores.isLocal(state.url())) {
       try {
-        var _ = onState(() -> store.list(stateUrl + PLANS, 1));
+        var _ = state.call(() -> store.list(state.url() + PLANS, 1));
       } catch (StoreException e) {
         return BlockingCall.Failed.of(e.asJobException());
       }
@@ -115,21 +122,30 @@ public final class BlockingCalls {
     return BlockingCall.Failed.of(failure);
   }
 
-  /** The state folder is the pool's own, so a refusal there is no job's fault. */
-  private <T> T onState(Supplier<T> call) {
-    try {
-      stateCheck.run();
-      T result = call.get();
-      stateCheck.run();
-      return result;
-    } catch (StoreException e) {
-      throw e.kind() != StoreException.Kind.REFUSED
-          ? e
-          : new StoreException(
-              StoreException.Kind.TRY_AGAIN,
-              "The leader cannot use the state store. " + e.getMessage(),
-              e);
-    }
+  public KnownDisks disks() {
+    return disks;
+  }
+
+  /** What a call finds below a bare mount point proves nothing. */
+  private <T> T onDisk(String url, Supplier<T> call) {
+    disks.requireMounted(url);
+    T result = call.get();
+    disks.requireMounted(url);
+    return result;
+  }
+
+  /** Pins a job's tables and plans its query, if this node has the disks that they lie on. */
+  public Query compile(Submission job, Instant at, @Nullable Grants grants) {
+    job.tables().values().forEach(table -> disks.requireMounted(table.path()));
+    Query query = onDisk(job.output(), () -> planning.compile(job, at, grants));
+    job.tables()
+        .forEach(
+            (name, table) ->
+                Optional.ofNullable(query.tables().get(name))
+                    .ifPresentOrElse(
+                        pinned -> disks.requireMounted(table.path(), pinned.files()),
+                        () -> disks.requireMounted(table.path())));
+    return query;
   }
 
   /** What was listed keeps its room until the plan is stored. */
@@ -138,7 +154,7 @@ public final class BlockingCalls {
         requireNonNull(pin.submission().team()),
         () ->
             new BlockingCall.Pinned(
-                keep(pin.job(), planning.compile(pin.submission(), pin.at(), pin.grants()))));
+                keep(pin.job(), compile(pin.submission(), pin.at(), pin.grants()))));
   }
 
   /** Encodes a value for the log. If it is large, it is in the state store when this returns. */
@@ -149,7 +165,7 @@ public final class BlockingCalls {
 
   private Blob keepInStore(String job, Blob blob) {
     byte[] bytes = requireNonNull(blob.bytes());
-    var _ = onState(() -> store.put(plansOf(job) + blob.digest(), bytes, Condition.ALWAYS));
+    var _ = state.call(() -> store.put(plansOf(job) + blob.digest(), bytes, Condition.ALWAYS));
     return blob.elsewhere();
   }
 
@@ -160,7 +176,7 @@ public final class BlockingCalls {
 
   /** The jobs for which {@link #keep} has stored anything that is still there. */
   public List<String> jobsWithPlans() {
-    return store.list(stateUrl + PLANS, Integer.MAX_VALUE).stream()
+    return store.list(state.url() + PLANS, Integer.MAX_VALUE).stream()
         .map(object -> object.url().split("/", -1))
         .map(segments -> segments[segments.length - 2])
         .distinct()
@@ -172,7 +188,8 @@ public final class BlockingCalls {
       return planning.aside(() -> blob.decode(type));
     }
     String url = plansOf(job) + blob.digest();
-    return onState(() -> store.get(url))
+    return state
+        .call(() -> store.get(url))
         .map(ObjectContent::bytes)
         .filter(bytes -> Stored.digest(bytes).equals(blob.digest()))
         .map(bytes -> planning.aside(() -> Stored.decode(bytes, type)))
@@ -184,7 +201,7 @@ public final class BlockingCalls {
   }
 
   private String plansOf(String job) {
-    return stateUrl + PLANS + job + "/";
+    return state.url() + PLANS + job + "/";
   }
 
   private BlockingCall.Loaded load(BlockingCall.Load load) {

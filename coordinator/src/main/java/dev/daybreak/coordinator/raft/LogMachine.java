@@ -44,7 +44,7 @@ final class LogMachine extends BaseStateMachine {
    * count the vote of a member with nothing at all, so a latecomer could not help to replace a
    * leader.
    */
-  private static final TermIndex BASE_ENTRY = TermIndex.valueOf(1, 1);
+  static final TermIndex BASE_ENTRY = TermIndex.valueOf(1, 1);
 
   /** What has changed, and the last entry that it reflects. */
   record Applied(Snapshot changes, TermIndex entry) {}

@@ -97,6 +97,36 @@ public final class RaftDisk implements AutoCloseable {
             log -> log.number() >= generation.number() && !log.group().equals(generation.group()));
   }
 
+  /** Whether all that it has is another state's first generation, in which it took no entry. */
+  public boolean hasOnlyStrayOf(Generation current) throws IOException {
+    List<Log> logs = logs();
+    for (Log log : logs) {
+      if (log.number() > 1 || log.group().equals(current.group()) || !hasOnlyItsBase(log)) {
+        return false;
+      }
+    }
+    return !logs.isEmpty();
+  }
+
+  private boolean hasOnlyItsBase(Log log) {
+    Path files = log.folder().resolve(raftGroup(log.group()).toString());
+    try {
+      return Files.notExists(files)
+          || LogFiles.lastEntry(files).stream()
+              .allMatch(last -> last.index() <= LogMachine.BASE_ENTRY.getIndex());
+    } catch (IOException | RuntimeException _) {
+      return false;
+    }
+  }
+
+  /** Makes it as an empty one. */
+  public void clear() throws IOException {
+    Files.deleteIfExists(noteFile);
+    for (Log log : logs()) {
+      FileUtils.deleteFully(log.folder());
+    }
+  }
+
   /** Whether this member has ever taken an entry in the generation. */
   public boolean hasEntriesOf(Generation generation) throws IOException {
     return !LogFiles.segments(filesOf(generation)).isEmpty();

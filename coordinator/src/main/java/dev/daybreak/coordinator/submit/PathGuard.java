@@ -33,6 +33,11 @@ public final class PathGuard {
     this.denied = denied.stream().map(PathGuard::configured).toList();
   }
 
+  /** The local folders that are open, by their real paths. */
+  public List<String> allowed() {
+    return allowed;
+  }
+
   private static String configured(String url) {
     String whole = ObjectStores.isLocal(url) ? resolve(Path.of(url).toAbsolutePath()) : url;
     return withoutLastSlash(canonical(whole));

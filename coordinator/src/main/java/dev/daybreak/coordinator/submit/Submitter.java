@@ -183,9 +183,10 @@ public final class Submitter {
     require(
         Api.JSON.writeValueAsBytes(submission).length <= 2 * Api.MAX_REQUEST_BYTES,
         "With its named tables written out, the job is over 2 MiB. Use fewer tables.");
+    calls.disks().requireMounted(output);
     CompletableFuture<Query> planned =
         request.after().isEmpty()
-            ? Async.start(() -> planning.compile(submission, now, sender.grants()))
+            ? Async.start(() -> calls.compile(submission, now, sender.grants()))
             : null;
     if (!table) {
       Outputs.requireRoomFor(store, output);
@@ -244,7 +245,7 @@ public final class Submitter {
             null,
             null,
             List.of());
-    Query query = planning.compile(job, Instant.now(), sender.grants());
+    Query query = calls.compile(job, Instant.now(), sender.grants());
     return planning.aside(() -> planning.explain(query));
   }
 

@@ -12,6 +12,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
+import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
@@ -46,6 +47,9 @@ public final class Witness {
   private static final String OVER = ".over";
   private static final int DIGEST_LENGTH = 32;
 
+  /** A generation, and the version of the object that named the owner of its state. */
+  private record Seen(UUID group, Optional<String> ownerEtag) {}
+
   private final ObjectStore store;
   private final String testimonies;
 
@@ -67,6 +71,7 @@ public final class Witness {
   private final String formerMembers;
 
   private volatile boolean hasSeenOwner;
+  private volatile @Nullable Seen confirmed;
 
   public Witness(ObjectStore store, String stateUrl) {
     this.owner = stateUrl + "/owner";
@@ -220,10 +225,29 @@ public final class Witness {
     return base;
   }
 
-  /** Whether a later generation has begun, or some member wants one to. */
+  /**
+   * Whether a later generation has begun, or some member wants one to, or it is not this state's.
+   */
   public boolean isOver(Generation generation) {
     String own = nameOf(generation.number());
-    return namesIn(bases).anyMatch(name -> name.compareTo(own) > 0);
+    return namesIn(bases).anyMatch(name -> name.compareTo(own) > 0) || isStray(generation);
+  }
+
+  /** A first generation may have been founded below a mount point, before the state was mounted. */
+  private boolean isStray(Generation generation) {
+    if (generation.number() > 1 || !ObjectStores.isLocal(owner)) {
+      return false;
+    }
+    var seen = new Seen(generation.group(), store.head(owner).map(ObjectInfo::etag));
+    if (seen.equals(confirmed)) {
+      return false;
+    }
+    Optional<Testimony> last = latest();
+    if (last.filter(found -> found.generation().group().equals(seen.group())).isPresent()) {
+      confirmed = seen;
+      return false;
+    }
+    return last.isPresent();
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.coordinator.FakePlanning;
+import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.storage.store.ObjectStores;
@@ -31,7 +32,12 @@ class UnmountedStateTest {
     new Random(1).nextBytes(tooLongForTheLog);
     try (ObjectStores store = ObjectStores.fromEnvironment()) {
       var calls =
-          new BlockingCalls(store, state.toString(), new FakePlanning(), _ -> {}, requireMounted);
+          new BlockingCalls(
+              store,
+              new StateFolder(state.toString(), requireMounted),
+              new FakePlanning(),
+              _ -> {},
+              List.of());
       Blob plan = calls.keep("j1", tooLongForTheLog);
       Files.move(state, mount.resolve("away"));
 

@@ -15,7 +15,6 @@ import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.S3Settings;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.testkit.EmbeddedS3;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,10 +76,8 @@ class WitnessTest {
       @TempDir Path bare) {
     Generation stray = new Witness(store, bare.toString()).join(MEMBERS, _ -> true);
     assertThat(stray).isNotEqualTo(generation);
-    KnownIssue.shows(
-        "late-mount-founds-own-pool",
-        "another pool's first generation",
-        () -> assertThat(witness.isOver(stray)).as("another pool's first generation").isTrue());
+    assertThat(witness.isOver(generation)).isFalse();
+    assertThat(witness.isOver(stray)).as("another pool's first generation").isTrue();
   }
 
   private Leader elect(long term, JobLog from) {

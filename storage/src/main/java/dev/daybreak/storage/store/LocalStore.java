@@ -265,9 +265,19 @@ final class LocalStore implements ObjectStore {
           e);
     } catch (NoSuchFileException e) {
       String folder = LocalFiles.folderOf(pathOf(url)).toString();
-      throw isFolder(folder) ? StoreException.uploadGone(url) : StoreException.unmounted(folder);
+      throw hasFolderOf(url, uploadId)
+          ? StoreException.uploadGone(url)
+          : StoreException.unmounted(folder);
     } catch (IOException e) {
       throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
+    }
+  }
+
+  private static boolean hasFolderOf(String url, String uploadId) {
+    try (HeldFile folder = holdFolderOf(url)) {
+      return !LocalUpload.isElsewhere(folder, uploadId);
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -39,6 +39,7 @@ final class LocalUpload {
   private static final String ABORTED = ".aborted";
   private static final String PUBLISHED = ".published";
 
+  private static final int SIGNED_VERSION = 8;
   private static final int NOBODY = 65_534;
   private static final int MAX_EMPTYINGS = 8;
 
@@ -99,7 +100,7 @@ final class LocalUpload {
   }
 
   static String create(HeldFile parent, Path target, String owner) throws IOException {
-    String id = UUID.randomUUID().toString();
+    String id = new UUID(signOf(parent), UUID.randomUUID().getLeastSignificantBits()).toString();
     var upload = new LocalUpload(parent, target, id);
     try {
       // A name that the file system cannot hold is refused now, and not after the job's work.
@@ -113,6 +114,17 @@ final class LocalUpload {
       upload.mark(Files.createFile(held.path().resolve(OWNER_FILE)), owner);
     }
     return id;
+  }
+
+  /** The first half of an upload's id: a UUID of version 8, from the inode of its parent. */
+  private static long signOf(HeldFile parent) throws IOException {
+    return (Long) Files.getAttribute(parent.path(), "unix:ino") << 16 | SIGNED_VERSION << 12;
+  }
+
+  /** Whether the upload was opened in another folder, as when this one is a bare mount point. */
+  static boolean isElsewhere(HeldFile parent, String id) throws IOException {
+    UUID parsed = UUID.fromString(id);
+    return parsed.version() == SIGNED_VERSION && parsed.getMostSignificantBits() != signOf(parent);
   }
 
   private void mark(Path marker, String owner) throws IOException {

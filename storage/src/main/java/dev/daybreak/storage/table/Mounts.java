@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.function.Predicate;
 
 /** Tells a local folder that is missing, as that of a day with no rows, from a disk that is. */
-final class Mounts {
+public final class Mounts {
   private Mounts() {}
 
   /** Fails for a missing folder, unless the nearest one above it shows that the disk is there. */
@@ -41,7 +41,7 @@ final class Mounts {
   }
 
   /** Folders and hidden files show nothing: a leader makes those below a bare mount point too. */
-  private static boolean hasFile(Path folder) {
+  public static boolean hasFile(Path folder) {
     try (var entries = Files.newDirectoryStream(folder, "[!.]*")) {
       for (Path entry : entries) {
         if (!Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS) || hasFile(entry)) {

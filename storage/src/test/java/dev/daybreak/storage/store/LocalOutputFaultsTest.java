@@ -11,7 +11,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException.Kind;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -224,9 +223,8 @@ class LocalOutputFaultsTest {
     String id = store.createUpload(url, "job");
     String unmounted = Files.createDirectory(folder.resolve("bare")).resolve("out.csv").toString();
     Kind kind = failureOf(() -> store.uploadPart(unmounted, id, 1, List.of()));
-    KnownIssue.shows(
-        "bare-mount-point-loses-upload",
-        "but was: UPLOAD_GONE",
-        () -> assertThat(kind).isEqualTo(Kind.TRY_AGAIN));
+    assertThat(kind).isEqualTo(Kind.TRY_AGAIN);
+    store.abortUpload(url, id);
+    assertThat(failureOf(() -> parts(id))).isEqualTo(Kind.UPLOAD_GONE);
   }
 }

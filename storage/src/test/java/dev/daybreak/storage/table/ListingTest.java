@@ -12,7 +12,6 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -157,19 +156,6 @@ class ListingTest {
         assertThat(new Tables(local).pin(declared(lake + "/scans [2026]" + rest)).files())
             .isEmpty();
       }
-    }
-  }
-
-  @Test
-  void aBareMountPointIsNotAnEmptyTable(@TempDir Path mountPoint) {
-    try (var local = ObjectStores.fromEnvironment()) {
-      var tables = new Tables(local);
-      KnownIssue.shows(
-          "bare-mount-point-is-empty-table",
-          "Expecting code to raise a throwable",
-          () ->
-              assertThatThrownBy(() -> tables.pin(declared(mountPoint.toString())))
-                  .hasMessageContaining("mounted"));
     }
   }
 

@@ -1,0 +1,173 @@
+package dev.daybreak.coordinator.disks;
+
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.table.Mounts;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers, in the state store, the allowed folders and the disks that are mounted below them. By
+ * itself a node cannot tell a bare mount point from an empty folder.
+ *
+ * <p>Calls block, and fail with a {@link StoreException} that a later try may not meet.
+ */
+public final class KnownDisks {
+  private static final Duration KEPT_FOR = Duration.ofSeconds(1);
+  private static final Pattern FROM_WILDCARD = Pattern.compile("(?s)(?<=/)[^/]*[*?\\[{].*");
+
+  /** What is stored. A sighting that a race loses is made again at the folder's next use. */
+  record Sightings(List<Sighting> all) {}
+
+  private record Copy(List<Sighting> sightings, long readNanos) {}
+
+  private final ObjectStore store;
+  private final String url;
+  private final List<Path> allowed;
+  private final StateFolder state;
+  private final AtomicBoolean missed = new AtomicBoolean();
+  private volatile @Nullable Copy copy;
+
+  /** Takes the allowed folders by their real paths. */
+  public KnownDisks(ObjectStore store, StateFolder state, List<String> allowed) {
+    this.store = store;
+    this.state = state;
+    this.url = state.url() + "/disks";
+    this.allowed = allowed.stream().map(Path::of).toList();
+  }
+
+  /** Notes the allowed folders that this node has, before any job needs them. */
+  public void lookAround() {
+    for (Path folder : allowed) {
+      try {
+        requireMounted(folder.toString());
+      } catch (StoreException _) {
+        // It is looked at again whenever it is used.
+      }
+    }
+  }
+
+  /** Whether a call has missed a disk since this was last asked. */
+  public boolean takeMiss() {
+    return missed.getAndSet(false);
+  }
+
+  /** Fails if this node lacks a disk that holds the place, or a part of it. */
+  public void requireMounted(String place) {
+    check(place, false);
+  }
+
+  /** The same for a table that has been listed, whose files may show further disks. */
+  public void requireMounted(String table, List<PinnedFile> files) {
+    check(table, files.isEmpty());
+    Set<Long> devices = new HashSet<>();
+    files.stream()
+        .map(PinnedFile::url)
+        .filter(ObjectStores::isLocal)
+        .map(file -> file.substring(0, file.lastIndexOf('/') + 1))
+        .distinct()
+        .filter(folder -> devices.add(FolderView.deviceOf(Path.of(folder))))
+        .forEach(this::requireMounted);
+  }
+
+  private void check(String place, boolean foundEmpty) {
+    String path = IcebergUrl.place(place);
+    if (!path.startsWith("/") || allowed.isEmpty()) {
+      return;
+    }
+    try {
+      check(FolderView.of(Path.of(FROM_WILDCARD.matcher(path).replaceFirst(""))), foundEmpty);
+    } catch (AccessDeniedException _) {
+      // The job's own call is refused too, and names the file.
+    } catch (IOException e) {
+      throw new StoreException(
+          StoreException.Kind.TRY_AGAIN, "Cannot look at %s: %s.".formatted(path, e), e);
+    }
+  }
+
+  private void check(FolderView place, boolean foundEmpty) throws IOException {
+    Optional<Path> open =
+        allowed.stream().filter(place.real()::startsWith).max(Comparator.naturalOrder());
+    if (open.isEmpty()) {
+      return;
+    }
+    // What lies above a mount point may be each machine's own.
+    Path top = place.mountPoint().startsWith(open.get()) ? place.mountPoint() : open.get();
+    List<Sighting> known = sightings();
+    for (Sighting sighting : known) {
+      Path folder = Path.of(sighting.folder());
+      if (folder.startsWith(top)
+          && (place.real().startsWith(folder) || folder.startsWith(place.real()))) {
+        judge(sighting, FolderView.of(folder), foundEmpty);
+      }
+    }
+    note(FolderView.of(top), known);
+  }
+
+  private void judge(Sighting sighting, FolderView view, boolean foundEmpty) {
+    if (view.inode() == sighting.inode()
+        || (view.inode() == FolderView.NO_FOLDER && !allowed.contains(view.real()))) {
+      // A mount point outlasts its disk, so one that has gone was removed on purpose.
+      return;
+    }
+    // A new machine's mount point is new too, so only a file shows a disk for certain.
+    if (!sighting.admits(view) || (foundEmpty && !Mounts.hasFile(view.real()))) {
+      missed.set(true);
+      throw new StoreException(
+          StoreException.Kind.TRY_AGAIN,
+          """
+          The leader does not see the disk that the pool has had at %s. Check its mounts. \
+          If that disk has gone for good, an operator can delete 'disks' in the pool's state."""
+              .formatted(sighting.folder()));
+    }
+  }
+
+  private void note(FolderView view, List<Sighting> known) {
+    String folder = view.real().toString();
+    boolean isKnown =
+        known.stream()
+            .anyMatch(
+                old ->
+                    old.folder().equals(folder)
+                        && old.inode() == view.inode()
+                        && old.mountDepth() >= view.mountDepth());
+    if (!isKnown && view.real().getParent() != null && Mounts.hasFile(view.real())) {
+      var sighting = new Sighting(folder, view.inode(), view.mountDepth(), Instant.now());
+      Stream<Sighting> others = known.stream().filter(old -> !old.folder().equals(folder));
+      var all = new Sightings(Stream.concat(others, Stream.of(sighting)).toList());
+      var _ = state.call(() -> store.put(url, Stored.encode(all), Condition.ALWAYS));
+      copy = null;
+    }
+  }
+
+  private List<Sighting> sightings() {
+    long now = System.nanoTime();
+    if (copy instanceof Copy kept && now - kept.readNanos() < KEPT_FOR.toNanos()) {
+      return kept.sightings();
+    }
+    List<Sighting> read =
+        state
+            .call(() -> store.get(url))
+            .map(content -> Stored.decode(content.bytes(), Sightings.class).all())
+            .orElse(List.of());
+    copy = new Copy(read, now);
+    return read;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.daybreak.coordinator.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KnownDisksTest {
+  private static final Path SAMPLE = Path.of("src/test/resources/stored-v2/disks");
+
+  private Path root;
+  private Path shared;
+
+  @BeforeEach
+  void makeFolders(@TempDir Path temporary) throws IOException {
+    root = temporary.toRealPath();
+    shared = root.resolve("mnt/shared");
+    Files.writeString(Files.createDirectories(shared.resolve("scans")).resolve("a.csv"), "n\n1\n");
+    Files.createDirectories(root.resolve("bare/shared"));
+  }
+
+  /** Another coordinator each time. */
+  private KnownDisks node() {
+    var state = new StateFolder(root.resolve("state").toString(), () -> {});
+    return new KnownDisks(ObjectStores.fromEnvironment(), state, List.of(shared.toString()));
+  }
+
+  /** As a mount does, this changes neither of the two folders. */
+  private void swapDisk() throws IOException {
+    Files.move(root.resolve("mnt"), root.resolve("away"));
+    Files.move(root.resolve("bare"), root.resolve("mnt"));
+    Files.move(root.resolve("away"), root.resolve("bare"));
+  }
+
+  private void remember(Sighting... sightings) throws IOException {
+    Files.write(
+        Files.createDirectories(root.resolve("state")).resolve("disks"),
+        Stored.encode(new KnownDisks.Sightings(List.of(sightings))));
+  }
+
+  private static void assertMissed(KnownDisks disks, Runnable check) {
+    assertThatThrownBy(check::run)
+        .hasMessageContaining("Check its mounts")
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.TRY_AGAIN));
+    assertThat(disks.takeMiss()).isTrue();
+  }
+
+  @Test
+  void aBareMountPointIsNoPlaceToReadOrWriteWhateverLiesBelowIt() throws IOException {
+    Files.writeString(Files.createDirectory(root.resolve("bare/shared/in")).resolve("stray"), "n");
+    node().lookAround();
+    swapDisk();
+    KnownDisks bare = node();
+    bare.lookAround();
+    for (String below : List.of("", "/in", "/scans", "/*/a.csv", "/{in,scans}", "/new/out.csv")) {
+      assertMissed(bare, () -> bare.requireMounted(shared + below));
+    }
+    assertMissed(bare, () -> bare.requireMounted("iceberg:" + shared + "/totals"));
+    bare.requireMounted("s3://lake/scans");
+
+    swapDisk();
+    bare.requireMounted(shared + "/empty", List.of());
+    assertThat(bare.takeMiss()).isFalse();
+  }
+
+  @Test
+  void aNodeThatStartsFirstWithoutTheDiskMisleadsNobody() throws IOException {
+    swapDisk();
+    node().lookAround();
+    swapDisk();
+    node().requireMounted(shared + "/empty", List.of());
+  }
+
+  @Test
+  void aFolderThatIsEmptiedIsAnEmptyTable() throws IOException {
+    node().lookAround();
+    Files.delete(shared.resolve("scans/a.csv"));
+    Files.delete(shared.resolve("scans"));
+    node().requireMounted(shared.toString(), List.of());
+  }
+
+  @Test
+  void aFolderThatIsMadeAnewTakesOutputsAndIsBelievedOnceItHasAFile() throws IOException {
+    swapDisk();
+    FolderView now = FolderView.of(shared);
+    remember(new Sighting(shared.toString(), now.inode() + 1, now.mountDepth(), Instant.EPOCH));
+    KnownDisks disks = node();
+    disks.requireMounted(shared + "/out.csv");
+    assertMissed(disks, () -> disks.requireMounted(shared.toString(), List.of()));
+    Files.createFile(shared.resolve("out.csv"));
+    disks.requireMounted(shared + "/empty", List.of());
+  }
+
+  @Test
+  void aDiskBelowATableIsMissedUntilItsMountPointIsRemoved() throws IOException {
+    Path year = Files.createDirectory(shared.resolve("scans/year=2025"));
+    remember(new Sighting(year.toString(), 1, year.getNameCount(), Instant.EPOCH));
+    KnownDisks disks = node();
+    for (String place : List.of("/scans", "/scans/year=202?/*.csv", "/scans/year=2025/a.csv")) {
+      assertMissed(disks, () -> disks.requireMounted(shared + place));
+    }
+    disks.requireMounted(shared + "/scans/a.csv");
+    Files.delete(year);
+    disks.requireMounted(shared + "/scans");
+  }
+
+  @Test
+  void aDiskThatIsMountedOverAKnownFolderTakesItsPlace() {
+    var sighting = new Sighting("/mnt/shared", 7, 0, Instant.MAX);
+    assertThat(sighting.admits(new FolderView(shared, 2, 2, Instant.EPOCH))).isTrue();
+  }
+
+  @Test
+  void savedSightingsStillMeanTheSame() throws IOException {
+    var all = new KnownDisks.Sightings(List.of(new Sighting("/mnt", 2, 1, Instant.EPOCH)));
+    assertThat(Stored.decode(Files.readAllBytes(SAMPLE), KnownDisks.Sightings.class))
+        .isEqualTo(all);
+  }
+}
