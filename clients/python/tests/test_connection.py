@@ -9,7 +9,7 @@ from threading import Thread
 
 import pytest
 
-from daybreak import Refused, Unreachable, connection
+from daybreak import Client, Refused, Unreachable, connection
 
 
 @pytest.mark.parametrize("leading", [True, False])
@@ -99,3 +99,16 @@ def test_a_token_that_ends_after_an_unanswered_try_leaves_the_outcome_open() -> 
         pytest.raises(Unreachable, match="may have taken effect"),
     ):
         leader.send("POST", "/v1/jobs")
+
+
+def test_a_submission_with_no_answer_tells_its_key(monkeypatch: pytest.MonkeyPatch) -> None:
+    keys = []
+
+    def send(_connection, _method, _path, body):
+        keys.append(body["key"])
+        raise Unreachable("No leader answered.")
+
+    monkeypatch.setattr(connection.LeaderConnection, "send", send)
+    with pytest.raises(Unreachable) as raised:
+        Client(["http://127.0.0.1:1"], "token").submit("SELECT 1", output="s3://lake/out.csv")
+    assert keys[0] in str(raised.value)

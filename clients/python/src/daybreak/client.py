@@ -85,7 +85,11 @@ class Client:
         if mode or partition_by:
             columns = [partition_by] if isinstance(partition_by, str) else list(partition_by)
             submission["write"] = {"mode": mode, "partition_by": columns}
-        return Job.from_json(self._leader.send("POST", "/v1/jobs", submission))
+        try:
+            return Job.from_json(self._leader.send("POST", "/v1/jobs", submission))
+        except Unreachable as error:
+            advice = f"To try again without making a second job, submit it with the key {submission['key']}."
+            raise Unreachable(f"{error}\n{advice}") from error
 
     def status(self, job_id: str, *, wait_s: float = 0) -> Job:
         """Return the job's status, after up to `wait_s`, and 30 s at most, if it has not ended."""

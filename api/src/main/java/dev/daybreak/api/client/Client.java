@@ -59,7 +59,13 @@ public final class Client {
   public JobStatus submit(Submission submission) {
     Submission keyed =
         submission.key() == null ? submission.withKey(UUID.randomUUID().toString()) : submission;
-    return call("POST", Api.JOBS, keyed, JobStatus.class);
+    try {
+      return call("POST", Api.JOBS, keyed, JobStatus.class);
+    } catch (UnreachableException e) {
+      throw new UnreachableException(
+          "%s%nTo try again without making a second job, submit it with the key %s."
+              .formatted(e.getMessage(), keyed.key()));
+    }
   }
 
   /** The view of the first coordinator that answers, whether or not it leads. */

@@ -196,6 +196,21 @@ class ClientTest {
   }
 
   @Test
+  void aSubmissionWithNoAnswerTellsTheKeyThatMakesAnotherTrySafe() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    String gateway =
+        serve(
+            exchange -> {
+              keys.add(Api.JSON.readValue(exchange.getRequestBody(), Submission.class).key());
+              reply(exchange, 504, "");
+            });
+    var hasty = new Client(List.of(gateway), "token", null, Duration.ZERO);
+    assertThatThrownBy(() -> hasty.submit(SUBMISSION))
+        .isInstanceOf(UnreachableException.class)
+        .satisfies(e -> assertThat(e).hasMessageContaining(keys.getFirst()));
+  }
+
+  @Test
   void aFaultOfTheCoordinatorsIsFinal() throws IOException {
     String leader = serve(e -> reply(e, 500, "{\"code\": \"INTERNAL_ERROR\", \"message\": \"!\"}"));
     assertThatThrownBy(() -> client(leader).nodes()).isInstanceOf(RefusedException.class);

@@ -102,6 +102,9 @@ final class ScannedColumn {
       if (column.storage() == Storage.STRING && symbol.type().bytes()) {
         column = column.withType(symbol.type());
       }
+      if (dropsNanos && column.storage() == Storage.NANOS64 && !column.type().nanos()) {
+        column = column.withStorage(Storage.ROUNDED_NANOS64);
+      }
       misfit = misfitOf(column);
       if (misfit != null && !chunk.looksEmpty()) {
         throw new MalformedException(misfit);
@@ -139,9 +142,11 @@ final class ScannedColumn {
 
   private Pages pagesOf(FileColumn column, Footer.Chunk chunk, Footer footer, GroupPlan plan) {
     Bytes file = footer.wholeFile();
-    // Another job may read the chunk as text, and would trust its dictionary to have been checked.
+    // Another job may read it as text or as exact times, and would trust its dictionary's checks.
+    boolean unchecked =
+        column.type().equals(Type.BINARY) || column.storage() == Storage.ROUNDED_NANOS64;
     Function<Bytes, LoadedChunk> loader =
-        column.type().equals(Type.BINARY) ? null : bytes -> load(column, chunk, plan, bytes);
+        unchecked ? null : bytes -> load(column, chunk, plan, bytes);
     Held held =
         file != null
             ? new Held.Stored(

@@ -129,6 +129,14 @@ class NanosecondsTest {
     assertThat(Reading.of(file).csv()).isEqualTo("v\n290000-12-30 23:00:00+00\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void aJobOfTheFirstVersionRoundsATimeOfDayDown(int copies) throws IOException {
+    Path file = write("optional int64 v (TIME(NANOS,false))", Map.of(), copies, 1000L, 2999L);
+    assertThat(Reading.of(file, new Field("v", Type.TIME)).asOfFirstVersion().csv())
+        .isEqualTo("v\n" + "00:00:00.000001\n00:00:00.000002\n".repeat(copies));
+  }
+
   @Test
   void aTimeOfDayWithNanosecondsIsRefused() throws IOException {
     Path file = write("optional int64 v (TIME(NANOS,false))", Map.of(), 1, 1000L, 1001L);

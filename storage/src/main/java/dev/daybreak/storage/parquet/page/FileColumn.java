@@ -44,6 +44,21 @@ public record FileColumn(
         fieldId);
   }
 
+  public FileColumn withStorage(Storage other) {
+    return new FileColumn(
+        name,
+        type,
+        other,
+        width,
+        optional,
+        calendar,
+        zone,
+        infinities,
+        missingTimes,
+        unit,
+        fieldId);
+  }
+
   public FileColumn withInfinities(boolean other) {
     return new FileColumn(
         name, type, storage, width, optional, calendar, zone, other, missingTimes, unit, fieldId);
