@@ -1,9 +1,8 @@
-# Unnesting a text costs the square of its parts
+# Unnesting a text cost the square of its parts
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), in the first review of 0.2.0
-- **Test:** `JoinKeysTest.aTextIsSplitInOneWalk`, expected to fail
-- **Open:** it needs an operator that unnests, and there was no time to add one
+- **Test:** `SplitTextsTest.aTextIsWalkedOnceAndNoPartCarriesIt`
 
 ## How it showed
 
@@ -11,8 +10,13 @@
 
 ## Cause
 
-The text is joined to a table of numbers. Each pair counts the parts again, and `split_part` searches from the start.
+The text was joined to a table of numbers. Each pair counted the parts again, and `split_part` searched from the start.
 
 ## Fix
 
-None was tried. A kernel that remembers where it stopped cannot tell that a reused buffer still has the same text, so it could give a wrong part.
+The operator `Node.Unnest` walks each text once, so a text may also have over 50,000 parts. Plans that hold it need `Stored` 2.
+
+That alone left the square in two places, where every part carried its whole text: as the key of its order, and as the key by which an outer join
+or a subquery found its outer row again. `SplitTexts` gives both a fingerprint: the text up to 64 bytes, and beyond that its start and its SHA-256.
+
+A kernel that remembers where it stopped was ruled out: it cannot tell that a reused buffer still has the same text.

@@ -52,9 +52,10 @@ public final class Failures {
   }
 
   /**
-   * TRY is slow for rows that fail, so a kernel that gives null by itself is used where it can be.
+   * The same value wherever it rejects none. TRY is slow for rows that fail, so a kernel that gives
+   * null by itself is used where it can be.
    */
-  private static Expr nullIfRejected(Expr expr) {
+  public static Expr nullIfRejected(Expr expr) {
     if (!(expr instanceof Call call) || !mayReject(call)) {
       return expr;
     }

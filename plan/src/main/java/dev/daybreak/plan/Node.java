@@ -61,6 +61,21 @@ public sealed interface Node {
   record Expand(Node input, List<Symbol> outputs, List<List<Expr>> projections) implements Unary {}
 
   /**
+   * Each row once for every part of its text, and not at all if that is null.
+   *
+   * @param separator not empty
+   * @param position the part's, from 0
+   * @param outputs any of the input's columns, the part and the position
+   */
+  record Unnest(
+      Node input, Symbol text, String separator, Symbol part, Symbol position, List<Symbol> outputs)
+      implements Unary {
+    public Unnest over(Node rows, List<Symbol> columns) {
+      return new Unnest(rows, text, separator, part, position, columns);
+    }
+  }
+
+  /**
    * A row for each distinct key. Without keys, and not partial, exactly one row.
    *
    * @param partial whether a key may come out more than once, because a later step merges them

@@ -29,6 +29,7 @@ public final class Nodes {
       case Node.Filter n -> new Node.Filter(in.getFirst(), n.conjuncts(), n.outputs());
       case Node.Project n -> new Node.Project(in.getFirst(), n.outputs(), n.exprs());
       case Node.Expand n -> new Node.Expand(in.getFirst(), n.outputs(), n.projections());
+      case Node.Unnest n -> n.over(in.getFirst(), n.outputs());
       case Node.Aggregate n -> new Node.Aggregate(in.getFirst(), n.keys(), n.calls(), n.partial());
       case Node.CutWindow n -> new Node.CutWindow(in.getFirst(), n.pieces(), n.hot());
       case Node.WindowPiece n -> new Node.WindowPiece(in.getFirst(), n.pieces(), n.hotPieces());

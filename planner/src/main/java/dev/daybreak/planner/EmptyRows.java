@@ -175,6 +175,10 @@ final class EmptyRows {
           trace.fails(n.conjuncts()) ? Stream.of() : Stream.of(trace.testedBy(n.conjuncts()));
       case Node.Project n -> Stream.of(trace.projected(n.exprs(), n.outputs()));
       case Node.Expand n -> n.projections().stream().map(row -> trace.projected(row, n.outputs()));
+      case Node.Unnest n ->
+          trace.valueOf(n.text()) instanceof Literal.Null
+              ? Stream.of()
+              : Stream.of(trace.testedBy(List.of(n.text())));
       case Node.Shared n -> Stream.of(trace.projected(n.input().outputs(), n.outputs()));
       case Node.Union n -> Stream.of(trace.projected(n.inputs().get(input).outputs(), n.outputs()));
       case Node.Join n -> joined(n, input == 0 ? n.kind() : n.kind().flipped(), trace);

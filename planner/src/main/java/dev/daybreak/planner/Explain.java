@@ -83,6 +83,7 @@ public final class Explain {
       case Node.Filter n -> "Filter" + clause(" ", n.conjuncts());
       case Node.Project n -> "Project " + list(n.exprs());
       case Node.Expand n -> "Expand to " + n.projections().size() + " rows each";
+      case Node.Unnest n -> "Unnest the parts of " + list(List.of(n.text()));
       case Node.Aggregate n ->
           (n.partial() ? "Combine" : "Aggregate")
               + (n.keys().isEmpty() ? "" : " by " + list(n.keys()))

@@ -3,12 +3,10 @@ package dev.daybreak.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.testkit.DuckDb;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,18 +139,6 @@ class JoinKeysTest extends StagedQueries {
             duck.difference(
                 "FROM (" + expected + ") WHERE NOT found", "FROM " + DuckDb.quote(absent)))
         .isEmpty();
-  }
-
-  @Test
-  void aTextIsSplitInOneWalk() {
-    List<Stage> stages = run("SELECT part FROM tags, unnest(string_split(label, ' ')) v(part)");
-    KnownIssue.shows(
-        "split-into-many-parts",
-        "searches from the start",
-        () ->
-            assertThat(stages.stream().map(stage -> stage.program().root().toString()))
-                .withFailMessage("Each part searches from the start of its text")
-                .noneMatch(plan -> plan.contains(Function.SPLIT_PART.name())));
   }
 
   /** For the queries on which DuckDB tries every pair. */

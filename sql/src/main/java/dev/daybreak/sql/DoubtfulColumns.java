@@ -70,6 +70,11 @@ final class DoubtfulColumns {
       case Node.Filter filter -> filter.conjuncts().forEach(this::doubtOf);
       case Node.Project project -> flow(project.exprs(), project.outputs());
       case Node.Expand expand -> expand.projections().forEach(row -> flow(row, expand.outputs()));
+      case Node.Unnest unnest -> {
+        if (doubtOf(unnest.text()) instanceof Doubt doubt) {
+          give(unnest.part(), new Doubt(ORDER, doubt.reason()));
+        }
+      }
       case Node.Union union -> union.inputs().forEach(in -> flow(in.outputs(), union.outputs()));
       case Node.Shared shared -> flow(shared.input().outputs(), shared.outputs());
       case Node.Sort sort -> sortedBy(sort.order());

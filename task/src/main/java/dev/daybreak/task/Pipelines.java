@@ -11,6 +11,7 @@ import dev.daybreak.engine.column.StreamSequence;
 import dev.daybreak.engine.expr.ExpandOperator;
 import dev.daybreak.engine.expr.FilterOperator;
 import dev.daybreak.engine.expr.ProjectOperator;
+import dev.daybreak.engine.expr.UnnestOperator;
 import dev.daybreak.engine.expr.ValuesOperator;
 import dev.daybreak.engine.join.JoinTable;
 import dev.daybreak.engine.join.Joins;
@@ -161,6 +162,7 @@ final class Pipelines {
       case Node.Filter n -> new FilterOperator(n, input, context);
       case Node.Project n -> new ProjectOperator(n, input, context);
       case Node.Expand n -> new ExpandOperator(n, input);
+      case Node.Unnest n -> new UnnestOperator(n, input);
       case Node.Aggregate n when !n.partial() && n.keys().size() > 1 ->
           inStretches(n, n.keys(), input, rows -> Aggregation.open(n, rows, context));
       case Node.Aggregate n -> Aggregation.open(n, input, context);

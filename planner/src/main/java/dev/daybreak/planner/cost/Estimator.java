@@ -32,6 +32,9 @@ public final class Estimator {
   /** A computed key is usually coarser than what it is computed from. */
   private static final double CALL_DOMAIN_SHARE = 0.1;
 
+  /** Few, so that a text's parts are seldom more than expected. */
+  private static final double BYTES_PER_PART = 4;
+
   private final Map<String, PinnedTable> tables;
   private final Map<Integer, Node> definitions = new HashMap<>();
   private final Map<Integer, Estimate> stages = new HashMap<>();
@@ -147,6 +150,7 @@ public final class Estimator {
               n.projections().stream()
                   .map(exprs -> project(of(n.input()), n.outputs(), exprs))
                   .toList());
+      case Node.Unnest n -> unnested(n);
       case Node.Union n ->
           concatenated(
               n.outputs(),
@@ -166,6 +170,12 @@ public final class Estimator {
       case Node.WindowPiece n -> of(n.input());
       case Node.Shared n -> project(of(n.input()), n.outputs(), n.input().outputs());
     };
+  }
+
+  private Estimate unnested(Node.Unnest node) {
+    Estimate input = of(node.input());
+    return input.withRows(
+        input.rows() * Math.max(1, input.column(node.text()).bytes() / BYTES_PER_PART));
   }
 
   private Estimate read(Node.Read read) {

@@ -70,6 +70,7 @@ public final class ColumnPruning {
             kept,
             projections);
       }
+      case Node.Unnest n -> n.over(prune(n.input(), with(kept, List.of(n.text()))), kept);
       case Node.Aggregate n -> {
         List<AggregateCall> calls =
             n.calls().stream().filter(call -> kept.contains(call.output())).toList();

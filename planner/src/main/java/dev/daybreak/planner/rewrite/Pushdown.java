@@ -4,6 +4,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -50,6 +51,7 @@ public final class Pushdown {
       case Node.Window n -> through(simplified(n), n.partition(), above);
       case Node.Sort n when n.offset() == 0 && n.limit() == Node.Sort.NO_LIMIT ->
           push(n.input(), above);
+      case Node.Unnest n -> unnest(n, above);
       case Node.Join n -> join(n, above);
       case Node.Let n -> {
         Node body = push(n.body(), above);
@@ -123,6 +125,25 @@ public final class Pushdown {
       }
     }
     return Nodes.filter(Nodes.withInput(node, push(node.input(), below)), kept);
+  }
+
+  /** A join's key goes below the conditions on the parts, since the join needs it. */
+  private static Node unnest(Node.Unnest node, List<Expr> above) {
+    List<Node.Join> joins = Nodes.find(node.input(), Node.Join.class);
+    List<Expr> first = new ArrayList<>();
+    if (above.stream().anyMatch(Failures::mayReject)) {
+      first.add(Exprs.test(Function.IS_NOT_NULL, node.text()));
+    }
+    List<Expr> onRows = above.stream().filter(each -> Exprs.within(each, node.input())).toList();
+    for (int i = 0; i < onRows.size(); i++) {
+      Expr condition = onRows.get(i);
+      boolean isKey =
+          joins.stream()
+              .anyMatch(
+                  join -> !Joins.equatedSides(condition, join.left(), join.right()).isEmpty());
+      first.add(isKey || condition.equals(above.get(i)) ? condition : Failures.lenient(condition));
+    }
+    return Nodes.filter(Nodes.withInput(node, push(node.input(), first)), without(above, first));
   }
 
   /**

@@ -65,6 +65,7 @@ final class KeyedScans {
           find(n.input(), sources.stream().map(Symbol.class::cast).toList());
         }
       }
+      case Node.Unnest n when n.input().outputs().containsAll(keys) -> find(n.input(), keys);
       case Node.Union n ->
           n.inputs().forEach(input -> find(input, Nodes.pick(input.outputs(), n.outputs(), keys)));
       case Node.Aggregate n when n.keys().containsAll(keys) -> find(n.input(), keys);

@@ -50,6 +50,9 @@ final class Decorrelator {
   }
 
   Node join(JoinKind kind, Node rows, List<Expr> conditions) {
+    if (kind == JoinKind.INNER && conditions.isEmpty() && rows.equals(FromBinder.ONE_ROW)) {
+      return outer.node();
+    }
     if (kind == JoinKind.INNER
         && conditions.isEmpty()
         && isCorrelated(rows)
@@ -61,8 +64,13 @@ final class Decorrelator {
       if (rows instanceof Node.Filter filter) {
         return Nodes.filter(join(kind, filter.input(), conditions), filter.conjuncts());
       }
+      if (rows instanceof Node.Unnest unnest) {
+        Node texts = join(kind, unnest.input(), conditions);
+        return unnest.over(texts, Nodes.concat(outer.node().outputs(), unnest.outputs()));
+      }
     }
-    Lifted lifted = orOverDomain(lift(rows), rows);
+    Node keyed = withTextsKeyed(rows);
+    Lifted lifted = orOverDomain(lift(keyed), keyed);
     return Trees.join(kind, outer.node(), lifted.node, Nodes.concat(lifted.conditions, conditions));
   }
 
@@ -75,10 +83,21 @@ final class Decorrelator {
       return projected(joinOneRow(project.input()), project);
     }
     Node.Aggregate aggregate = (Node.Aggregate) row;
-    Lifted input =
-        orOverDomain(lift(aggregate.input()).flatMap(this::byEquality), aggregate.input());
+    Node keyed = withTextsKeyed(aggregate.input());
+    Lifted input = orOverDomain(lift(keyed).flatMap(this::byEquality), keyed);
     Lifted reached = new Lifted(input.node, Nodes.concat(reach, input.conditions));
     return joinAggregate(outer.node(), reached, aggregate.calls(), context);
+  }
+
+  private Node withTextsKeyed(Node rows) {
+    Node keyed =
+        SplitTexts.byFingerprints(
+            rows,
+            outer,
+            text -> outer.values(Exprs.symbols(text), reach, Trees.mayReject(rows)),
+            context);
+    outerColumns.addAll(outer.node().outputs());
+    return keyed;
   }
 
   private Node projected(Node joined, Node.Project project) {
@@ -147,6 +166,14 @@ final class Decorrelator {
                     return new Lifted(
                         new Node.Aggregate(input.node, keys, aggregate.calls(), false),
                         input.conditions);
+                  });
+      case Node.Unnest unnest ->
+          lift(unnest.input())
+              .map(
+                  input -> {
+                    List<Symbol> columns =
+                        Nodes.concat(unnest.outputs(), used(input)).stream().distinct().toList();
+                    return new Lifted(unnest.over(input.node, columns), input.conditions);
                   });
       case Node.Join join -> liftJoin(join);
       default -> Optional.empty();

@@ -64,6 +64,7 @@ final class Domain {
           new Tagged(
               new Node.Window(input.node, Nodes.concat(n.partition(), tags), n.order(), n.calls()),
               tags);
+      case Node.Unnest n -> new Tagged(n.over(input.node, Nodes.concat(n.outputs(), tags)), tags);
       case Node.Sort n -> new Tagged(limitEach(n, input), tags);
       case Node.Expand n -> {
         List<Symbol> copies = context.symbolsLike(tags);

@@ -29,9 +29,12 @@ record Table(Node node, List<Column> columns, List<SortKey> order, List<Column> 
 
   /**
    * Its order once it is joined to each of the rows. The values that it reads of a row come first,
-   * so that the items of one list stay together.
+   * so that the items of one list stay together. The parts of a text have such a key already.
    */
   List<SortKey> orderBeside(Node rows) {
+    if (node instanceof Node.Unnest) {
+      return order;
+    }
     return Nodes.concat(
         Trees.freeSymbols(node).stream()
             .filter(rows.outputs()::contains)

@@ -117,11 +117,8 @@ final class TableFunctions {
                     new JobException(
                         ErrorCode.NOT_SUPPORTED,
                         "Only a written list, a series or string_split can be unnested."));
-    Relation rows = new Relation(context, FromBinder.ONE_ROW);
-    Symbol number = countTo(exprs.requirePerRow(parts.count(), list, "UNNEST"), rows);
-    Symbol part =
-        rows.compute(List.of(parts.within(Arithmetic.add(number, Build.bigint(1))))).getFirst();
-    return inOrder(Nodes.select(rows.node(), List.of(part, number)), part);
+    return SplitTexts.unnest(
+        exprs.requirePerRow(parts.text(), list, "UNNEST"), parts.separator(), context);
   }
 
   /** The items of rows whose last column is their position. */
@@ -136,7 +133,7 @@ final class TableFunctions {
   private Symbol countTo(Expr wanted, Relation rows) {
     boolean constant = Exprs.symbols(wanted).isEmpty();
     long most = constant ? MAX_CONSTANT_ROWS : MAX_COMPUTED_ROWS;
-    String limit = "This series or list may have %d values at most.".formatted(most);
+    String limit = "This series may have %d values at most.".formatted(most);
     long count =
         constant
             ? Math.max(0, Literals.whole(Build.coalesce(wanted, Build.bigint(0)), "The length"))

@@ -169,6 +169,14 @@ final class Trees {
       case Node.Filter n -> new Node.Filter(in.getFirst(), n.conjuncts(), outputs);
       case Node.Project n -> new Node.Project(in.getFirst(), outputs, n.exprs());
       case Node.Expand n -> new Node.Expand(in.getFirst(), outputs, n.projections());
+      case Node.Unnest n ->
+          new Node.Unnest(
+              in.getFirst(),
+              one.apply(n.text()),
+              n.separator(),
+              one.apply(n.part()),
+              one.apply(n.position()),
+              outputs);
       case Node.Join n ->
           new Node.Join(n.kind(), in.getFirst(), in.getLast(), List.of(), n.residual(), outputs);
       case Node.Union _ -> new Node.Union(in, outputs);

@@ -33,6 +33,14 @@ public final class Parts {
     separator = Literal.of(written);
   }
 
+  public Expr text() {
+    return text;
+  }
+
+  public String separator() {
+    return Literals.text(separator, "The separator");
+  }
+
   public Expr count() {
     Expr removed =
         Arithmetic.subtract(
@@ -43,16 +51,12 @@ public final class Parts {
   /** Null past either end. */
   public Expr at(Expr position) {
     return Build.onlyIf(
-        call("between", call("abs", position), Build.bigint(1), count()), within(position));
-  }
-
-  /** For a position that is known to have a part. */
-  public Expr within(Expr position) {
-    return call("split_part", text, separator, position);
+        call("between", call("abs", position), Build.bigint(1), count()),
+        call("split_part", text, separator, position));
   }
 
   public Expr contain(Expr part) {
-    if (Literals.text(separator, "The separator").length() > 1) {
+    if (separator().length() > 1) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED, "Parts can be searched only if the separator is one character.");
     }
