@@ -14,5 +14,5 @@ The library looks for deleted entries that have the deleting snapshot's id. pyic
 
 ## Fix
 
-The comparison of live files in `ReplacedPartitions`. If the base has expired, it starts from the base's successor, and
+The comparison of live files in `ReplacedRows`. If the base has expired, it starts from the base's successor, and
 takes every deleted entry in that one's manifests, whatever its id.

@@ -14,5 +14,5 @@ The library's checks walk the history from the current snapshot, and pass if the
 
 ## Fix
 
-`ReplacedPartitions` compares those partitions' live files in the base and in the current snapshot. It reads only the
+`ReplacedRows` compares those partitions' live files in the base and in the current snapshot. It reads only the
 manifests that differ.

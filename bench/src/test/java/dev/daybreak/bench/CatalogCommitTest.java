@@ -1,6 +1,8 @@
 package dev.daybreak.bench;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,10 +17,17 @@ import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogSettings;
+import dev.daybreak.storage.iceberg.TableSweep;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -314,32 +323,117 @@ class CatalogCommitTest {
     assertThat(rows(name)).containsExactly("2");
   }
 
-  @ParameterizedTest
-  @CsvSource({"4,", "1000,OUTCOME_UNKNOWN"})
-  void aRenamedTableThatFailsToLoadIsNotMadeAgain(int failures, String ending) throws Exception {
-    var left = new AtomicInteger(failures);
-    var renamed = new AtomicReference<String>();
+  /** Answers so many requests for this path with an error. */
+  private static AtomicInteger fail(String path, int status, int times) {
+    var left = new AtomicInteger(times);
     others =
         request ->
-            request.target().contains(name.replace("lake.", "live/tables/"))
+            request.method().equals("GET")
+                    && request.target().matches(".*" + path + "(\\?.*)?")
                     && left.getAndDecrement() > 0
-                ? request.reply(500, "Not now")
+                ? request.reply(status, "Not now")
                 : request.pass();
+    return left;
+  }
+
+  @Test
+  void aRenamedTableThatFailsToLoadIsNotMadeAgain() throws Exception {
+    var renamed = new AtomicReference<String>();
+    fail(name.replace("lake.", "live/tables/"), 500, 20);
     loseReply(504, () -> renamed.set(rename()));
-    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo(ending);
+    assertSucceeded(write(1, Mode.CREATE));
     assertThat(catalog.tables().tableExists(TableIdentifier.parse(name))).isFalse();
-    left.set(0);
     assertThat(rows(renamed.get())).containsExactly("1");
+  }
+
+  /** Nobody has touched the job's table, so its outcome may not be unknown. */
+  @ParameterizedTest
+  @CsvSource({"lake/tables/other,500,72", "lake/tables,403,18"})
+  void aLostCreationWaitsForACatalogThatCannotBeSearched(String path, int status, int times)
+      throws Exception {
+    var other = TableIdentifier.of("lake", "other");
+    if (!catalog.tables().tableExists(other)) {
+      catalog.tables().createTable(other, SCHEMA);
+    }
+    AtomicInteger left = fail(path, status, times);
+    NEXT_COMMIT.set(request -> request.reply(504, "No server"));
+    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(left).hasNegativeValue();
+    assertThat(rows(name)).containsExactly("1");
   }
 
   @Test
   void aNewTableThatIsDroppedAfterALostReplyIsNotMadeAgain() {
     var table = TableIdentifier.parse(name);
     loseReply(504, () -> catalog.tables().dropTable(table, false));
+    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(catalog.tables().tableExists(table)).isFalse();
+  }
+
+  @Test
+  void norIsItInACatalogThatKeepsNoKeys() {
+    var table = TableIdentifier.parse(name);
+    others =
+        request ->
+            new StoreRequest(
+                    request.store(),
+                    request.head().replaceAll("(?im)^Idempotency-Key.*\r\n", ""),
+                    request.body())
+                .pass();
+    loseReply(504, () -> catalog.tables().dropTable(table, false));
     var _ = write(1, Mode.CREATE);
     KnownIssue.shows(
         "dropped-new-table-returns",
         "made again",
         () -> assertThat(catalog.tables().tableExists(table)).as("made again").isFalse());
+  }
+
+  /** Format 1 has no sequence numbers, so all that the first try requires holds again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTryThatComesAfterARollbackBreaksNothing(boolean expired) throws Exception {
+    catalog
+        .tables()
+        .buildTable(TableIdentifier.parse(name), SCHEMA)
+        .withProperty("format-version", "1")
+        .create();
+    append(1);
+    long first = table().currentSnapshot().snapshotId();
+    var held = new AtomicReference<StoreRequest>();
+    NEXT_COMMIT.set(
+        request -> {
+          held.set(request);
+          return request.reply(504, "It is still under way");
+        });
+    JobStatus job = write(2, Mode.APPEND);
+    assertSucceeded(job);
+    new TableSweep(
+            ObjectStores.fromEnvironment(),
+            new Catalog(CatalogSettings.of(catalog.uri().toString())),
+            job.output(),
+            job.id(),
+            _ -> {})
+        .tidy();
+    long own = table().currentSnapshot().snapshotId();
+    TableOperations operations = table().operations();
+    TableMetadata base = operations.current();
+    TableMetadata.Builder back = TableMetadata.buildFrom(base).setBranchSnapshot(first, "main");
+    operations.commit(base, (expired ? back.removeSnapshots(List.of(own)) : back).build());
+    var _ = held.get().pass();
+    assertThat(rows(name)).isEqualTo(expired ? List.of("1", "2") : List.of("1"));
+  }
+
+  @Test
+  void aCommitFollowsTheCatalogsClock() throws Exception {
+    Instant behind = Instant.now().minus(Duration.ofHours(2));
+    String date = "Date: " + RFC_1123_DATE_TIME.format(behind.atOffset(ZoneOffset.UTC));
+    others =
+        request ->
+            new String(request.pass(), ISO_8859_1)
+                .replaceFirst("(?m)^Date: .*", date)
+                .getBytes(ISO_8859_1);
+    append(1);
+    assertThat(Instant.ofEpochMilli(table().currentSnapshot().timestampMillis()))
+        .isBefore(behind.plus(Duration.ofHours(1)));
   }
 }

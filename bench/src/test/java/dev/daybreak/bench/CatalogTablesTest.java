@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -190,6 +191,19 @@ class CatalogTablesTest {
   }
 
   @Test
+  void aDotInTheNameOfANightsJobChangesNoNamespace() throws Exception {
+    Files.writeString(folder.resolve("dotted.sql"), "SELECT 1 AS n");
+    Path night =
+        Files.writeString(
+            folder.resolve("dotted.json"),
+            "{\"jobs\": [{\"name\": \"a.b\", \"sql\": \"dotted.sql\"}]}");
+    RealCluster.Result result =
+        cluster.run("night", night, "--data", folder, "--output", "catalog:lake");
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.out() + result.err()).contains("a.b has a dot");
+  }
+
+  @Test
   void aCommitCountsOnceWhateverBecomesOfItsRequest() throws Exception {
     var late = new AtomicReference<StoreRequest>();
     List<StoreProxy.Rule> mishaps =
@@ -211,7 +225,11 @@ class CatalogTablesTest {
         append(n, name);
         assertThat(NEXT_COMMIT.get()).isNull();
         if (late.getAndSet(null) instanceof StoreRequest request) {
-          assertThat(new String(request.pass(), UTF_8)).startsWith("HTTP/1.1 409");
+          String version = versionOf(name);
+          // The catalog answers a second creation as it did the first.
+          assertThat(new String(request.pass(), UTF_8))
+              .startsWith(n == 1 ? "HTTP/1.1 200" : "HTTP/1.1 409");
+          assertThat(versionOf(name)).isEqualTo(version);
         }
         if (i == mishaps.size() - 1) {
           cluster.up();
@@ -220,6 +238,10 @@ class CatalogTablesTest {
       assertThat(rows("FROM " + name)).containsExactly("1", "2");
       assertThat(table(name).snapshots()).hasSize(2);
     }
+  }
+
+  private static String versionOf(String name) {
+    return ((HasTableOperations) table(name)).operations().current().metadataFileLocation();
   }
 
   private static byte[] after(Object unused, byte[] reply) {

@@ -272,6 +272,18 @@ class IcebergTablesTest {
   }
 
   @Test
+  void aNewTableKeepsHadoopsScheme() {
+    String table = "iceberg:s3a://out/for-hadoop";
+    JobStatus end = finish(Submission.of("SELECT 1 AS n", Map.of(), table));
+    assertThat(end.output()).isEqualTo(table);
+    assertThat(rows("FROM t", table)).containsExactly("1");
+    assertThat(reader.get("s3://out/for-hadoop/metadata/v1.metadata.json").orElseThrow().bytes())
+        .asString(UTF_8)
+        .contains("s3a://out/for-hadoop/metadata/")
+        .doesNotContain("s3://");
+  }
+
+  @Test
   void aDayIsRunAgainToTheFilesOfTheReferenceRun() throws Exception {
     Path sql =
         Files.writeString(

@@ -20,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterAll;
@@ -51,13 +53,15 @@ class RestoredCatalogJobsTest {
     cluster = new RealCluster(folder.resolve("cluster"), Map.of());
     up();
     OLD_TABLES.forEach(table -> succeed(writing("SELECT 1 AS n", table, Mode.APPEND)));
-    List.of("waited", "waited_rewritten", "failing")
+    List.of("waited", "waited_rewritten", "waited_behind", "waited_long_ago", "failing")
         .forEach(table -> succeed(writing("SELECT 1 AS n", table, Mode.APPEND)));
+    writeAndExpire("FROM lake.waited_long_ago", "waited_long_ago", Mode.OVERWRITE);
+    TableMetadata longAgo = table("waited_long_ago").operations().current();
     cluster.kill(cluster.nodes(Role.WORKER).getFirst());
     OLD_TABLES.forEach(table -> submit(table));
-    List.of("created", "created_expired").forEach(table -> submit(table));
-    submit("waited", JOBS.get("untouched").id());
-    submit("waited_rewritten", JOBS.get("untouched").id());
+    List.of("created", "created_expired", "created_rewritten").forEach(table -> submit(table));
+    List.of("waited", "waited_rewritten", "waited_behind", "waited_long_ago")
+        .forEach(table -> submit(table, JOBS.get("untouched").id()));
     Path input = Files.writeString(folder.resolve("input.csv"), "n\n2\n");
     var reading =
         Submission.of(
@@ -74,6 +78,8 @@ class RestoredCatalogJobsTest {
     up();
     JOBS.keySet().forEach(job -> assertThat(end(job).state()).isEqualTo(JobState.SUCCEEDED));
     useTheTables();
+    // As if its job had not run, and a writer whose clock is ahead had made the last snapshot.
+    restamp("waited_long_ago", longAgo, System.currentTimeMillis());
     Files.writeString(input, "n\n200\n");
     cluster.kill(cluster.nodes(Role.WORKER).getFirst());
 
@@ -83,7 +89,12 @@ class RestoredCatalogJobsTest {
     up();
   }
 
-  private static void useTheTables() {
+  private static void useTheTables() throws IOException {
+    writeAndExpire("FROM lake.created_rewritten", "created_rewritten", Mode.OVERWRITE);
+    deleteManifests("created_rewritten");
+    rename("created_rewritten");
+    writeAndExpire("FROM lake.waited_behind", "waited_behind", Mode.OVERWRITE);
+    restamp("waited_behind", table("waited_behind").operations().current(), 1000);
     for (String table : List.of("swapped", "failing")) {
       rename(table);
       catalog.tables().createTable(name(table), table(table + "_live").schema());
@@ -95,6 +106,27 @@ class RestoredCatalogJobsTest {
     rename("expired");
     writeAndExpire("FROM lake.rewritten", "rewritten", Mode.OVERWRITE);
     rename("created");
+  }
+
+  /** Those of the job's snapshot, as an expiry does. */
+  private static void deleteManifests(String table) throws IOException {
+    try (Stream<Path> files = Files.list(Path.of(table(table).location(), "metadata"))) {
+      for (Path file : files.toList()) {
+        if (file.getFileName().toString().startsWith(JOBS.get(table).id())) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  /** Makes the table what this version says, with every time in it set to another. */
+  private static void restamp(String table, TableMetadata version, long millis) {
+    String json = TableMetadataParser.toJson(version).replaceAll("(?<=-ms\":)\\d+", "" + millis);
+    String file = version.location() + "/metadata/restamped.metadata.json";
+    TableMetadataParser.write(
+        TableMetadataParser.fromJson(json), table(table).io().newOutputFile(file));
+    catalog.tables().dropTable(name(table), false);
+    catalog.tables().registerTable(name(table), file);
   }
 
   @AfterAll
@@ -148,6 +180,25 @@ class RestoredCatalogJobsTest {
     assertThat(rows("waited")).containsExactly("1", "2");
     assertThat(end("waited_rewritten").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(rows("waited_rewritten")).containsExactly("1", "2");
+  }
+
+  @Test
+  void aNewTableThatHasLostEveryFileOfTheJobsIsNotMadeAgain() throws IOException {
+    assertThat(end("created_rewritten").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(catalog.tables().tableExists(name("created_rewritten"))).isFalse();
+    assertThat(rows("created_rewritten_live")).containsExactly("2");
+  }
+
+  @Test
+  void aClockThatIsBehindHidesNoGapInTheHistory() throws IOException {
+    assertThat(end("waited_behind").errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(rows("waited_behind")).containsExactly("1", "2");
+  }
+
+  @Test
+  void aGapFromBeforeTheJobLeavesNoDoubtWhateverTheClocksSay() throws IOException {
+    assertThat(end("waited_long_ago").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rows("waited_long_ago")).containsExactly("1", "2");
   }
 
   @Test

@@ -209,25 +209,44 @@ class IcebergDamageTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 500})
   void aListThatLacksItsLastBlockIsRefusedThoughItsHistoryHasExpired(int more) throws IOException {
-    if (more > 0) {
-      Table table = t.table();
-      var file = t.liveFiles().getFirst();
-      var append = table.newFastAppend();
-      for (int i = 0; i < more; i++) {
-        var out = table.io().newOutputFile(t.metadata("m".repeat(100) + i + ".avro").toString());
-        var writer = ManifestFiles.write(2, table.spec(), out, null);
-        try (writer) {
-          writer.add(file);
-        }
-        append.appendManifest(writer.toManifestFile());
-      }
-      append.commit();
-    }
+    addManifests(more);
     t.table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
     cutLastBlockOfList();
     Table table = t.table();
     assertThat(table.currentSnapshot().allManifests(table.io()).isEmpty()).isEqualTo(more == 0);
     assertFails(ErrorCode.BAD_DATA, () -> t.query("FROM t"));
+  }
+
+  /** Its list is one block, which writers of smaller blocks would have ended. */
+  @ParameterizedTest
+  @ValueSource(ints = {99, 150})
+  void aMiscountedTableOfManyManifestsIsReadThoughItsHistoryHasExpired(int more)
+      throws IOException {
+    t.table().newFastAppend().appendFile(t.liveFiles().getFirst()).commit();
+    t.table().rewriteManifests().clusterBy(_ -> 1).commit();
+    t.write("SELECT 3 AS n", TableWrite.Mode.OVERWRITE);
+    addManifests(more);
+    t.table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    assertThat(t.query("SELECT DISTINCT n FROM t")).containsExactly("3");
+  }
+
+  /** Each lists the table's first file again. */
+  private void addManifests(int count) throws IOException {
+    if (count == 0) {
+      return;
+    }
+    Table table = t.table();
+    var file = t.liveFiles().getFirst();
+    var append = table.newFastAppend();
+    for (int i = 0; i < count; i++) {
+      var out = table.io().newOutputFile(t.metadata("m".repeat(100) + i + ".avro").toString());
+      var writer = ManifestFiles.write(2, table.spec(), out, null);
+      try (writer) {
+        writer.add(file);
+      }
+      append.appendManifest(writer.toManifestFile());
+    }
+    append.commit();
   }
 
   private void cutLastBlockOfList() throws IOException {

@@ -1,17 +1,21 @@
 package dev.daybreak.reference;
 
 import static dev.daybreak.plan.table.TableWrite.Mode.APPEND;
+import static dev.daybreak.plan.table.TableWrite.Mode.OVERWRITE;
 import static dev.daybreak.plan.table.TableWrite.Mode.OVERWRITE_PARTITIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.table.Tables;
 import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +26,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -270,6 +275,8 @@ class IcebergFolderTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSweepKeepsFilesThatOnlyAnOlderSnapshotHas(boolean unreadable) throws IOException {
+    // A table would name the job that created it.
+    t.write("SELECT 0 AS n WHERE false", APPEND);
     append(1);
     Path file = Path.of(t.liveFiles().getFirst().location());
     long own = t.table().currentSnapshot().snapshotId();
@@ -290,9 +297,171 @@ class IcebergFolderTest {
     append(1);
     assertThatThrownBy(() -> t.writeInterrupted("SELECT 2 AS n", APPEND, VERSION, this::drop))
         .hasMessageContaining("were deleted while the job ran");
+    assertThat(t.store.list(t.root.toString(), 100)).isEmpty();
+  }
+
+  /** Leaves the version 2 of a table that has been dropped, and returns the job that made it. */
+  private String leaveStray() {
+    append(1);
+    append(2);
+    String job = t.table().currentSnapshot().summary().get("daybreak.job-id");
+    String stray = t.metadata("v2" + VERSION).toString();
+    byte[] bytes = t.store.get(stray).orElseThrow().bytes();
+    drop();
+    t.store.put(stray, bytes, Condition.IF_ABSENT);
+    return job;
+  }
+
+  @Test
+  void aLateDeleteOfSuchAVersionSparesTheOneThatHasReplacedIt() {
+    String job = leaveStray();
+    ObjectStore late =
+        t.storeThatFirst(
+            (method, url) -> {
+              if (method.equals("delete") && url.endsWith(VERSION)) {
+                TestTable.aside(() -> List.of(10, 11).forEach(this::append));
+              }
+            });
+    new TableSweep(late, Catalog.NONE, t.url(), job, _ -> {}).discard();
+    assertThat(t.metadata("v2" + VERSION)).exists();
+    assertThat(t.query("FROM t")).containsExactly("10", "11");
+  }
+
+  @Test
+  void aStoreThatDeletesOnNoConditionIsLeftNoSuchVersionEither() {
+    String job = leaveStray();
+    var careless =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  if (!method.getName().equals("delete")) {
+                    return method.invoke(t.store, arguments);
+                  }
+                  t.store.delete((String) arguments[0]);
+                  return null;
+                });
+    new TableSweep(careless, Catalog.NONE, t.url(), job, _ -> {}).discard();
+    assertThat(t.store.list(t.root.toString(), 100)).allMatch(file -> file.url().endsWith(VERSION));
     KnownIssue.shows(
         "stray-version-stays",
         "not to exist",
         () -> assertThat(t.metadata("v2" + VERSION)).doesNotExist());
+  }
+
+  @Test
+  void aVersionThatCouldNotBeDeletedIsCoveredByTheNewTable() {
+    leaveStray();
+    append(10);
+    assertThat(t.liveFiles()).hasSize(1);
+    append(11);
+    assertThat(t.query("FROM t")).containsExactly("10", "11");
+  }
+
+  /** Replaces a day's file by a copy, as a compaction does. */
+  private void compact(int day) {
+    DataFile old = fileOf(day);
+    Table table = t.table();
+    Path copy = t.parquet("FROM '%s'".formatted(old.location()), "day: 1, n: 2");
+    DataFile packed = t.dataFile(table, copy).withPartition(old.partition()).build();
+    table
+        .newRewrite()
+        .validateFromSnapshot(table.currentSnapshot().snapshotId())
+        .deleteFile(old)
+        .addFile(packed)
+        .commit();
+  }
+
+  private void appendTo(int day) {
+    t.write("SELECT %d AS day, 5 AS n".formatted(day), APPEND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCompactionIsNoConflict(boolean baseExpires) {
+    overwriteFirstDay(
+        () -> {
+          compact(1);
+          if (baseExpires) {
+            expireAllButTheLast();
+          }
+          appendTo(2);
+          compact(1);
+        });
+    assertThat(t.query("FROM t")).containsExactly("1,11", "2,2", "2,5");
+  }
+
+  @Test
+  void aCompactionIsNoConflictForAWholeOverwrite() {
+    t.write("FROM (VALUES (1, 1), (2, 2)) v(day, n)", APPEND, "day");
+    t.writeInterrupted("SELECT day, n + 10 AS n FROM t", OVERWRITE, ".parquet", () -> compact(1));
+    assertThat(t.query("FROM t")).containsExactly("1,11", "2,12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"compacted", "base expires", "its own expires", "compacted first"})
+  void rowsThatAnotherWriterAddsAreNeverOverwritten(String then) {
+    Runnable add =
+        () -> {
+          if (then.equals("compacted first")) {
+            compact(1);
+          }
+          appendTo(1);
+          switch (then) {
+            case "compacted" -> compact(1);
+            case "base expires" -> expireAllButTheLast();
+            case "its own expires" -> {
+              compact(1);
+              expireAllButTheLast();
+            }
+            default -> {}
+          }
+        };
+    assertThatThrownBy(() -> overwriteFirstDay(add))
+        .hasMessageContaining("another writer changed the partitions");
+    assertThat(t.query("FROM t")).containsExactly("1,1", "1,5", "2,2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRollbackIsAConflictOnlyIfItChangesTheJobsRows(int day) {
+    t.write("FROM (VALUES (1, 1), (2, 2)) v(day, n)", APPEND, "day");
+    long first = t.table().currentSnapshot().snapshotId();
+    appendTo(day);
+    Throwable failure =
+        catchThrowable(
+            () ->
+                t.writeInterrupted(
+                    "SELECT day, n + 10 AS n FROM t WHERE day = 1",
+                    OVERWRITE_PARTITIONS,
+                    ".parquet",
+                    () -> t.table().manageSnapshots().rollbackTo(first).commit()));
+    assertThat(failure != null).isEqualTo(day == 1);
+    assertThat(t.query("FROM t")).containsExactly(day == 1 ? "1,1" : "1,11", "2,2");
+  }
+
+  @Test
+  void aSweepKeepsFilesThatOnlyACherryPickedSnapshotHas() {
+    append(1);
+    long first = t.table().currentSnapshot().snapshotId();
+    append(2);
+    Snapshot own = t.table().currentSnapshot();
+    String job = own.summary().get("daybreak.job-id");
+    DataFile file =
+        t.liveFiles().stream()
+            .filter(each -> each.location().contains(job))
+            .findFirst()
+            .orElseThrow();
+    t.table().manageSnapshots().rollbackTo(first).commit();
+    append(3);
+    t.table().manageSnapshots().cherrypick(own.snapshotId()).commit();
+    t.table().newDelete().deleteFile(file).commit();
+    TableMetadata base = operations().current();
+    operations()
+        .commit(
+            base, TableMetadata.buildFrom(base).removeSnapshots(List.of(own.snapshotId())).build());
+    new TableSweep(t.store, Catalog.NONE, t.url(), job, _ -> {}).discard();
+    assertThat(Path.of(file.location())).exists();
   }
 }

@@ -95,14 +95,17 @@ final class TestTable implements AutoCloseable {
         storeThatFirst(
             (method, url) -> {
               if (method.equals("put") && url.endsWith(ending) && due.getAndSet(false)) {
-                // On another thread, as the put's own is bound to the folder that it judged.
-                CompletableFuture.runAsync(() -> meanwhile.accept(url), Thread::startVirtualThread)
-                    .join();
+                aside(() -> meanwhile.accept(url));
               }
             });
     var how = new TableWrite(mode, List.of());
     Reference.run(sql, Map.of("t", TableSpec.of(url())), url(), how, interrupted, options());
     assertThat(due).isFalse();
+  }
+
+  /** On another thread, as that of a write is bound to the folder that it judged. */
+  static void aside(Runnable work) {
+    CompletableFuture.runAsync(work, Thread::startVirtualThread).join();
   }
 
   /** The store, which first gives each call's name and URL to this. */

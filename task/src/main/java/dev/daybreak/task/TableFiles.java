@@ -13,6 +13,7 @@ import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.table.KeyBucket;
@@ -24,6 +25,7 @@ import dev.daybreak.storage.parquet.FileReport;
 import dev.daybreak.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
 
@@ -40,6 +42,7 @@ final class TableFiles {
   private static final int FILE_BYTES = 64 << 20;
 
   private static final int MAX_PARTITION_CHARS = 1024;
+  private static final Literal END_OF_DAY = Literal.of(Type.TIME, TimeUnit.DAYS.toMicros(1));
   private static final long LEASE_CHECK_NANOS = 20_000_000;
 
   private final Task task;
@@ -178,6 +181,11 @@ final class TableFiles {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
           "A partition's value can have at most %,d characters.".formatted(MAX_PARTITION_CHARS));
+    }
+    if (partition.contains(END_OF_DAY)) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "Cannot partition by TIME '24:00:00': Iceberg's times end before it. Use another value, or cast the column to VARCHAR.");
     }
     for (int i = 0; i < table.columns().size(); i++) {
       if (table.columns().get(i).required() && file.columns().get(i).nulls() > 0) {

@@ -15,6 +15,7 @@ import dev.daybreak.plan.stage.SharedExchange;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.wire.Transport;
 import java.time.Instant;
@@ -67,6 +68,8 @@ public sealed interface BlockingCall {
   /** What the calls that have been made to complete an upload may have done, the least first. */
   enum Doubt {
     NONE,
+    /** A table has declined one, but has yet to show that no other copy of it landed. */
+    DECLINED,
     /** One may have published it, but none is under way. */
     PAST,
     /** One may have published it, or may yet. */
@@ -76,10 +79,14 @@ public sealed interface BlockingCall {
   /**
    * Completes the upload. If that fails in any way, it goes on as {@link Inquire}.
    *
-   * @param doubtFrom given if the job may have committed to its table even before it pinned that
+   * @param pinnedLate given if the job may have committed to its table even before it pinned that
    */
-  record Publish(String job, String url, Upload upload, Doubt doubt, @Nullable Instant doubtFrom)
+  record Publish(
+      String job, String url, Upload upload, Doubt doubt, @Nullable PinnedLate pinnedLate)
       implements BlockingCall {}
+
+  /** Has the job's table as it was at the submission, if that is known. */
+  record PinnedLate(TargetTable.@Nullable Version atSubmission) {}
 
   /**
    * Asks the store what has become of an upload, and changes nothing that could tell.

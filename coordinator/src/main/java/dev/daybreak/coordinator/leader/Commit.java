@@ -7,7 +7,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.iceberg.WrittenFiles;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +83,7 @@ final class Commit {
   private final boolean mayBeForgotten;
 
   /** Such a job that waited for others may have pinned its table again, after that commit. */
-  private final @Nullable Instant forgottenFrom;
+  private final BlockingCall.@Nullable PinnedLate pinnedLate;
 
   /** The logged state that has been acted on. Nothing more is done until the log moves on. */
   private @Nullable Upload handled;
@@ -107,6 +106,9 @@ final class Commit {
   /** Since when a call to complete the current attempt's upload may have had its effect. */
   private @Nullable Long doubtFromMicros;
 
+  /** Whether a table has declined a commit, and could not be read after that. */
+  private boolean declined;
+
   /** Until then such a call may be under way. */
   private long quietFromMicros;
 
@@ -115,8 +117,9 @@ final class Commit {
     this.url = logged.output();
     this.context = context;
     mayBeForgotten = mayBeRestored && IcebergUrl.is(url);
-    boolean pinsLate = !logged.submission().after().isEmpty();
-    forgottenFrom = mayBeForgotten && pinsLate ? logged.submitted().at() : null;
+    boolean waits = !logged.submission().after().isEmpty();
+    pinnedLate =
+        mayBeForgotten && waits ? new BlockingCall.PinnedLate(logged.submitted().table()) : null;
     if (logged.upload().publishable()) {
       note(BlockingCall.Doubt.LIVE);
     }
@@ -217,12 +220,14 @@ final class Commit {
   }
 
   private BlockingCall publish(Upload upload) {
-    return new BlockingCall.Publish(job, url, upload, doubt(), forgottenFrom);
+    return new BlockingCall.Publish(job, url, upload, doubt(), pinnedLate);
   }
 
   private void note(BlockingCall.Doubt call) {
     long now = context.now().micros();
-    if (call != BlockingCall.Doubt.NONE && doubtFromMicros == null) {
+    if (call == BlockingCall.Doubt.DECLINED) {
+      declined = true;
+    } else if (call != BlockingCall.Doubt.NONE && doubtFromMicros == null) {
       doubtFromMicros = now;
       quietFromMicros = now;
     }
@@ -233,7 +238,8 @@ final class Commit {
 
   private BlockingCall.Doubt doubt() {
     if (doubtFromMicros == null) {
-      return mayBeForgotten ? BlockingCall.Doubt.PAST : BlockingCall.Doubt.NONE;
+      BlockingCall.Doubt least = declined ? BlockingCall.Doubt.DECLINED : BlockingCall.Doubt.NONE;
+      return mayBeForgotten ? BlockingCall.Doubt.PAST : least;
     }
     return context.now().micros() < quietFromMicros
         ? BlockingCall.Doubt.LIVE
@@ -243,6 +249,7 @@ final class Commit {
   void unpublished(Upload upload, BlockingCall.Unpublished result) {
     String etagAtKey = result.etag();
     doubtFromMicros = null;
+    declined = false;
     vanishings = 0;
     ErrorCode code = result.cause().code();
     boolean table = IcebergUrl.is(url);

@@ -10,7 +10,6 @@ import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
-import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -44,8 +43,8 @@ final class TablePublishing {
       // The commit meets the same trouble, and knows what it means.
     }
     var commit = new TableCommit(store, catalog, publish.url(), publish.job(), outputCheck);
-    if (publish.doubtFrom() instanceof Instant from) {
-      commit.mayHaveCommittedFrom(from);
+    if (publish.pinnedLate() instanceof BlockingCall.PinnedLate late) {
+      commit.mayHaveCommittedSince(late.atSubmission());
     }
     return switch (commit.publish(files, TableCommit.Doubt.valueOf(publish.doubt().name()))) {
       case TableCommit.Committed() -> new BlockingCall.Published();
@@ -67,6 +66,8 @@ final class TablePublishing {
       sweepOf(clean.job(), clean.url()).tidy();
     } else if (!clean.uploadIds().isEmpty()) {
       sweepOf(clean.job(), clean.url()).discard(clean.mayBeRestored());
+    } else {
+      sweepOf(clean.job(), clean.url()).dropStrays();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -8,6 +9,7 @@ import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.Token;
+import dev.daybreak.plan.table.TargetTable;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public sealed interface Change {
    * @param replaces the ETag of the object that the output may overwrite
    * @param confined whether a team's token sent it, so that it reaches only what the team is
    *     granted
+   * @param table how far the table that it writes had got, if the job waits for others
    */
   record Submitted(
       String job,
@@ -49,8 +52,20 @@ public sealed interface Change {
       String fingerprint,
       @Nullable String replaces,
       Instant at,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean confined)
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean confined,
+      @JsonInclude(JsonInclude.Include.NON_NULL) TargetTable.@Nullable Version table)
       implements Change {
+    /** For a job that is pinned as it is submitted, or that writes no table. */
+    public Submitted(
+        String job,
+        Submission submission,
+        String fingerprint,
+        @Nullable String replaces,
+        Instant at,
+        boolean confined) {
+      this(job, submission, fingerprint, replaces, at, confined, null);
+    }
+
     /** An operator's job. */
     public static Submitted of(
         String job, Submission submission, @Nullable String replaces, Instant at) {

@@ -21,9 +21,11 @@ import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Outputs;
@@ -202,8 +204,14 @@ public final class Submitter {
           "Cannot write %s: it exists. Choose another output, or submit with --overwrite."
               .formatted(request.output()));
     }
+    TargetTable.Version version =
+        table && planned == null
+            ? Targets.versionAt(
+                store, planning.catalog(), output, url -> guard.checkWrite(url, sender.grants()))
+            : null;
     var submitted =
-        new Change.Submitted(job, submission, fingerprint, replaces, now, sender.grants() != null);
+        new Change.Submitted(
+            job, submission, fingerprint, replaces, now, sender.grants() != null, version);
     if (planned == null) {
       return new Change[] {submitted};
     }

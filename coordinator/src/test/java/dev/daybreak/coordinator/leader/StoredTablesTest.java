@@ -13,6 +13,7 @@ import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.parquet.FileReport;
 import dev.daybreak.storage.table.Splits;
@@ -56,5 +57,12 @@ class StoredTablesTest {
     assertThat(FileReport.pack(alsoNarrowed)).isEqualTo(second);
     assertThat(FileReport.unpack(second, written.table())).isEqualTo(alsoNarrowed);
     assertThat(files).singleElement().extracting(FileReport::rows).isEqualTo(10L);
+  }
+
+  @Test
+  void aWaitingJobKeepsTheVersionOfItsTable() throws IOException {
+    Batch batch = readWhole(Path.of("src/test/resources/stored-v2/batch-waiting"), Batch.class);
+    assertThat(((Change.Submitted) batch.changes().getFirst()).table())
+        .isEqualTo(new TargetTable.Version("uuid", 5L, 2));
   }
 }

@@ -13,6 +13,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
+import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Breaks the commit of a table at every one of its steps, and at every call to the store. */
 class TableCommitTest {
@@ -370,23 +373,174 @@ class TableCommitTest {
 
   @Test
   void aJobDoesNotSucceedWithAHintThatHidesItsRows() {
+    World world = start(refusingHint(() -> true), Mode.APPEND);
+    world.settle();
+    assertOutcome(world, JobState.FAILED, "old");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("ACCESS_DENIED");
+  }
+
+  private Path hint() {
+    return Path.of(IcebergUrl.place(table), "metadata/version-hint.text");
+  }
+
+  /** A store that refuses to write the hint while this holds. */
+  private ObjectStore refusingHint(BooleanSupplier refuses) {
+    return FaultyStore.of(
+        store,
+        (method, url, real) -> {
+          if (method.equals("put") && url.endsWith("version-hint.text") && refuses.getAsBoolean()) {
+            throw new StoreException(StoreException.Kind.REFUSED, "Denied.");
+          }
+          return real.get();
+        });
+  }
+
+  @Test
+  void aHintThatIsRefusedOnlyAfterTheCommitIsWaitedFor() {
+    var left = new AtomicInteger(20);
+    World world =
+        start(refusingHint(() -> seen().contains(JOB) && left.getAndDecrement() > 0), Mode.APPEND);
+    world.runUntil(() -> world.reported.containsKey(JOB));
+    assertThat(hint()).hasContent("2");
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB, "old");
+  }
+
+  @Test
+  void aNewTableNeedsNoHintButIsThenNotWrittenAgain() {
+    World world = start(refusingHint(() -> true), Mode.CREATE);
+    world.settle();
+    submit(world, "next", Mode.APPEND);
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB);
+    assertThat(world.status("next").errorCode()).isEqualTo("ACCESS_DENIED");
+  }
+
+  /** No reply is lost, so the outcome may not be unknown, however long the table is unreadable. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeclinedCommitWaitsForATableThatCanBeRead(boolean denied) {
+    var left = new AtomicInteger();
     World world =
         start(
             FaultyStore.of(
                 store,
                 (method, url, real) -> {
-                  if (method.equals("put") && url.endsWith("version-hint.text")) {
-                    throw new StoreException(StoreException.Kind.REFUSED, "Denied.");
+                  Object result = real.get();
+                  if (method.equals("put") && url.endsWith(".json")) {
+                    left.set(30);
+                    throw new StoreException(StoreException.Kind.CONDITION_FAILED, "It exists.");
+                  }
+                  if (url.endsWith("v2.metadata.json") && left.getAndDecrement() > 0) {
+                    throw denied
+                        ? new StoreException(StoreException.Kind.REFUSED, "Denied.")
+                        : new JobException(ErrorCode.BAD_DATA, "It cannot be read.");
+                  }
+                  return result;
+                }),
+            Mode.APPEND);
+    world.settle();
+    assertOutcome(world, JobState.SUCCEEDED, JOB, "old");
+  }
+
+  @Test
+  void aRaceThatIsLostToADamagedVersionIsAPlainFailure() {
+    World world =
+        start(
+            FaultyStore.of(
+                store,
+                (method, url, real) -> {
+                  if (method.equals("put") && url.endsWith(".json")) {
+                    store.put(url, new byte[] {'{'}, Condition.ALWAYS);
                   }
                   return real.get();
                 }),
             Mode.APPEND);
     world.settle();
-    boolean succeeded = world.status(JOB).state() == JobState.SUCCEEDED;
-    Path hint = Path.of(IcebergUrl.place(table), "metadata/version-hint.text");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("BAD_DATA");
+  }
+
+  @Test
+  void aJobWhoseTableShowsThatItNeverCommittedFailsPlainlyAfterAFailover() {
+    World world = start(store, Mode.APPEND);
+    world.runUntil(() -> world.status(JOB).state() == JobState.COMMITTING);
+    crash(world, Crash.KILLED, () -> store.delete(dataFile().toString()));
+    assertOutcome(world, JobState.FAILED, "old");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTPUT_EXISTS");
+  }
+
+  /** Each name is made, and then its folder fails to sync. */
+  @Test
+  void aJobSucceedsOnlyOnceItsNamesAreDurable() {
+    Set<Path> unsynced = new HashSet<>();
+    World world =
+        start(
+            FaultyStore.of(
+                store,
+                (method, url, real) -> {
+                  Object result = real.get();
+                  if (method.equals("syncFolder")) {
+                    unsynced.remove(Path.of(url));
+                  } else if (method.equals("put")
+                      && url.contains("/metadata/v")
+                      && seen().contains(JOB)) {
+                    unsynced.add(Path.of(url).getParent());
+                    throw new StoreException(StoreException.Kind.DOUBTFUL, "Cannot sync.");
+                  }
+                  return result;
+                }),
+            Mode.APPEND);
+    unsynced.add(dataFile().getParent());
+    world.runUntil(() -> world.reported.containsKey(JOB));
+    assertThat(world.reported).containsEntry(JOB, JobState.SUCCEEDED);
+    assertThat(unsynced).isEmpty();
+  }
+
+  private void drop() {
+    store.list(IcebergUrl.place(table), 100).forEach(file -> store.delete(file.url()));
+  }
+
+  @Test
+  void aVersionThatLandsAfterADropAndTheJobsEndIsSwept() {
+    List<List<Object>> held = new ArrayList<>();
+    World world =
+        start(
+            FaultyStore.withArguments(
+                store,
+                (method, arguments, real) -> {
+                  if (method.equals("put") && arguments.getFirst().toString().endsWith(".json")) {
+                    held.add(arguments);
+                    drop();
+                    throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+                  }
+                  return real.get();
+                }),
+            Mode.APPEND);
+    world.runUntil(() -> world.reported.containsKey(JOB));
+    String version = held.getFirst().getFirst().toString();
+    store.put(version, (byte[]) held.getFirst().get(1), Condition.IF_ABSENT);
+    world.settle();
+    assertThat(Path.of(version)).doesNotExist();
+  }
+
+  @Test
+  void aTableThatIsDroppedJustAfterAnAnsweredCommitLeavesNoDoubt() {
+    World world =
+        start(
+            FaultyStore.of(
+                store,
+                (method, url, real) -> {
+                  Object result = real.get();
+                  if (method.equals("put") && url.endsWith(".json")) {
+                    drop();
+                  }
+                  return result;
+                }),
+            Mode.APPEND);
+    world.settle();
     KnownIssue.shows(
-        "first-refused-hint-stays-behind",
-        "version-hint.text.*content",
-        () -> assertThat(hint).hasContent(succeeded ? "2" : "1"));
+        "drop-before-look-is-unknown",
+        "OUTCOME_UNKNOWN",
+        () -> assertThat(world.status(JOB).errorCode()).isNotEqualTo("OUTCOME_UNKNOWN"));
   }
 }

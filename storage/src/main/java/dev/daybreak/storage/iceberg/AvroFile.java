@@ -30,6 +30,9 @@ record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolea
 
   private static final int FULL_BLOCK_RECORDS = 100;
 
+  /** Only Iceberg's Java library gives a header this key. It ends a block at Avro's default. */
+  private static final String JAVA_KEY = "iceberg.schema";
+
   static {
     AvroSnappy.register();
   }
@@ -41,10 +44,12 @@ record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolea
     try {
       in.skipFixed(DataFileConstants.MAGIC.length);
       String codec = DataFileConstants.NULL_CODEC;
+      boolean byJava = false;
       for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
         String key = new String(sized(in, rest), UTF_8);
         byte[] value = sized(in, rest);
         codec = key.equals(DataFileConstants.CODEC) ? new String(value, UTF_8) : codec;
+        byJava |= key.equals(JAVA_KEY);
       }
       byte[] marker = markerIn(in);
       var file = new AvroFile(0, 0, 0, true);
@@ -60,7 +65,9 @@ record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolea
                 file.records + records,
                 file.unpackedBytes + size,
                 Math.max(file.largestBlockBytes, size),
-                size >= FULL_BLOCK_BYTES || records == FULL_BLOCK_RECORDS);
+                byJava
+                    ? size >= DataFileConstants.DEFAULT_SYNC_INTERVAL
+                    : size >= FULL_BLOCK_BYTES || records == FULL_BLOCK_RECORDS);
         Room.OF_PROCESS.requireAtMost(file.unpackedBytes);
       }
       return file;

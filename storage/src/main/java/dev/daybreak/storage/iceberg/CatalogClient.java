@@ -22,6 +22,7 @@ import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.rest.ErrorHandler;
 import org.apache.iceberg.rest.RESTRequest;
 import org.apache.iceberg.rest.RESTResponse;
+import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.auth.OAuth2Properties;
 import org.apache.iceberg.rest.auth.OAuth2Util;
@@ -133,18 +134,24 @@ final class CatalogClient {
 
   /** Makes a request that changes nothing. */
   LoadTableResponse stage(Function<ResourcePaths, String> path, RESTRequest request) {
-    return repeatable(posting(path, request));
+    return repeatable(posting(path, request, Map.of()));
   }
 
   /** Makes a request that may be sent again only if the catalog surely ignored it. */
-  LoadTableResponse commit(Function<ResourcePaths, String> path, RESTRequest request) {
-    return call(Kind.DOUBTFUL, posting(path, request));
+  LoadTableResponse commit(
+      Function<ResourcePaths, String> path, RESTRequest request, Map<String, String> headers) {
+    return call(Kind.DOUBTFUL, posting(path, request, headers));
   }
 
   private Function<Session, LoadTableResponse> posting(
-      Function<ResourcePaths, String> path, RESTRequest request) {
+      Function<ResourcePaths, String> path, RESTRequest request, Map<String, String> headers) {
     return own ->
-        http.post(path.apply(own.paths), request, LoadTableResponse.class, own.headers, BY_STATUS);
+        http.post(
+            path.apply(own.paths),
+            request,
+            LoadTableResponse.class,
+            RESTUtil.merge(own.headers, headers),
+            BY_STATUS);
   }
 
   private <T> T repeatable(Function<Session, T> request) {

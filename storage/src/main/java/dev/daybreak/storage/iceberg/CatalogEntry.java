@@ -1,5 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Room;
@@ -12,10 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
@@ -65,8 +69,7 @@ final class CatalogEntry implements TableHome {
     return current();
   }
 
-  /** The folder that the catalog would give the table. Nothing is created. */
-  String newLocation() {
+  private void requireNamespace() {
     if (client
         .get()
         .get(paths -> paths.namespace(name.namespace()), Map.of(), GetNamespaceResponse.class)
@@ -76,6 +79,11 @@ final class CatalogEntry implements TableHome {
           "Cannot create the table %s: the catalog has no namespace %s. Create it, or correct the name."
               .formatted(name, name.namespace()));
     }
+  }
+
+  /** The folder that the catalog would give the table. Nothing is created. */
+  String newLocation() {
+    requireNamespace();
     if (isView()) {
       throw new JobException(
           ErrorCode.OUTPUT_EXISTS,
@@ -107,14 +115,28 @@ final class CatalogEntry implements TableHome {
   @Override
   public boolean commit(@Nullable Version base, Next next) {
     UpdateTableRequest request = base == null ? creation(next) : update(base.metadata(), next);
-    TableMetadata reply = client.get().commit(paths -> paths.table(name), request).tableMetadata();
-    if (reply.snapshot(next.metadata().currentSnapshot().snapshotId()) == null) {
+    Snapshot own = next.metadata().currentSnapshot();
+    Map<String, String> headers =
+        base == null ? Map.of(RESTUtil.IDEMPOTENCY_KEY_HEADER, creationKey(own)) : Map.of();
+    TableMetadata reply =
+        client.get().commit(paths -> paths.table(name), request, headers).tableMetadata();
+    if (reply.snapshot(own.snapshotId()) == null) {
       throw new StoreException(
           StoreException.Kind.DOUBTFUL,
           "The catalog's reply to a commit to %s lacks the new snapshot. Check what stands before it."
               .formatted(name));
     }
     return true;
+  }
+
+  /**
+   * A table that has been dropped looks like one that was never made. A catalog that keeps this key
+   * answers a second creation as it did the first, and makes nothing. It wants a UUID of version 7.
+   */
+  private static String creationKey(Snapshot own) {
+    UUID id = NextVersion.uuidOf(requireNonNull(NextVersion.jobOf(own)));
+    return new UUID(id.getMostSignificantBits() & ~0xf000L | 0x7000L, id.getLeastSignificantBits())
+        .toString();
   }
 
   /**
@@ -152,9 +174,6 @@ final class CatalogEntry implements TableHome {
   }
 
   @Override
-  public void announce(Version committed) {}
-
-  @Override
   public boolean hasRenamed(Predicate<TableMetadata> test) {
     return new Search().finds(test);
   }
@@ -163,8 +182,8 @@ final class CatalogEntry implements TableHome {
   private final class Search {
     private static final int TRIES = 4;
 
-    /** Whether the catalog failed to answer for something, which may be what is sought. */
-    private boolean incomplete;
+    /** What the catalog failed to answer for, which may be what is sought. */
+    private @Nullable String unknown;
 
     boolean finds(Predicate<TableMetadata> test) {
       Deque<Namespace> unread = new ArrayDeque<>(List.of(name.namespace(), Namespace.empty()));
@@ -174,7 +193,10 @@ final class CatalogEntry implements TableHome {
             && tablesIn(namespace).stream()
                 .anyMatch(
                     table ->
-                        ifReadable(() -> load(table).filter(test).map(_ -> table)).isPresent())) {
+                        ifReadable(
+                                "the table " + table,
+                                () -> load(table).filter(test).map(_ -> table))
+                            .isPresent())) {
           return true;
         }
         Map<String, String> parent =
@@ -182,6 +204,7 @@ final class CatalogEntry implements TableHome {
                 ? Map.of()
                 : Map.of("parent", RESTUtil.namespaceToQueryParam(namespace));
         ifReadable(
+                "a list of its namespaces",
                 () ->
                     client
                         .get()
@@ -189,24 +212,27 @@ final class CatalogEntry implements TableHome {
             .ifPresent(
                 below -> below.namespaces().stream().filter(known::add).forEach(unread::add));
       }
-      if (incomplete) {
+      if (unknown != null) {
         throw new JobException(
-            ErrorCode.BAD_DATA,
-            "The catalog fails to load a table, which may be %s under a new name.".formatted(name));
+            ErrorCode.STORE_UNAVAILABLE,
+            "The catalog does not give %s, where %s may be under a new name. Mend that in the catalog."
+                .formatted(unknown, name));
       }
       return false;
     }
 
     private List<TableIdentifier> tablesIn(Namespace namespace) {
+      String what = "the list of the tables in " + namespace;
       Optional<ListTablesResponse> tables =
           ifReadable(
+              what,
               () ->
                   client
                       .get()
                       .get(paths -> paths.tables(namespace), Map.of(), ListTablesResponse.class));
       if (tables.isEmpty() && namespace.equals(name.namespace())) {
-        throw new JobException(
-            ErrorCode.NOT_SUPPORTED, "The catalog does not list the tables of " + namespace);
+        requireNamespace();
+        unknown = what;
       }
       return tables.map(ListTablesResponse::identifiers).orElse(List.of());
     }
@@ -214,7 +240,7 @@ final class CatalogEntry implements TableHome {
     /**
      * Another table's trouble must not hold this one up. An outage fails the look at this one too.
      */
-    private <T> Optional<T> ifReadable(Supplier<Optional<T>> look) {
+    private <T> Optional<T> ifReadable(String what, Supplier<Optional<T>> look) {
       for (int tries = 1; ; tries++) {
         try {
           return Room.OF_PROCESS.briefly(name.toString(), look);
@@ -223,16 +249,11 @@ final class CatalogEntry implements TableHome {
           boolean unanswered =
               e instanceof StoreException failure && failure.kind() != StoreException.Kind.REFUSED;
           if (tries >= (unanswered ? TRIES : 2)) {
-            incomplete |= unanswered;
+            unknown = unanswered ? what : unknown;
             return Optional.empty();
           }
         }
       }
     }
-  }
-
-  @Override
-  public boolean hasStray(Predicate<TableMetadata> test) {
-    return false;
   }
 }

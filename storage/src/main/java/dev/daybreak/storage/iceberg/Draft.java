@@ -15,10 +15,17 @@ import org.apache.iceberg.io.LocationProvider;
 final class Draft implements TableOperations {
   private final StoreIo io;
   private final String newFilePrefix;
+  private final long snapshotId;
   private TableMetadata metadata;
 
-  /** Takes how the URLs of new manifests begin. */
-  Draft(StoreIo io, TableMetadata base, String newFilePrefix) {
+  /** For reading. */
+  Draft(StoreIo io, TableMetadata base) {
+    this(io, base, "", 0);
+  }
+
+  /** Takes how the URLs of new manifests begin, and the id of the next snapshot. */
+  Draft(StoreIo io, TableMetadata base, String newFilePrefix, long snapshotId) {
+    this.snapshotId = snapshotId;
     this.io = io;
     this.metadata = base;
     this.newFilePrefix = newFilePrefix;
@@ -41,6 +48,14 @@ final class Draft implements TableOperations {
   @Override
   public void commit(TableMetadata base, TableMetadata next) {
     metadata = next;
+  }
+
+  /** The library asks until it gets one that is free. */
+  @Override
+  public long newSnapshotId() {
+    return metadata.snapshot(snapshotId) == null
+        ? snapshotId
+        : TableOperations.super.newSnapshotId();
   }
 
   @Override

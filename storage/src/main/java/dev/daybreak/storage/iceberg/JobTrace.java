@@ -3,7 +3,6 @@ package dev.daybreak.storage.iceberg;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +26,11 @@ record JobTrace(StoreIo io, String root, String job) {
 
   boolean hasSnapshotIn(TableMetadata table) {
     return !snapshotsIn(table).isEmpty();
+  }
+
+  /** Whether the table has the job's snapshot, or was created by it, which no expiry hides. */
+  boolean isNamedIn(TableMetadata table) {
+    return hasSnapshotIn(table) || job.equals(table.properties().get(NextVersion.CREATOR_KEY));
   }
 
   /** A manifest outlives its snapshot, until it is merged with others. */
@@ -84,20 +88,6 @@ record JobTrace(StoreIo io, String root, String job) {
     // Version 1 of the format numbers no snapshot, and a table may leave it at any time.
     return kept >= table.lastSequenceNumber() - since
         && (since > 0 || leadsBack(table, base == null ? null : base.snapshot()));
-  }
-
-  /** Whether the table still has every ancestor of its current snapshot from that time on. */
-  static boolean isWholeFrom(Instant time, TableMetadata table) {
-    if (table.currentSnapshot() == null) {
-      return true;
-    }
-    for (Snapshot each :
-        SnapshotUtil.ancestorsOf(table.currentSnapshot().snapshotId(), table::snapshot)) {
-      if (each.parentId() == null || each.timestampMillis() < time.toEpochMilli()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static boolean leadsBack(TableMetadata table, @Nullable Long base) {

@@ -60,7 +60,7 @@ final class Manifests {
         : Math.max(listed, stated(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP));
   }
 
-  private static long stated(Snapshot snapshot, String count) {
+  static long stated(Snapshot snapshot, String count) {
     return snapshot.summary() == null
         ? 0
         : PropertyUtil.propertyAsLong(snapshot.summary(), count, 0);

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -12,10 +14,12 @@ import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.parquet.FileReport;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -31,6 +35,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Conversions;
@@ -41,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 final class NextVersion {
   /** The key, in a snapshot's summary, of the id of the job that made it. */
   static final String JOB_KEY = "daybreak.job-id";
+
+  /** The table's property that has the id of the job that created it. */
+  static final String CREATOR_KEY = "daybreak.created-by";
 
   /** In the name of a manifest, it tells that a catalog owns the folder. */
   static final String IN_CATALOG = "catalog-";
@@ -69,6 +77,17 @@ final class NextVersion {
     return root + "/metadata/" + job + "-";
   }
 
+  /** The same for every try of a job, by any leader. */
+  static UUID uuidOf(String job) {
+    return UUID.nameUUIDFromBytes(job.getBytes(UTF_8));
+  }
+
+  /** All tries have one id, so a catalog takes none that comes after another has landed. */
+  private long snapshotId() {
+    UUID id = uuidOf(job);
+    return (id.getMostSignificantBits() ^ id.getLeastSignificantBits()) & Long.MAX_VALUE;
+  }
+
   /** Null if another engine made the snapshot. */
   static @Nullable String jobOf(Snapshot snapshot) {
     return snapshot.summary() == null ? null : snapshot.summary().get(JOB_KEY);
@@ -90,13 +109,18 @@ final class NextVersion {
         new Draft(
             io,
             base,
-            manifestPrefix(location, job) + (IcebergUrl.isInCatalog(url) ? IN_CATALOG : ""));
+            manifestPrefix(location, job) + (IcebergUrl.isInCatalog(url) ? IN_CATALOG : ""),
+            snapshotId());
     List<DataFile> files =
         written.files().map(file -> dataFile(file, location, base.spec())).toList();
+    Long planned = output.base() == null ? null : output.base().snapshot();
+    if (output.mode() == TableWrite.Mode.OVERWRITE
+        && !ReplacedRows.all(io, base).areAsIn(planned)) {
+      throw changed("its rows");
+    }
     if (output.mode() == TableWrite.Mode.OVERWRITE_PARTITIONS
         && !files.isEmpty()
-        && !new ReplacedPartitions(io, base, files)
-            .areAsIn(output.base() == null ? null : output.base().snapshot())) {
+        && !ReplacedRows.inPartitionsOf(files, io, base).areAsIn(planned)) {
       throw changed(REPLACED);
     }
     try {
@@ -114,10 +138,6 @@ final class NextVersion {
 
   private void requireFit(TargetTable table) {
     TargetTable.Version base = output.base();
-    if (output.mode() == TableWrite.Mode.OVERWRITE
-        && !Objects.equals(table.version().snapshot(), base == null ? null : base.snapshot())) {
-      throw changed("its rows");
-    }
     Map<Integer, TableOutput.Column> unmatched = new HashMap<>();
     output.columns().forEach(column -> unmatched.put(column.id(), column));
     for (TargetTable.Column column : table.columns()) {
@@ -159,13 +179,27 @@ final class NextVersion {
                         Types.NestedField.optional(
                             column.id(), column.name(), IcebergTypes.icebergType(column.type())))
                 .toList());
-    PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
-    output.partition().forEach(i -> spec.identity(output.columns().get(i).name()));
     return TableMetadata.newTableMetadata(
         schema,
-        spec.build(),
+        specOf(schema),
         IcebergUrl.location(url),
-        Map.of(TableProperties.FORMAT_VERSION, FORMAT_VERSION));
+        Map.of(TableProperties.FORMAT_VERSION, FORMAT_VERSION, CREATOR_KEY, job));
+  }
+
+  /** A partition's field has its column's name, unless manifests would spell an earlier one so. */
+  private PartitionSpec specOf(Schema schema) {
+    PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
+    Set<String> spelled = new HashSet<>();
+    for (int position : output.partition()) {
+      String column = output.columns().get(position).name();
+      String name = column;
+      while ((!name.equals(column) && schema.caseInsensitiveFindField(name) != null)
+          || !spelled.add(AvroSchemaUtil.makeCompatibleName(name))) {
+        name += "_";
+      }
+      spec.identity(column, name);
+    }
+    return spec.build();
   }
 
   private SnapshotUpdate<?> update(BaseTable table, List<DataFile> files) {
@@ -176,11 +210,7 @@ final class NextVersion {
       return overwrite;
     }
     if (output.mode() == TableWrite.Mode.OVERWRITE_PARTITIONS && !files.isEmpty()) {
-      ReplacePartitions replace =
-          table.newReplacePartitions().validateNoConflictingData().validateNoConflictingDeletes();
-      if (output.base() != null && output.base().snapshot() instanceof Long snapshot) {
-        replace.validateFromSnapshot(snapshot);
-      }
+      ReplacePartitions replace = table.newReplacePartitions();
       files.forEach(replace::addFile);
       return replace;
     }

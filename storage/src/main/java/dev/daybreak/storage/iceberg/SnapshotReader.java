@@ -129,7 +129,7 @@ public final class SnapshotReader {
     List<Field> measured = measured(count);
     List<FileScanTask> tasks = new ArrayList<>();
     try (CloseableIterable<FileScanTask> planned =
-        new Draft(io, table, "")
+        new Draft(io, table)
             .table()
             .newScan()
             .planWith(io.visit().threads)

@@ -9,7 +9,6 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -40,6 +39,8 @@ public final class TableCommit {
   /** What tries may have done, the least first. */
   public enum Doubt {
     NONE,
+    /** One was declined, but that may have answered a proxy's second copy. A look will tell. */
+    DECLINED,
     /** One may have committed, but none is under way. */
     PAST,
     /** One may have committed, or may yet. */
@@ -73,13 +74,17 @@ public final class TableCommit {
   private final JobTrace trace;
   private Doubt earlier = Doubt.NONE;
   private Doubt own = Doubt.NONE;
-  private @Nullable Instant doubtFrom;
+  private boolean pinnedAgain;
+  private TargetTable.@Nullable Version atSubmission;
 
   /** Whether this call has sent a commit. Even a refusal may answer a proxy's second copy of it. */
   private boolean sent;
 
   /** Whether the table has yet to show what became of the last one. */
   private boolean unseen;
+
+  /** Whether the last look has shown that no try has committed so far. */
+  private boolean uncommitted;
 
   /** Why the last try surely had no effect, and the table that it built on. */
   private @Nullable StoreException declined;
@@ -98,9 +103,14 @@ public final class TableCommit {
     trace = new JobTrace(io, root, job);
   }
 
-  /** For a job in doubt that may have committed even before its base, but not before this time. */
-  public void mayHaveCommittedFrom(Instant time) {
-    doubtFrom = time;
+  /**
+   * For a job in doubt that may have committed even before its base.
+   *
+   * @param earliest a version from before its submission; null if there was none, or none is known
+   */
+  public void mayHaveCommittedSince(TargetTable.@Nullable Version earliest) {
+    pinnedAgain = true;
+    atSubmission = earliest;
   }
 
   /**
@@ -112,6 +122,8 @@ public final class TableCommit {
    */
   public Outcome publish(Supplier<WrittenFiles> files, Doubt earlier) {
     this.earlier = earlier;
+    sent = earlier == Doubt.DECLINED;
+    unseen = sent;
     for (int races = 0; races <= MAX_RACES; races++) {
       try {
         if (io.<@Nullable Outcome>briefly(root, () -> attempt(files)) instanceof Outcome outcome) {
@@ -119,49 +131,71 @@ public final class TableCommit {
         }
       } catch (JobException e) {
         if (e.code().fault() == ErrorCode.Fault.ENVIRONMENT) {
-          return new Unsettled(e, own);
+          return unsettled(e);
         }
         // Another writer may have cleaned up the version that was being read.
         if (e.code() != ErrorCode.INPUT_CHANGED || races == MAX_RACES) {
-          boolean unknown = isInDoubt() || (unseen && e.code() != ErrorCode.OUTPUT_EXISTS);
-          return unknown ? new Untraceable() : new Rejected(e);
+          return stoppedBy(e);
         }
       } catch (StoreException e) {
-        if (e.kind() == StoreException.Kind.REFUSED && !isInDoubt() && !sent) {
-          return new Rejected(e.asJobException());
+        if (e.kind() == StoreException.Kind.REFUSED && (uncommitted || !(isInDoubt() || sent))) {
+          return rejectedOnceQuiet(e.asJobException());
         }
         if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
-          return new Unsettled(e.asJobException(), own);
+          return unsettled(e.asJobException());
         }
       }
     }
-    return new Unsettled(
+    return unsettled(
         new JobException(
             ErrorCode.STORE_UNAVAILABLE,
-            "Other writers keep committing first to the table at %s.".formatted(root)),
-        own);
+            "Other writers keep committing first to the table at %s.".formatted(root)));
+  }
+
+  /** For a cause that is not the environment's. */
+  private Outcome stoppedBy(JobException cause) {
+    if (uncommitted) {
+      return rejectedOnceQuiet(cause);
+    }
+    if (isInDoubt()) {
+      return new Untraceable();
+    }
+    // No reply was lost that the leader knows of, so it waits for a table that can be read.
+    return unseen && cause.code() != ErrorCode.OUTPUT_EXISTS
+        ? unsettled(cause)
+        : new Rejected(cause);
+  }
+
+  private Outcome unsettled(JobException cause) {
+    return new Unsettled(cause, own == Doubt.NONE && unseen ? Doubt.DECLINED : own);
   }
 
   /** Null if the table must be looked at again. */
   private @Nullable Outcome attempt(Supplier<WrittenFiles> files) {
+    uncommitted = false;
     TableHome.Version current = home.settled().orElse(null);
-    if (current != null && trace.hasSnapshotIn(current.metadata())) {
-      home.announce(current);
-      return new Committed();
+    if (current != null && trace.isNamedIn(current.metadata())) {
+      return committed(current);
     }
     if (home.hasStray(trace::hasSnapshotIn)) {
       if (current != null) {
-        home.announce(current);
+        home.hideStrays(current);
       }
       return new Rejected(deleted());
     }
     WrittenFiles written = files.get();
     TableMetadata table = current == null ? null : current.metadata();
-    if (hasCommittedUnseen(written.table().base(), table)) {
+    TargetTable.Version base = written.table().base();
+    if (hasCommittedUnseen(pinnedAgain ? atSubmission : base, table)) {
       return new Committed();
     }
+    if (isReplaced(base, table)) {
+      throw deleted();
+    }
     unseen = false;
+    // Of a table that the job has created, the loss of its files may be the only sign.
     requireFiles(written);
+    uncommitted = true;
     if (declined instanceof StoreException cause && isLasting(cause, table)) {
       return rejectedOnceQuiet(cause.asJobException());
     }
@@ -175,7 +209,22 @@ public final class TableCommit {
         throw e;
       }
       declined = e;
+      unseen = unseen && !home.hasLostToAnother();
       return null;
+    }
+  }
+
+  /** The job can fail no more, so it waits while its readers cannot be told. */
+  private Outcome committed(TableHome.Version version) {
+    own = Doubt.PAST;
+    try {
+      home.announce(version);
+      return new Committed();
+    } catch (StoreException e) {
+      if (e.kind() == StoreException.Kind.CONDITION_FAILED) {
+        throw e;
+      }
+      return unsettled(e.asJobException());
     }
   }
 
@@ -185,11 +234,8 @@ public final class TableCommit {
    */
   private boolean hasCommittedUnseen(
       TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
-    boolean replaced =
-        base != null && (table == null || !base.uuid().equals(String.valueOf(table.uuid())));
-    if ((replaced ? sent || isInDoubt() : (base == null || doubtFrom != null) && isInDoubt())
-        && io.metadataFiles(root).stream().anyMatch(file -> trace.isManifest(file.url()))
-        && home.hasRenamed(this::hasTakenFiles)) {
+    boolean replaced = isReplaced(base, table);
+    if ((replaced ? sent || isInDoubt() : base == null && isInDoubt()) && isRenamed(replaced)) {
       return true;
     }
     if (replaced) {
@@ -198,9 +244,8 @@ public final class TableCommit {
     if (table == null) {
       return false;
     }
-    boolean whole =
-        JobTrace.isWholeSince(base, table)
-            && (doubtFrom == null || JobTrace.isWholeFrom(doubtFrom, table));
+    boolean whole = JobTrace.isWholeSince(base, table);
+    uncommitted = whole && base != null;
     if (trace.hasManifestIn(table) || (!whole && trace.hasLiveFileIn(table))) {
       return true;
     }
@@ -210,8 +255,27 @@ public final class TableCommit {
     return false;
   }
 
+  private static boolean isReplaced(
+      TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
+    return base != null && (table == null || !base.uuid().equals(String.valueOf(table.uuid())));
+  }
+
+  /**
+   * Whether a table of another name has the commit. The job's own manifests may have expired, but
+   * that table has left some.
+   *
+   * @param replaced whether the job's table is known to have gone, which excuses an unknown outcome
+   */
+  private boolean isRenamed(boolean replaced) {
+    try {
+      return !io.metadataFiles(root).isEmpty() && home.hasRenamed(this::hasTakenFiles);
+    } catch (JobException incomplete) {
+      throw replaced && isInDoubt() ? deleted() : incomplete;
+    }
+  }
+
   private boolean hasTakenFiles(TableMetadata other) {
-    return trace.hasSnapshotIn(other)
+    return trace.isNamedIn(other)
         || (trace.sharesFolderWith(other) && StoreIo.about(root, () -> trace.hasLiveFileIn(other)));
   }
 
@@ -259,11 +323,15 @@ public final class TableCommit {
       }
       return new Rejected(e);
     }
+    home.prepare(current);
+    // A worker may have found its file in place, after a write that failed to make it durable.
+    io.store().syncFolder(io.urlOf(TableOutput.dataFolder(root, job)));
     // If the folder is emptied after this, the version's manifests go too, which marks it a stray.
     requireFiles(written);
     Doubt before = own;
     sent = true;
     unseen = true;
+    uncommitted = false;
     own = Doubt.LIVE;
     try {
       boolean proven = home.commit(current, next);
@@ -282,11 +350,11 @@ public final class TableCommit {
 
   /** For a cause that need not stop a try which is under way. */
   private Outcome rejectedOnceQuiet(JobException cause) {
-    return earlier == Doubt.LIVE ? new Unsettled(cause, own) : new Rejected(cause);
+    return earlier == Doubt.LIVE ? unsettled(cause) : new Rejected(cause);
   }
 
   private boolean isInDoubt() {
-    return earlier != Doubt.NONE || own != Doubt.NONE;
+    return earlier.compareTo(Doubt.PAST) >= 0 || own != Doubt.NONE;
   }
 
   private JobException deleted() {

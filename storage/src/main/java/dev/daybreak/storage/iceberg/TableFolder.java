@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  * the highest of those may never have been current, and is read only if something names it.
  *
  * <p>Invariant: a job's version is hinted only after a look has found it current. One that the hint
- * has not reached may be a <em>stray</em>, which landed after its table was dropped. No stray is
- * deleted, since a late delete could take a real version of its number. It is replaced, on
- * condition, once the table gets there.
+ * has not reached may be a <em>stray</em>, which landed after its table was dropped. A stray is
+ * deleted only on condition, since a late delete could take a real version of its number. One that
+ * stays is replaced, on condition, once the table gets there.
  */
 final class TableFolder implements TableHome {
   private static final String ENDING = "(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?";
@@ -56,6 +56,10 @@ final class TableFolder implements TableHome {
   // What the last look found.
   private List<ObjectInfo> files = List.of();
   private final List<Stray> strays = new ArrayList<>();
+
+  // The last version that was sent.
+  private String sentUrl = "";
+  private long sentBytes;
 
   TableFolder(StoreIo io, String root) {
     this.io = io;
@@ -194,11 +198,17 @@ final class TableFolder implements TableHome {
     return base.matches() && numberIn(base) + 1 == number;
   }
 
+  /** A hint that may not be written must refuse the job, before it hides the job's rows. */
+  @Override
+  public void prepare(@Nullable Version base) {
+    if (base != null) {
+      hint.requireWritable(base.number());
+    }
+  }
+
   /** That the name was free proves nothing: a clean-up may have freed it, or a drop. */
   @Override
   public boolean commit(@Nullable Version base, Next next) {
-    // A hint that may not be written must not fall further behind, unseen.
-    hint.raiseTo(base == null ? 0 : base.number());
     put(base == null ? 1 : base.number() + 1, next.metadata());
     return false;
   }
@@ -218,11 +228,20 @@ final class TableFolder implements TableHome {
     // The parser closes its stream after a failure too, which must not commit half a file.
     var whole = new InMemoryOutputFile(url);
     TableMetadataParser.write(metadata, whole);
+    byte[] bytes = whole.toByteArray();
+    sentUrl = io.urlOf(url);
+    sentBytes = bytes.length;
     io.files()
         .put(
-            io.urlOf(url),
-            whole.toByteArray(),
+            sentUrl,
+            bytes,
             stray == null ? Condition.IF_ABSENT : new Condition.IfMatch(stray.etag()));
+  }
+
+  /** This needs no read of that version, which may be damaged or too large. */
+  @Override
+  public boolean hasLostToAnother() {
+    return io.store().head(sentUrl).filter(file -> file.size() != sentBytes).isPresent();
   }
 
   private @Nullable ObjectInfo strayAt(int number) {
@@ -234,31 +253,55 @@ final class TableFolder implements TableHome {
         .orElse(null);
   }
 
-  /**
-   * Other engines would go on to a stray that comes next, so that becomes a copy of the version.
-   */
   @Override
   public void announce(Version committed) {
     if (!committed.writable()) {
       return;
     }
-    int number = committed.number();
     try {
-      for (; strayAt(number + 1) != null; number++) {
-        put(number + 1, committed.metadata());
-      }
-      hint.raiseTo(number);
+      hint.raiseTo(coverStrays(committed));
     } catch (StoreException e) {
-      // The commit stands even if these may not be written.
+      // With no hint, readers list the folder or fail. None is led to an old version.
+      if (e.kind() != StoreException.Kind.REFUSED || hint.exists()) {
+        throw e;
+      }
+    }
+    // A write that failed, or whose writer died, may have left a name that is not yet durable.
+    io.store().syncFolder(io.urlOf(root + "/metadata"));
+  }
+
+  @Override
+  public void hideStrays(Version current) {
+    try {
+      announce(current);
+    } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.REFUSED) {
         throw e;
       }
     }
   }
 
+  /**
+   * Other engines would go on to a stray that comes next, so that becomes a copy of the version.
+   *
+   * @return the last number that has the version
+   */
+  private int coverStrays(Version version) {
+    int number = version.number();
+    for (; strayAt(number + 1) != null; number++) {
+      put(number + 1, version.metadata());
+    }
+    return number;
+  }
+
   @Override
-  public boolean hasRenamed(Predicate<TableMetadata> test) {
-    return false;
+  public void deleteStraysOf(String job) {
+    for (Stray stray : strays) {
+      if (job.equals(NextVersion.jobOf(stray.metadata.currentSnapshot()))
+          && io.files().deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial")) {
+        io.files().delete(stray.name.file.url(), stray.name.file.etag());
+      }
+    }
   }
 
   @Override

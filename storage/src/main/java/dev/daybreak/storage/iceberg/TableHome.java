@@ -30,6 +30,13 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
   Optional<Version> settled();
 
   /**
+   * Does what must come before a commit, and is none.
+   *
+   * @param base null if there is no table
+   */
+  default void prepare(@Nullable Version base) {}
+
+  /**
    * Sends the next version, once. That fails with {@code CONDITION_FAILED} if the table's rows,
    * columns or partitioning are no longer those of the base. Only {@code DOUBTFUL} and {@code
    * GIVEN_UP} may have had an effect.
@@ -39,12 +46,30 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    */
   boolean commit(@Nullable Version base, Next next);
 
-  /** Makes the version of the last look known to readers that would not find it by themselves. */
-  void announce(Version committed);
+  /** Whether another writer's version surely has the place of the last one, which was declined. */
+  default boolean hasLostToAnother() {
+    return false;
+  }
 
-  /** Whether a table that passes the test may be this one, under another name. */
-  boolean hasRenamed(Predicate<TableMetadata> test);
+  /** Makes the version of the last look durable, and known to readers that would not find it. */
+  default void announce(Version committed) {}
+
+  /**
+   * Whether a table that passes the test may be this one, under another name. It fails with {@code
+   * STORE_UNAVAILABLE} if none does, but some could not be tested.
+   */
+  default boolean hasRenamed(Predicate<TableMetadata> test) {
+    return false;
+  }
 
   /** Whether the last look passed over such a version, which came after its table was dropped. */
-  boolean hasStray(Predicate<TableMetadata> test);
+  default boolean hasStray(Predicate<TableMetadata> test) {
+    return false;
+  }
+
+  /** Keeps other engines from taking such a version for the successor of this one, if it may. */
+  default void hideStrays(Version current) {}
+
+  /** Deletes those that this job made, as far as that is safe. */
+  default void deleteStraysOf(String job) {}
 }

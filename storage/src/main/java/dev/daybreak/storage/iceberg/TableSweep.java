@@ -24,6 +24,7 @@ public final class TableSweep {
   private final StoreIo io;
   private final boolean inCatalog;
   private final String root;
+  private final String job;
   private final String dataFolder;
   private final TableHome home;
   private final JobTrace trace;
@@ -33,6 +34,7 @@ public final class TableSweep {
       ObjectStore store, Catalog catalog, String url, String job, Consumer<String> check) {
     inCatalog = IcebergUrl.isInCatalog(url);
     root = IcebergUrl.place(url);
+    this.job = job;
     dataFolder = TableOutput.dataFolder(root, job);
     io = StoreIo.below(root, store, check);
     home = catalog.homeOf(url, io);
@@ -61,8 +63,10 @@ public final class TableSweep {
       return List.of();
     }
     List<Snapshot> own = trace.snapshotsIn(table);
-    // An earlier try may have created a table that has another name now.
-    if (own.isEmpty() || (inCatalog && own.getFirst().parentId() == null)) {
+    // An earlier try may have created a table that has another name now. And where no sequence
+    // number rules it out, one that comes late can still land, once the table is rolled back.
+    if (own.isEmpty()
+        || (inCatalog && (own.getFirst().parentId() == null || table.formatVersion() == 1))) {
       return List.of();
     }
     Set<String> used = new HashSet<>();
@@ -86,6 +90,7 @@ public final class TableSweep {
    *     manifests have expired, or that another table has taken the name
    */
   public void discard(boolean mayBeRestored) {
+    dropStrays();
     List<String> data = dataFiles();
     List<String> manifests = manifests();
     if ((!data.isEmpty() || !manifests.isEmpty())
@@ -98,6 +103,19 @@ public final class TableSweep {
       // An empty folder is deleted as a file is.
       io.files().delete(dataFolder);
     }
+  }
+
+  /** Deletes a version of the job's that landed after its table was dropped. */
+  public void dropStrays() {
+    if (inCatalog) {
+      return;
+    }
+    try {
+      var _ = io.briefly(root, home::current);
+    } catch (JobException unreadable) {
+      return;
+    }
+    home.deleteStraysOf(job);
   }
 
   /** A leader that woke late may have committed, or the pool before a backup was restored. */
@@ -115,12 +133,12 @@ public final class TableSweep {
   }
 
   private boolean mayBeRenamed(TableMetadata other) {
-    return trace.hasSnapshotIn(other) || (trace.sharesFolderWith(other) && mayHaveFiles(other));
+    return trace.isNamedIn(other) || (trace.sharesFolderWith(other) && mayHaveFiles(other));
   }
 
   private boolean mayHaveFiles(TableMetadata table) {
     try {
-      return trace.hasSnapshotIn(table) || StoreIo.about(root, () -> trace.hasLiveFileIn(table));
+      return trace.isNamedIn(table) || StoreIo.about(root, () -> trace.hasLiveFileIn(table));
     } catch (JobException unreadable) {
       return true;
     }

@@ -19,6 +19,7 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,20 @@ public final class Targets {
           });
     } catch (StoreException e) {
       throw e.asJobException();
+    }
+  }
+
+  /** How far the table's history has got. Null if there is none, or it cannot be read now. */
+  public static TargetTable.@Nullable Version versionAt(
+      ObjectStore store, Catalog catalog, String url, Consumer<String> check) {
+    String root = IcebergUrl.place(url);
+    StoreIo io = StoreIo.below(root, store, check);
+    try {
+      return io.briefly(root, catalog.homeOf(url, io)::current)
+          .map(found -> versionOf(found.metadata()))
+          .orElse(null);
+    } catch (JobException | StoreException _) {
+      return null;
     }
   }
 
@@ -119,6 +134,13 @@ public final class Targets {
     }
     // It refuses columns whose names differ only in case.
     var _ = SnapshotSchema.of(table, root);
+    List<String> fields = table.spec().fields().stream().map(PartitionField::name).toList();
+    if (fields.stream().map(AvroSchemaUtil::makeCompatibleName).distinct().count()
+        < fields.size()) {
+      throw unsupported(
+          root,
+          "manifests spell two of its partitions' fields %s alike. Rename one".formatted(fields));
+    }
     Snapshot snapshot = table.currentSnapshot();
     if (mode == TableWrite.Mode.OVERWRITE_PARTITIONS
         && snapshot != null
@@ -129,12 +151,17 @@ public final class Targets {
           root, "some of its files are partitioned in an older way, and would not be replaced");
     }
     return new TargetTable(
-        new TargetTable.Version(
-            String.valueOf(table.uuid()),
-            snapshot == null ? null : snapshot.snapshotId(),
-            table.lastSequenceNumber()),
+        versionOf(table),
         table.schema().columns().stream().map(Targets::columnOf).toList(),
         table.spec().fields().stream().map(field -> sourceOf(field, table, root)).toList());
+  }
+
+  private static TargetTable.Version versionOf(TableMetadata table) {
+    Snapshot snapshot = table.currentSnapshot();
+    return new TargetTable.Version(
+        String.valueOf(table.uuid()),
+        snapshot == null ? null : snapshot.snapshotId(),
+        table.lastSequenceNumber());
   }
 
   /** What rules out every write, whatever the table's rows, columns and partitioning. */

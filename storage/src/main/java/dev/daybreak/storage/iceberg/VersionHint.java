@@ -54,15 +54,39 @@ final class VersionHint {
     return url.equals(folder + text) || url.equals(folder + text + ".metadata.json");
   }
 
+  boolean exists() {
+    return asRead instanceof Condition.IfMatch;
+  }
+
   /** It never goes back: this fails with {@code CONDITION_FAILED} if it has changed. */
   void raiseTo(int number) {
-    String url = io.urlOf(folder + NAME);
     if (number() < number) {
-      io.files().put(url, Integer.toString(number).getBytes(UTF_8), asRead);
-      if (ObjectStores.isLocal(url)) {
-        // Hadoop would take the new hint for a damaged one.
-        io.files().delete(folder + "." + NAME + ".crc");
+      write(number);
+    }
+  }
+
+  /** Fails if it could not be raised past this number. It is written again, to find that out. */
+  void requireWritable(int number) {
+    if (number() != number) {
+      raiseTo(number);
+      return;
+    }
+    try {
+      write(number);
+    } catch (StoreException e) {
+      // Writers that all do this must not keep one another from committing.
+      if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
+        throw e;
       }
+    }
+  }
+
+  private void write(int number) {
+    String url = io.urlOf(folder + NAME);
+    io.files().put(url, Integer.toString(number).getBytes(UTF_8), asRead);
+    if (ObjectStores.isLocal(url)) {
+      // Hadoop would take the new hint for a damaged one.
+      io.files().delete(folder + "." + NAME + ".crc");
     }
   }
 }

@@ -48,6 +48,27 @@ public record JudgedFiles(ObjectStore store, Consumer<String> check) {
     }
   }
 
+  /** Deletes a file if it has this ETag. */
+  public void delete(String url, String etag) {
+    judged(url, file -> store.delete(file, etag));
+  }
+
+  /** Whether the store honours the condition of a delete. This writes and deletes a file there. */
+  public boolean deletesOnCondition(String trialUrl) {
+    put(trialUrl, new byte[1], Condition.ALWAYS);
+    try {
+      delete(trialUrl, "\"" + "0".repeat(32) + "\"");
+      return store.head(trialUrl).isPresent();
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.REFUSED) {
+        throw e;
+      }
+      return false;
+    } finally {
+      delete(trialUrl);
+    }
+  }
+
   private void judged(String url, Consumer<String> change) {
     if (!ObjectStores.isLocal(url)) {
       change.accept(url);

@@ -45,6 +45,11 @@ final class LocalFiles {
     WritableByteChannel create(Path file) throws IOException;
   }
 
+  /** Takes a file's name from it. */
+  private interface Change {
+    void make() throws IOException;
+  }
+
   private LocalFiles() {}
 
   /**
@@ -130,7 +135,8 @@ final class LocalFiles {
     switch (condition) {
       case Condition.Always _ -> Files.move(staged, target, ATOMIC_MOVE);
       case Condition.IfAbsent _ -> link(staged, target);
-      case Condition.IfMatch(var expected) -> replaceEvenIfReadOnly(staged, target, expected);
+      case Condition.IfMatch(var expected) ->
+          changeEvenIfReadOnly(target, expected, () -> Files.move(staged, target, ATOMIC_MOVE));
     }
     syncName(target);
     return etag;
@@ -180,10 +186,15 @@ final class LocalFiles {
 
   /** Of the writers that saw one version, the first to lock it replaces it; the rest see that. */
   static void replace(Path staged, Path target, String expected) throws IOException {
-    replace(staged, target, expected, WRITE);
+    change(target, expected, WRITE, () -> Files.move(staged, target, ATOMIC_MOVE));
   }
 
-  private static void replace(Path staged, Path target, String expected, StandardOpenOption use)
+  /** Fails with {@code CONDITION_FAILED} unless the file is there, in this version. */
+  static void delete(Path target, String expected) throws IOException {
+    changeEvenIfReadOnly(target, expected, () -> Files.delete(target));
+  }
+
+  private static void change(Path target, String expected, StandardOpenOption use, Change change)
       throws IOException {
     synchronized (REPLACING) {
       // Checked before opening too, so that the file locked is the version that is replaced.
@@ -194,7 +205,7 @@ final class LocalFiles {
           throw beingReplaced(target);
         }
         requireVersion(target, expected);
-        Files.move(staged, target, ATOMIC_MOVE);
+        change.make();
       }
     }
   }
@@ -203,10 +214,10 @@ final class LocalFiles {
    * A rename needs only the folder's rights, but a sole lock needs the file's. A shared lock keeps
    * out the writers that have those, and a lock on the folder keeps out the others.
    */
-  private static void replaceEvenIfReadOnly(Path staged, Path target, String expected)
+  private static void changeEvenIfReadOnly(Path target, String expected, Change change)
       throws IOException {
     try {
-      replace(staged, target, expected);
+      change(target, expected, WRITE, change);
     } catch (AccessDeniedException e) {
       if (!HeldFile.ON_LINUX) {
         throw e;
@@ -217,7 +228,7 @@ final class LocalFiles {
           throw beingReplaced(target);
         }
         try {
-          replace(staged, target, expected, READ);
+          change(target, expected, READ, change);
         } finally {
           Libc.close(folder);
         }

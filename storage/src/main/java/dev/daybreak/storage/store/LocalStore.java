@@ -234,6 +234,31 @@ final class LocalStore implements ObjectStore {
   }
 
   @Override
+  public void delete(String url, String etag) {
+    try (HeldFile folder =
+        JUDGED.isBound() ? holdWithoutLinks(LocalFiles.folderOf(pathOf(url))) : null) {
+      LocalFiles.delete(within(folder, url), etag);
+    } catch (StoreException e) {
+      if (e.kind() != Kind.CONDITION_FAILED) {
+        throw e;
+      }
+    } catch (IOException e) {
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
+    }
+  }
+
+  @Override
+  public void syncFolder(String folderUrl) {
+    try {
+      if (isFolder(folderUrl)) {
+        LocalFiles.sync(pathOf(folderUrl));
+      }
+    } catch (IOException e) {
+      throw LocalFailures.of(folderUrl, e, Kind.TRY_AGAIN);
+    }
+  }
+
+  @Override
   public String createUpload(String url, String owner) {
     Path target = pathOf(url);
     if (Outputs.isNoFile(target)) {

@@ -84,6 +84,17 @@ public interface ObjectStore {
   void delete(String url);
 
   /**
+   * Deletes an object if it has this ETag. A bucket may ignore the condition, which {@link
+   * JudgedFiles#deletesOnCondition} finds out.
+   */
+  default void delete(String url, String etag) {
+    throw new StoreException(StoreException.Kind.REFUSED, "This store deletes on no condition.");
+  }
+
+  /** Makes the names that a folder shows durable, if it exists. A bucket shows no others. */
+  default void syncFolder(String folderUrl) {}
+
+  /**
    * Starts an upload that no reader can see, and returns its id. Once it is completed, {@link
    * #head} gives {@code owner}. A failed call can leave an upload that only {@link #listUploads}
    * knows of.

@@ -161,6 +161,16 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public void delete(String url, String etag) {
+    storeOf(url).delete(url, etag);
+  }
+
+  @Override
+  public void syncFolder(String folderUrl) {
+    storeOf(folderUrl).syncFolder(folderUrl);
+  }
+
+  @Override
   public String createUpload(String url, String owner) {
     return storeOf(url).createUpload(url, owner);
   }

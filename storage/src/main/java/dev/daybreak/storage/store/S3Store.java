@@ -292,6 +292,26 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
+  public void delete(String url, String etag) {
+    S3Location at = S3Location.parse(url);
+    try {
+      conditionally(
+          Purpose.WRITE,
+          url,
+          new Condition.IfMatch(etag),
+          line ->
+              done(
+                  line.s3()
+                      .deleteObject(
+                          request -> request.bucket(at.bucket()).key(at.key()).ifMatch(etag))));
+    } catch (StoreException e) {
+      if (e.kind() != Kind.CONDITION_FAILED) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
   public String createUpload(String url, String owner) {
     return create(url, owner, CreateMultipartUploadRequest.builder());
   }

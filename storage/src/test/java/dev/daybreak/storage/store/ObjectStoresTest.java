@@ -82,6 +82,24 @@ class ObjectStoresTest {
 
   @ParameterizedTest
   @MethodSource("roots")
+  void aTrialShowsWhetherADeleteSparesAnotherVersion(String root) {
+    boolean honoured = new JudgedFiles(store, _ -> {}).deletesOnCondition(root + "/delete/trial");
+    assertThat(store.list(root + "/delete", 10)).isEmpty();
+    assertThat(honoured || !ObjectStores.isLocal(root)).isTrue();
+    if (honoured) {
+      String url = root + "/delete/version";
+      String first = store.put(url, new byte[1], Condition.ALWAYS);
+      String second = store.put(url, new byte[2], Condition.ALWAYS);
+      store.delete(url, first);
+      assertThat(store.head(url)).isPresent();
+      store.delete(url, second);
+      store.delete(url, second);
+      assertThat(store.head(url)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("roots")
   void aKeyIsClaimedOnce(String root) {
     String url = root + "/claim/1";
     store.claim(url, "first");

@@ -1,0 +1,16 @@
+# A table that is dropped just after a commit gives `OUTCOME_UNKNOWN`, with no lost reply
+
+- **Harm:** misleads
+- **Found by:** the author of the fix
+- **Test:** `TableCommitTest.aTableThatIsDroppedJustAfterAnAnsweredCommitLeavesNoDoubt`, which is expected to fail
+- **Open:** for a table that has gone, every other ending can be false
+
+## How it showed
+The store confirms the next version of a table at a path, and the table is dropped, moved or made unreadable before the leader's look, a few milliseconds later.
+
+## Cause
+That a version's name was free does not prove that it became current: a clean-up or a drop may have freed it. Only a later look does.
+
+## Fix
+None. The same replies come if the version was current, and if it took a freed number and nobody ever saw it. Success would be false in the second case, and
+a plain failure in the first. If the table is only unreadable the job could wait, but for ever if it stays so.

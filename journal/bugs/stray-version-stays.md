@@ -1,0 +1,20 @@
+# A version that landed after its table was dropped stayed in the folder
+
+- **Harm:** wrong answer
+- **Found by:** the author of an earlier fix, by reading
+- **Test:** `IcebergFolderTest.aVersionThatLandsAfterADropIsNotLeftForOtherEngines`, `aLateDeleteOfSuchAVersionSparesTheOneThatHasReplacedIt`, `TableCommitTest.aVersionThatLandsAfterADropAndTheJobsEndIsSwept`
+- **Open:** in a bucket that ignores `If-Match` on a delete. No delete is safe there
+
+## How it showed
+A table at a path was dropped just as a job committed. The job failed, but other engines could take its `vN.metadata.json` for a version of a new table there.
+
+## Cause
+Nothing deleted it, since a delete that comes late could take a real version that has its number by then.
+
+## Fix
+The job's sweeps delete it on condition of its ETag, also after `OUTCOME_UNKNOWN`. A local folder does that under the lock that a replacement takes.
+A bucket gets `If-Match`, after a trial on a file of the job's own has shown that it honours that. No bucket that does was at hand to test.
+Each sweep of a job that did not succeed costs one more look at the table.
+
+With no condition, a delete can be held up while the name is freed and taken by a confirmed version, and nothing can take the request back. That would
+lose rows, which is worse. A conditional write cannot help either: Hadoop's catalog goes by the name, whatever the content.

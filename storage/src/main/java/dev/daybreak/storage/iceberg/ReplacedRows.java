@@ -1,0 +1,129 @@
+package dev.daybreak.storage.iceberg;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotChanges;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.PartitionSet;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a job replaces. The library's own checks take a compaction for a change, and trust
+ * a history that says nothing once the table has been emptied, and that some writers keep wrongly.
+ *
+ * @param hold whether a file, of data or of deletes, may concern those rows
+ */
+record ReplacedRows(StoreIo io, TableMetadata table, Predicate<ContentFile<?>> hold) {
+  static ReplacedRows all(StoreIo io, TableMetadata table) {
+    return new ReplacedRows(io, table, _ -> true);
+  }
+
+  /** A file that is partitioned in another way may have rows of any of them. */
+  static ReplacedRows inPartitionsOf(List<DataFile> written, StoreIo io, TableMetadata table) {
+    PartitionSet partitions = PartitionSet.create(table.specsById());
+    written.forEach(file -> partitions.add(file.specId(), file.partition()));
+    return new ReplacedRows(
+        io,
+        table,
+        file ->
+            file.specId() != table.defaultSpecId()
+                || partitions.contains(file.specId(), file.partition()));
+  }
+
+  /**
+   * Whether they are surely those of this snapshot, or of an empty table. The job may have read any
+   * version since, so a change counts even if a later snapshot has undone it.
+   */
+  boolean areAsIn(@Nullable Long base) {
+    Snapshot current = table.currentSnapshot();
+    Snapshot kept = base == null ? null : table.snapshot(base);
+    if (current == null) {
+      return base == null || (kept != null && haveSameFiles(kept, null));
+    }
+    if (Objects.equals(current.snapshotId(), base)) {
+      return true;
+    }
+    List<Snapshot> line = listOf(SnapshotUtil.ancestorsOf(current.snapshotId(), table::snapshot));
+    // After a rollback or an expiry, no line of snapshots need lead back to the base.
+    boolean compared =
+        (base == null || kept != null)
+            && line.stream().noneMatch(each -> Objects.equals(each.parentId(), base));
+    for (Snapshot each : line) {
+      if (compared && haveSameFiles(kept, each)) {
+        return true;
+      }
+      if (!areKeptBy(each)) {
+        return false;
+      }
+      if (Objects.equals(each.parentId(), base)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean areKeptBy(Snapshot snapshot) {
+    // pyiceberg forgets a parent that expires, so this may be a compaction of unknown rows.
+    if (snapshot.parentId() == null) {
+      return haveSameFiles(null, snapshot);
+    }
+    // By the specification it keeps the rows. One that only rewrites manifests can be checked.
+    if (DataOperations.REPLACE.equals(snapshot.operation())
+        && (Manifests.stated(snapshot, SnapshotSummary.DELETED_FILES_PROP) > 0
+            || Manifests.stated(snapshot, SnapshotSummary.REMOVED_DELETE_FILES_PROP) > 0)) {
+      return true;
+    }
+    return table.snapshot(snapshot.parentId()) instanceof Snapshot parent
+        ? haveSameFiles(parent, snapshot)
+        : !mayBeChangedBy(snapshot);
+  }
+
+  /** With no parent to compare, its own entries must tell, and show every removal it counts. */
+  private boolean mayBeChangedBy(Snapshot snapshot) {
+    SnapshotChanges changes =
+        SnapshotChanges.builderFor(new Draft(io, table).table())
+            .snapshot(snapshot)
+            .executeWith(io.visit().threads)
+            .build();
+    List<DataFile> removed = listOf(changes.removedDataFiles());
+    return removed.size() < Manifests.stated(snapshot, SnapshotSummary.DELETED_FILES_PROP)
+        || Stream.<List<? extends ContentFile<?>>>of(
+                removed,
+                listOf(changes.addedDataFiles()),
+                listOf(changes.addedDeleteFiles()),
+                listOf(changes.removedDeleteFiles()))
+            .anyMatch(files -> files.stream().anyMatch(hold));
+  }
+
+  private boolean haveSameFiles(@Nullable Snapshot one, @Nullable Snapshot other) {
+    List<ManifestFile> before = Manifests.of(table, one, io);
+    List<ManifestFile> after = Manifests.of(table, other, io);
+    return filesOf(before, after).equals(filesOf(after, before));
+  }
+
+  private Set<String> filesOf(List<ManifestFile> manifests, List<ManifestFile> except) {
+    Set<String> shared = except.stream().map(ManifestFile::path).collect(Collectors.toSet());
+    Set<String> files = new HashSet<>();
+    manifests.stream()
+        .filter(manifest -> !shared.contains(manifest.path()))
+        .forEach(manifest -> files.addAll(Manifests.liveFiles(manifest, table, io, hold)));
+    return files;
+  }
+
+  private static <T> List<T> listOf(Iterable<T> items) {
+    return StreamSupport.stream(items.spliterator(), false).toList();
+  }
+}
