@@ -116,7 +116,7 @@ class JoiningTest {
   void aGenerationThatBeginsFromAnOlderStateErasesNoDisk() throws IOException {
     cluster.submit("early");
     backUpState();
-    cluster.submit("late");
+    String late = cluster.submit("late");
     long version = cluster.witnessed();
     for (int node = 0; node < 3; node++) {
       Path dir = cluster.dir(node);
@@ -130,6 +130,17 @@ class JoiningTest {
       assertRefused(node, "older than the log");
       assertThat(filesOf(node, "log_")).isNotEmpty();
     }
+
+    // The way out that the refusal names.
+    assertRefused(1, "start only the coordinators whose folders are intact");
+    restoreState();
+    cluster.start(1);
+    cluster.start(2);
+    assertThat(cluster.submit("late")).isEqualTo(late);
+    wipe(0);
+    cluster.start(0);
+    cluster.stop(1);
+    assertThat(cluster.submit("late")).isEqualTo(late);
   }
 
   @Test

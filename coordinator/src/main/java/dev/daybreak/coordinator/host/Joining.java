@@ -189,8 +189,9 @@ final class Joining {
     return refusal(
         """
         The pool's state is older than the log in %s, as if it had been restored from an earlier \
-        backup. Restore a later one. To go on from this one, and lose all that has happened since, \
-        stop every coordinator and empty their folders."""
+        backup. Restore a later one. If there is none, restore this one again, and at first start \
+        only the coordinators whose folders are intact. If they are refused then too, empty every \
+        coordinator's folder, which loses all that has happened since the backup."""
             .formatted(disk));
   }
 

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException.Kind;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -104,6 +105,20 @@ class LocalOutputFaultsTest {
     Files.createLink(Path.of(url), dieAtTheLink());
     store.completeUpload(url, id, parts, Condition.IF_ABSENT);
     assertThat(Path.of(url)).hasContent("new");
+  }
+
+  @Test
+  void aLinkThatWasMadeIsSuccessThoughItsOutputHasBeenTaken() throws IOException {
+    String id = store.createUpload(url, "job");
+    List<String> parts = parts(id);
+    Path whole = dieAtTheLink();
+    for (long before = changeTimeOf(whole); changeTimeOf(whole) == before; ) {
+      Files.delete(Files.createLink(Path.of(url), whole));
+    }
+    KnownIssue.shows(
+        "taken-link-is-unknown",
+        "Cannot tell whether",
+        () -> store.completeUpload(url, id, parts, Condition.IF_ABSENT));
   }
 
   @Test

@@ -19,12 +19,14 @@ import dev.daybreak.worker.control.Event;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -46,6 +48,8 @@ public final class FileStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileStore.class);
   private static final int MOST_WRITE_BYTES = 4 << 20;
   private static final Pattern OWN_NAME = Pattern.compile("[0-9]{1,18}\\.(runs?|fetched)|spill-.*");
+  private static final Set<PosixFilePermission> PRIVATE =
+      PosixFilePermissions.fromString("rwx------");
 
   private final Path runs;
   private final Path spills;
@@ -83,6 +87,10 @@ public final class FileStore implements AutoCloseable {
     compaction = new Compaction(this, memoryBytes, compacting);
     this.memoryBytes = memoryBytes;
     try {
+      if (Files.notExists(dir.resolve("worker.lock"))) {
+        requireNoStrangersIn(runs);
+        requireNoStrangersIn(spills);
+      }
       makeFolders();
       lock = FolderLock.take(dir, "worker");
       pageCache = PageCache.of(cacheBytes, spills.resolve("spill-trial"));
@@ -370,11 +378,37 @@ public final class FileStore implements AutoCloseable {
     }
   }
 
+  /** For a first start. A folder that a worker has made is private, and so is known by its mode. */
+  private static void requireNoStrangersIn(Path folder) throws IOException {
+    if (!Files.isDirectory(folder) || Files.getPosixFilePermissions(folder).equals(PRIVATE)) {
+      return;
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.filter(FileStore::isOwn).toList()) {
+        if (Files.size(file) > 0 && !holdsRuns(file)) {
+          throw new JobException(
+              ErrorCode.INVALID_ARGUMENT,
+              "%s is named like a worker's files, and would be deleted. Move it, or give the worker its own folder."
+                  .formatted(file));
+        }
+      }
+    }
+  }
+
+  private static boolean holdsRuns(Path file) {
+    try {
+      var _ = FileContents.load(file);
+      return true;
+    } catch (CorruptRunException | JacksonException | NumberFormatException _) {
+      return false;
+    }
+  }
+
   private void makeFolders() throws IOException {
     for (Path folder : List.of(runs, spills)) {
       if (!Files.isDirectory(folder)) {
         Files.createDirectories(folder);
-        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+        Files.setPosixFilePermissions(folder, PRIVATE);
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.daybreak.worker.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -9,9 +10,12 @@ import dev.daybreak.worker.control.Event;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
   @TempDir Path dir;
@@ -41,6 +45,25 @@ class RecoveryTest {
               new Event.Recovered(7, new RunId(stage, new Range(4, 8)), 3));
       assertThat(store.summary(7).bucketRows()).containsExactly(0, 3);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"runs/1.run", "spill/spill-notes"})
+  void aFolderThatNoWorkerHasUsedKeepsFilesThatAreNamedLikeAWorkers(String name)
+      throws IOException {
+    Path folder = Files.createDirectory(dir.resolve(name).getParent());
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Path strangers = Files.writeString(dir.resolve(name), "someone's results");
+    for (int start = 0; start < 2; start++) {
+      assertThatThrownBy(
+              () -> {
+                try (FileStore store = new FileStore(dir, "cluster", 0)) {
+                  store.recover();
+                }
+              })
+          .hasMessageContaining(name);
+    }
+    assertThat(strangers).hasContent("someone's results");
   }
 
   @Test
