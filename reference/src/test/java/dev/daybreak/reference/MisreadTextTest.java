@@ -225,6 +225,16 @@ class MisreadTextTest {
   }
 
   @Test
+  void aUnionByNameBlanksNoColumnThatTheSampleMissed() throws IOException {
+    writeUnexamined("id,x\n1,0\n", "id,x,refund\n2,0,7\n");
+    String union = "SELECT sum(refund) FROM (%s UNION ALL BY NAME SELECT 1 refund)";
+    assertRefused(union.formatted("SELECT * FROM t"), "\"refund\"");
+    assertRefused(union.formatted("FROM t"), "\"refund\"");
+    assertRefused(union.formatted("SELECT t.* FROM t"), "\"refund\"");
+    assertThat(run(union.formatted("SELECT id FROM t"))).isEqualTo("1");
+  }
+
+  @Test
   void aNaturalJoinIgnoresNoColumnThatTheSampleMissed() throws IOException {
     writeUnexamined("id,x\n1,0\n", "id,x,note\n2,0,late\n");
     assertRefused("SELECT count(*) FROM t NATURAL JOIN (SELECT 2 id, 'other' note)", "\"note\"");

@@ -2,14 +2,19 @@ package dev.daybreak.sql;
 
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema.Origin;
+import dev.daybreak.sql.syntax.Dialect;
 import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.SqlText;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlStarExclude;
 import org.apache.calcite.sql.SqlStarReplace;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A scan of all of a table's columns fails when it meets one that the sample missed. A star with
  * EXCLUDE or REPLACE scans fewer, and would drop that column in silence. A NATURAL join would not
- * match on it.
+ * match on it, and UNION BY NAME would fill it with nulls.
  */
 public final class PartialStars {
   private PartialStars() {}
@@ -26,7 +31,7 @@ public final class PartialStars {
   public static Map<String, PinnedTable> guard(
       String sql, Map<String, PinnedTable> tables, Environment environment) {
     if (tables.values().stream().noneMatch(PartialStars::isSampled)
-        || !holdsOne(Parser.parse(new SqlText(sql), environment.parameters()))) {
+        || !isStrict(Parser.parse(new SqlText(sql), environment.parameters()))) {
       return tables;
     }
     Map<String, PinnedTable> marked = new TreeMap<>(tables);
@@ -47,13 +52,31 @@ public final class PartialStars {
     return table.schema().origin() == Origin.SAMPLED;
   }
 
-  private static boolean holdsOne(@Nullable SqlNode node) {
+  private static boolean isStrict(SqlNode query) {
+    return holds(query, PartialStars::isPartial)
+        || (holds(query, Dialect::isByName) && holds(query, PartialStars::selectsStar));
+  }
+
+  private static boolean isPartial(SqlNode node) {
+    return node instanceof SqlStarExclude
+        || node instanceof SqlStarReplace
+        || (node instanceof SqlJoin join && join.isNatural());
+  }
+
+  private static boolean selectsStar(SqlNode node) {
+    return node.getKind() == SqlKind.EXPLICIT_TABLE
+        || (node instanceof SqlSelect select
+            && select.getSelectList().stream()
+                .anyMatch(item -> item instanceof SqlIdentifier name && name.isStar()));
+  }
+
+  private static boolean holds(@Nullable SqlNode node, Predicate<SqlNode> test) {
     return switch (node) {
-      case SqlStarExclude _, SqlStarReplace _ -> true;
-      case SqlJoin join when join.isNatural() -> true;
-      case SqlCall call -> call.getOperandList().stream().anyMatch(PartialStars::holdsOne);
-      case SqlNodeList list -> list.stream().anyMatch(PartialStars::holdsOne);
-      case null, default -> false;
+      case null -> false;
+      case SqlNode found when test.test(found) -> true;
+      case SqlCall call -> call.getOperandList().stream().anyMatch(part -> holds(part, test));
+      case SqlNodeList list -> list.stream().anyMatch(part -> holds(part, test));
+      default -> false;
     };
   }
 }

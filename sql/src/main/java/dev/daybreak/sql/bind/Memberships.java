@@ -74,10 +74,11 @@ final class Memberships {
       return exprs.invoke(call, like);
     }
     Expr value = exprs.bind(call.operand(0));
+    Expr escape = call.operandCount() > 2 ? exprs.bind(call.operand(2)) : null;
     return Exprs.connect(
         patterns.name().equals(Operators.ANY_PATTERN) ? Function.OR : Function.AND,
         exprs.bindAll(patterns.args()).stream()
-            .map(pattern -> ForeignTextFunctions.like(like.name(), value, pattern))
+            .map(pattern -> ForeignTextFunctions.like(like.name(), value, pattern, escape))
             .toList());
   }
 

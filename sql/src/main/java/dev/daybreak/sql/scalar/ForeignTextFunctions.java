@@ -13,6 +13,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** As {@link ForeignFunctions}, for strings, patterns and JSON. */
 public final class ForeignTextFunctions {
@@ -148,8 +149,11 @@ public final class ForeignTextFunctions {
     return regex;
   }
 
-  /** One test of Spark's LIKE ANY or LIKE ALL, in whose patterns a backslash escapes. */
-  public static Expr like(String operator, Expr value, Expr pattern) {
+  /** One test of Spark's LIKE ANY or LIKE ALL, where a backslash escapes by default. */
+  public static Expr like(String operator, Expr value, Expr pattern, @Nullable Expr escape) {
+    if (escape != null) {
+      return call(operator, value, pattern, escape);
+    }
     if (pattern instanceof Literal.Text text && UNESCAPED_BY_SPARK.matcher(text.value()).find()) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
