@@ -48,6 +48,8 @@ def test_a_key_gives_the_same_job_under_a_new_leader(cluster: Cluster) -> None:
     assert submit() == first
     assert [job and job.id for job in map(client.find, ("k", "other", ""))] == [first, None, None]
     assert client.find("k", team="another") is None
+    assert [[job.id for job in client.jobs(key_prefix=start)] for start in ("k", "ke")] == [[first], []]
+    assert not list(client.jobs(key_prefix="k", team="another"))
     with pytest.raises(TimeoutError):
         client.wait(first, timeout_s=0)
     assert client.cancel(first).state is State.CANCELLED

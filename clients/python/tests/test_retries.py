@@ -20,24 +20,28 @@ class Pool:
 
     state: State = State.SUCCEEDED
     code: str | None = None
-    jobs: dict[str, Job] = field(default_factory=dict)
+    by_key: dict[str, Job] = field(default_factory=dict)
     parameters: dict[str, object] = field(default_factory=dict)
     cancelled: list[str] = field(default_factory=list)
 
-    def submit(self, _sql: str, *, key: str, parameters: object, **_: object) -> Job:
+    def submit(self, _sql: str, *, key: str, parameters: object, output: str, **_: object) -> Job:
         if self.parameters.setdefault(key, parameters) != parameters:
             raise Refused("INVALID_ARGUMENT", "This key belongs to another job.")
-        new = Job(f"j{len(self.jobs) + 1}", None, "default", self.state, "A reason.", self.code, "out.csv", 1.0, None)
-        return self.jobs.setdefault(key, new)
+        new = Job(f"j{len(self.by_key) + 1}", None, "default", self.state, "A reason.", self.code, output, 1.0, None)
+        return self.by_key.setdefault(key, new)
 
     def find(self, key: str, **_: object) -> Job | None:
-        return self.jobs.get(key)
+        return self.by_key.get(key)
+
+    def jobs(self, *, key_prefix: str, **_: object) -> list[Job]:
+        return [job for key, job in reversed(self.by_key.items()) if key.startswith(key_prefix)]
 
     def wait(self, job_id: str) -> Job:
-        return next(job for job in self.jobs.values() if job.id == job_id)
+        return next(job for job in self.by_key.values() if job.id == job_id)
 
-    def cancel(self, job_id: str) -> None:
+    def cancel(self, job_id: str) -> Job:
         self.cancelled.append(job_id)
+        return self.wait(job_id)
 
 
 @pytest.fixture
@@ -51,11 +55,12 @@ def a_try(
     number: int, max_tries: int = 3, run_began: datetime = BEGAN, after_success: bool = False, **options: Any
 ) -> tuple[DaybreakOperator, Any]:
     options.setdefault("retries", 3)
-    operator = DaybreakOperator(task_id="t", sql="SELECT 1", output_url="out.csv", **options)
+    options.setdefault("output_url", "out.csv")
+    operator = DaybreakOperator(task_id="t", sql="SELECT 1", **options)
     task = SimpleNamespace(dag_id="d", run_id="r", task_id="t", map_index=-1, max_tries=max_tries, try_number=number)
     task.start_date = datetime.now(UTC)
     task._ti_context_from_server = SimpleNamespace(xcom_keys_to_clear=["return_value"] * after_success)
-    return operator, {"ti": task, "task": operator, "dag_run": SimpleNamespace(start_date=run_began)}
+    return operator, {"ti": task, "task": operator, "dag_run": SimpleNamespace(start_date=run_began, clear_number=0)}
 
 
 def run(number: int, **options: Any) -> str:
@@ -73,7 +78,7 @@ def test_only_a_job_that_surely_published_nothing_is_run_again(
     for number in (1, 2):
         with pytest.raises(raised):
             run(number)
-    assert len(pool.jobs) == jobs
+    assert len(pool.by_key) == jobs
 
 
 def test_a_retry_with_other_parameters_runs_a_new_job_or_follows_the_old(pool: Pool) -> None:
@@ -86,13 +91,47 @@ def test_a_retry_with_other_parameters_runs_a_new_job_or_follows_the_old(pool: P
 
 def test_a_submission_that_arrives_after_its_try_died_is_the_only_job(pool: Pool) -> None:
     run(1, parameters={"try": 1})
-    late, find = list(pool.jobs), pool.find
+    late, find = list(pool.by_key), pool.find
     pool.find = lambda key, **_: late.remove(key) if key in late else find(key)  # type: ignore[method-assign]
     assert run(2, parameters={"try": 2}) == "j1"
 
 
 def test_a_run_that_is_made_again_runs_a_new_job(pool: Pool) -> None:
     assert [run(1), run(1, run_began=BEGAN + timedelta(hours=1))] == ["j1", "j2"]
+
+
+def defer(number: int, **options: Any) -> None:
+    with pytest.raises(TaskDeferred):
+        run(number, deferrable=True, **options)
+
+
+def test_a_retry_in_a_run_that_was_queued_again_runs_no_second_job(pool: Pool) -> None:
+    later = BEGAN + timedelta(hours=1)
+    pool.state = State.RUNNING
+    defer(1)
+    defer(2, run_began=later)
+    [key] = pool.by_key
+    pool.by_key[key] = replace(pool.by_key[key], state=State.SUCCEEDED)
+    with pytest.raises(AirflowFailException, match="mark it successful"):
+        run(3, run_began=later)
+    assert (len(pool.by_key), pool.cancelled) == (1, [])
+
+
+def test_a_cleared_task_cancels_its_old_job_and_no_other(pool: Pool) -> None:
+    pool.state = State.RUNNING
+    defer(1)
+    defer(1, run_began=BEGAN + timedelta(hours=1), output_url="another-airflows.csv")
+    assert pool.cancelled == []
+    defer(2, max_tries=4)
+    assert (len(pool.by_key), pool.cancelled) == (3, ["j1"])
+
+
+def test_a_task_that_is_tested_runs_a_job_of_its_own(pool: Pool, monkeypatch: pytest.MonkeyPatch) -> None:
+    pool.state = State.RUNNING
+    defer(1)
+    pool.state = State.SUCCEEDED
+    monkeypatch.setenv("AIRFLOW_TEST_MODE", "True")
+    assert ([run(1), run(1)], pool.cancelled) == (["j2", "j3"], [])
 
 
 @pytest.mark.parametrize(("retries", "max_tries"), [(3, 4), (2, 3)])
@@ -111,7 +150,7 @@ def test_a_try_that_cannot_tell_a_clear_from_a_retry_says_so(pool: Pool) -> None
     run(1)
     with pytest.raises(AirflowFailException, match="Clear it to run a new job"):
         run(3, retries=2)
-    assert len(pool.jobs) == 1
+    assert len(pool.by_key) == 1
 
 
 def test_a_timeout_during_the_submission_cancels_its_job(pool: Pool) -> None:

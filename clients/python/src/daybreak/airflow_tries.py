@@ -1,6 +1,9 @@
 """Which job belongs to a try of an Airflow task."""
 
 import hashlib
+import os
+import uuid
+from collections.abc import Iterator
 from typing import Any
 
 from airflow.exceptions import AirflowFailException
@@ -22,22 +25,42 @@ class Tries:
         self._team = team
         self._operator: Any = context["task"]
         self._task: Any = context["ti"]
-        task, run_began = self._task, context["dag_run"].start_date
-        # A run that is made again has its old id and a new start. A retry changes none of these.
-        identity = (task.dag_id, task.run_id, task.task_id, task.map_index, task.max_tries, run_began.timestamp())
-        self._stem = hashlib.sha256(repr(identity).encode()).hexdigest()
+        task = self._task
+        run: Any = context["dag_run"]
+        # `airflow tasks test` borrows a real task's identity, and must leave its jobs alone.
+        trial = uuid.uuid4().hex if os.environ.get("AIRFLOW_TEST_MODE") else ""
+        self._any_try = _digest(task.dag_id, task.run_id, task.task_id, task.map_index, trial)
+        self._since_clear = self._any_try + _digest(task.max_tries, run.clear_number)
+        # A run that is made again has its old id and a new start. So has one that is only queued again.
+        self._stem = self._since_clear + _digest(run.start_date.timestamp())
 
     def latest(self) -> Job | None:
-        return self._latest()[1]
+        return self._latest()[1] or self._before_new_start()
 
     def job_or_next_key(self) -> Job | str:
         """The job that this try must follow, or else the key under which it must submit one."""
         number, job = self._latest()
         cleared_after = self._cleared_after()
-        may_follow = job and (job.outcome_unknown or job.state not in (State.FAILED, State.CANCELLED))
-        if job and may_follow and (number > cleared_after or not job.state.ended or not self._was_cleared(job)):
+        if job and _may_publish(job) and (number > cleared_after or not job.state.ended or not self._was_cleared(job)):
             return job
+        if not job and (job := self._before_new_start()) and _may_publish(job):
+            # It may be of this start after all, if its submission arrived just now.
+            if job.state is State.SUCCEEDED and not self._latest()[1]:
+                raise _in_doubt(job, "Its run has a new start, so it is not known whether the run was made again.")
+            return job
+        # A deferred task that is cleared or deleted has no process to cancel its job.
+        for abandoned in self._jobs(self._any_try):
+            if not abandoned.state.ended:
+                self._client.wait(self._client.cancel(abandoned.id).id)
         return self._key(max(number, cleared_after) + 1)
+
+    def _before_new_start(self) -> Job | None:
+        return next(self._jobs(self._since_clear), None) if self._task.try_number > 1 else None
+
+    def _jobs(self, prefix: str) -> Iterator[Job]:
+        """Another Airflow may have the same names and the same team, but not the same output."""
+        output = str(self._operator.output_url).removeprefix("iceberg:").rstrip("/")
+        return (job for job in self._client.jobs(team=self._team, key_prefix=prefix) if output in job.output)
 
     def _key(self, number: int) -> str:
         return f"{self._stem}-{number}"
@@ -58,7 +81,19 @@ class Tries:
         if self._task.try_number == self._cleared_after() + 1 and self._operator.do_xcom_push:
             # A try that succeeded left a result, which Airflow tells the next one to remove.
             return "return_value" in (self._task._ti_context_from_server.xcom_keys_to_clear or ())
-        raise AirflowFailException(
-            f"Job {job.id} of an earlier try is {job.state}. The task's retries have changed since, so it is not "
-            "known whether the task was cleared. Clear it to run a new job, or mark it successful to keep that one."
-        )
+        raise _in_doubt(job, "The task's retries have changed since, so it is not known whether the task was cleared.")
+
+
+def _digest(*values: object) -> str:
+    return hashlib.sha256(repr(values).encode()).hexdigest()[:24]
+
+
+def _may_publish(job: Job) -> bool:
+    return job.outcome_unknown or job.state not in (State.FAILED, State.CANCELLED)
+
+
+def _in_doubt(job: Job, why: str) -> AirflowFailException:
+    return AirflowFailException(
+        f"Job {job.id} of an earlier try is {job.state}. {why} "
+        "Clear it to run a new job, or mark it successful to keep that one."
+    )

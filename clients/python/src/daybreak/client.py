@@ -118,11 +118,12 @@ class Client:
         """Cancel the job. The status that comes back says whether it was too late."""
         return Job.from_json(self._leader.send("POST", f"{_route(job_id)}/cancel"))
 
-    def jobs(self, *, team: str | None = None, state: State | None = None) -> Iterator[Job]:
-        """Yield the jobs in the cluster's history, newest first."""
+    def jobs(self, *, team: str | None = None, state: State | None = None, key_prefix: str = "") -> Iterator[Job]:
+        """Yield the jobs in the cluster's history, newest first. A `key_prefix` keeps to one team, as `find` does."""
         before = None
         while True:
-            page = self._leader.send("GET", f"/v1/jobs?{_query(team=team, state=state, before=before)}")
+            query = _query(team=team, state=state, key_prefix=key_prefix, before=before)
+            page = self._leader.send("GET", f"/v1/jobs?{query}")
             yield from map(Job.from_json, page["jobs"])
             if not (before := page.get("next")):
                 return

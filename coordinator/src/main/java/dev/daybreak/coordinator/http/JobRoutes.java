@@ -48,7 +48,7 @@ final class JobRoutes {
             .gives(JobStatus.class)
             .by(this::submit),
         Route.of("GET", Api.JOBS, TOKEN, "Lists jobs, the newest first")
-            .query("team", "key", "state", "name", "late", "since", "limit", "before")
+            .query("team", "key", "key_prefix", "state", "name", "late", "since", "limit", "before")
             .gives(JobList.class)
             .by(this::list),
         Route.of("GET", Api.JOB, TOKEN, "Gives a job's status, after waiting for its end if asked")
@@ -148,8 +148,10 @@ final class JobRoutes {
 
   private JobList list(Request request) {
     String key = request.query("key");
+    String prefix = request.query("key_prefix");
+    boolean byKey = key != null || prefix != null;
     // A key is one team's, as in a submission.
-    String team = key == null ? request.query("team") : request.team(request.query("team"));
+    String team = byKey ? request.team(request.query("team")) : request.query("team");
     Optional<JobState> state =
         request.query(
             "state",
@@ -161,7 +163,7 @@ final class JobRoutes {
     long before = request.query("before", Long::valueOf, "a page's 'next'").orElse(Long.MAX_VALUE);
     int asked = request.query("limit", Integer::valueOf, "a whole number").orElse(DEFAULT_PAGE);
     int limit = Math.clamp(asked, 1, MAX_JOBS_AT_ONCE);
-    if (key != null) {
+    if (byKey) {
       // The caller acts on "there is none", which a deposed leader cannot know.
       var _ = supervisor.leadership().propose(new Change.Barrier());
     }
@@ -171,6 +173,11 @@ final class JobRoutes {
               reports.log().jobs().headMap(before, false).descendingMap().values().stream()
                   .filter(job -> team == null || team.equals(job.team()))
                   .filter(job -> key == null || key.equals(job.submission().key()))
+                  .filter(
+                      job ->
+                          prefix == null
+                              || (job.submission().key() instanceof String own
+                                  && own.startsWith(prefix)))
                   .filter(job -> job.ending() == null || !job.ending().at().isBefore(since))
                   .filter(job -> state.isEmpty() || state.get() == reports.state(job))
                   .filter(job -> name == null || isCalled(job, name))
