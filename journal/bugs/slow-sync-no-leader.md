@@ -12,5 +12,5 @@ A voter syncs before it answers, and a candidate waited at most a second.
 
 ## Fix
 After four terms without a leader a coordinator starts Raft again, with elections that may take four times as long, and then
-sixteen. Only the upper end of the wait grows, so heartbeats keep their pace, and members with different waits work together. A
-coordinator keeps the longer wait until it is restarted, so it is slower to notice the next loss of a leader.
+sixteen. Only the upper end of the wait grows, so heartbeats keep their pace, and members with different waits work together.
+The longer wait ends with that election (`election-wait-stays-long`).

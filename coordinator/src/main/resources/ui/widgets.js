@@ -158,7 +158,9 @@ export function eventTable(parent, title) {
     "What each job lost": (event) => [
       ...event.jobs.flatMap((cost) => [
         jobLink({ id: cost.job, name: cost.name }),
-        `: ${cost.tasks ? `${some(cost.tasks, "task")}, ` : ""}${seconds(cost.slot_s)} of slot time\n`,
+        cost.tasks || cost.slot_s
+          ? `: ${cost.tasks ? `${some(cost.tasks, "task")}, ` : ""}${seconds(cost.slot_s)} of slot time\n`
+          : ": it had work there\n",
       ]),
       ...(event.jobs_touched > event.jobs.length ? [`and ${count(event.jobs_touched - event.jobs.length)} more`] : []),
     ],

@@ -173,10 +173,7 @@ public final class Coordinator implements AutoCloseable {
     var submitter = new Submitter(store, guard, planning, calls);
     var authentication =
         new Authentication(
-            supervisor,
-            new Peers(self, credentials.tls()),
-            config.operatorToken(),
-            credentials::derive);
+            supervisor, new Peers(credentials.tls()), config.operatorToken(), credentials::derive);
     var api = new ApiServer(self, credentials.tls(), authentication, supervisor, submitter, guard);
     closers.push(api::close);
     supervisor.start();

@@ -37,6 +37,7 @@ public final class FakeWorker {
   private final List<ToWorker.RunTask> held = new ArrayList<>();
   private int scansDone;
   private long term;
+  private long incarnation = 1;
   private boolean holdsTasks;
   private boolean defersTasks;
 
@@ -94,6 +95,12 @@ public final class FakeWorker {
     etags.clear();
   }
 
+  /** It is a new process on an empty disk, the next time that it registers. */
+  public synchronized void restart() {
+    wipe();
+    incarnation++;
+  }
+
   public synchronized int runsHeld() {
     return etags.size();
   }
@@ -143,7 +150,7 @@ public final class FakeWorker {
                         run.stage(), List.of(new ToLeader.HeldRun(run.range(), 1))))
             .toList();
     var self = new Peer(NAME, "127.0.0.1", 1);
-    return new ToLeader.Register(self, 1, 64, 1L << 30, DISK, 1, jobs, runs, List.of());
+    return new ToLeader.Register(self, incarnation, 64, 1L << 30, DISK, 1, jobs, runs, List.of());
   }
 
   private ToLeader run(ToWorker.RunTask task) {

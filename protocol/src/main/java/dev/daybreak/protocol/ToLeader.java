@@ -67,9 +67,18 @@ public sealed interface ToLeader {
 
   /**
    * Comes in place of {@link Register}: the worker's process is ending through a fault inside it.
-   * One that is killed from outside cannot say this, so only this is held against its tasks.
+   * One that is killed from outside cannot say this, so only this, or an end while it is {@link
+   * OverMemory}, is held against its tasks.
    */
   record Crashed(String cause) implements ToLeader {}
+
+  /**
+   * The process takes well over the memory that it may, so the kernel may kill it, which leaves no
+   * time for {@link Crashed}. It says so again in each session.
+   *
+   * @param excessBytes zero once it is back within bounds
+   */
+  record OverMemory(long excessBytes) implements ToLeader {}
 
   /** The answer to a {@link ToWorker.Lead} of a lower term than this, which it has obeyed. */
   record Outranked(long term) implements ToLeader {}
@@ -149,6 +158,9 @@ public sealed interface ToLeader {
 
   /** The answer to {@link ToWorker.Summarize}. */
   record Summarized(long request, StageSummary summary) implements ToLeader {}
+
+  /** Comes in place of a {@link Summarized} that is too large for a message or for memory. */
+  record SummaryUnsent(long request, String cause) implements ToLeader {}
 
   /**
    * The answer to {@link ToWorker.CopyRuns}.

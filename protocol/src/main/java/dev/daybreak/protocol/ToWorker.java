@@ -110,4 +110,7 @@ public sealed interface ToWorker {
    * or copied later. Its tasks and requests need no answer, and any that comes is ignored.
    */
   record DropJob(String job) implements ToWorker {}
+
+  /** Only for another coordinator, which has asked: the workers that have links to this one. */
+  record Linked(List<String> workers) implements ToWorker {}
 }

@@ -25,8 +25,12 @@ public sealed interface Command {
    */
   record StopSharing(String job) implements Command {}
 
-  /** Workers are out of reach, or of no use: a coordinator that has more than these should lead. */
-  record HandOver(String reason, int workers) implements Command {}
+  /**
+   * Workers are out of reach, or of no use: a coordinator that has more than these should lead.
+   *
+   * @param useless whether any other worker might do better than all of these
+   */
+  record HandOver(String reason, int workers, boolean useless) implements Command {}
 
   /** Something for the pool's timeline, such as a lost worker and what it cost. */
   record Notice(Kind kind, String worker, String text, List<Cost> costs) implements Command {

@@ -24,6 +24,7 @@ public record PoolView(
   /** A worker that has registered with this leader at some time. */
   public record WorkerView(
       Peer peer,
+      long incarnation,
       State state,
       int slots,
       int tasksRunning,

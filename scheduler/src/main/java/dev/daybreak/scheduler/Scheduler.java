@@ -183,6 +183,13 @@ public final class Scheduler {
     return Optional.ofNullable(state.jobs.find(id)).map(views::job);
   }
 
+  /**
+   * The workers that may keep something of the job or its shared stages, with their incarnations.
+   */
+  public Map<String, Long> holders(String id) {
+    return state.jobs.find(id) instanceof Job job ? Views.holders(job) : Map.of();
+  }
+
   /** A link that is found broken only because a new one has come says nothing of a crash. */
   private static boolean isReplacedLink(List<Event> events, int index) {
     return events.get(index) instanceof Event.WorkerDisconnected(String worker)
@@ -276,6 +283,7 @@ public final class Scheduler {
       crashes.linkClosed(worker);
     }
     sessions.end(member, "disconnected");
+    crashes.vanished(member);
     draining.setLeaving(member, false);
     member.connected = false;
     member.disconnectedAt = state.now;
@@ -330,6 +338,7 @@ public final class Scheduler {
         sessions.end(worker.member, "stopped");
         crashes.reported(worker.member, cause);
       }
+      case ToLeader.OverMemory(long excessBytes) -> worker.excessBytes = excessBytes;
       case ToLeader.Writing(Map<String, Long> bytesByJob) ->
           worker.stats.unsealedBytes = new HashMap<>(bytesByJob);
       case ToLeader.DiskFull report -> {
@@ -341,6 +350,8 @@ public final class Scheduler {
       case ToLeader.RunsLost report -> runsLost(report);
       case ToLeader.Summarizing() -> summaries.advanced(worker);
       case ToLeader.Summarized answer -> summaries.answered(answer);
+      case ToLeader.SummaryUnsent(long request, String cause) ->
+          summaries.unsent(request).ifPresent(stage -> blame.summaryUnsent(stage, worker, cause));
       case ToLeader.RunsCopied answer ->
           replicator
               .answered(answer)
@@ -375,6 +386,7 @@ public final class Scheduler {
       runs.dropNestedIn(run);
     }
     blame.succeeded(attempt);
+    liveness.taskFinished();
     crashes.succeeded(attempt);
     replicationPolicy.consider(run);
     if (stage.writtenOff > 0 || stage.splits.anyAttempted(attempt.range)) {
@@ -414,6 +426,7 @@ public final class Scheduler {
 
     replicator.forgetUnanswerable();
     summaries.giveUpOverdue();
+    summaries.retryDue();
     lateParts.lookAgain();
     attempts.touchBlocked();
     if (reviews.isDue(state.now)) {

@@ -96,6 +96,46 @@ class BlameTest {
         .allSatisfy(failed -> assertThat(failed.message()).contains("Split 0", "alone", "no heap"));
   }
 
+  /** A worker that is short of memory may fall silent before it is killed. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "10, true", "10, false"})
+  void aSplitThatDrawsTheMemoryKillerFailsItsJob(int silentS, boolean closesItsLink) {
+    Rig rig = withOneSplit(4);
+    for (int kills = 0; kills < 10 && !rig.tasks.isEmpty(); kills++) {
+      Held task = rig.tasks.getFirst();
+      rig.begin(task);
+      rig.say(task.worker(), new ToLeader.OverMemory(20 << 20));
+      rig.silent.add(task.worker());
+      rig.pass(silentS * SECOND);
+      rig.tasks.remove(task);
+      if (closesItsLink) {
+        rig.kill(task.worker());
+      }
+      rig.silent.clear();
+      rig.start(task.worker());
+      rig.pass(33 * SECOND);
+    }
+
+    assertThat(rig.commands(Command.StageFailed.class))
+        .singleElement()
+        .satisfies(failed -> assertThat(failed.message()).contains("alone", "20 MiB", "kernel"));
+  }
+
+  @Test
+  void aWorkerThatIsBackWithinItsMemoryIsKilledFromOutside() {
+    Rig rig = withOneSplit(4);
+    for (int kills = 0; kills < 10; kills++) {
+      Held task = rig.tasks.getFirst();
+      rig.begin(task);
+      rig.say(task.worker(), new ToLeader.OverMemory(20 << 20));
+      rig.say(task.worker(), new ToLeader.OverMemory(0));
+      rig.kill(task.worker());
+      rig.start(task.worker());
+      rig.pass(33 * SECOND);
+    }
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+  }
+
   @Test
   void aStageWhoseEverySplitCrashesCostsThreeMoreWorkersAtMost() {
     Rig rig = new Rig(3, 2);

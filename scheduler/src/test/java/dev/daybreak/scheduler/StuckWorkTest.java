@@ -12,6 +12,8 @@ import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Rig.Held;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work that is stuck moves to a worker that can do it. */
 class StuckWorkTest {
@@ -43,6 +45,45 @@ class StuckWorkTest {
     assertThat(rig.tasks).hasSize(2);
     rig.forEachTask(600, task -> beginOnce(rig, task));
     assertThat(rig.tasks).extracting(Held::worker).containsExactlyInAnyOrder("w0", "w1", "w2");
+  }
+
+  @Test
+  void aTaskThatSticksOnADrainingWorkerIsTriedOnTheOnlyOther() {
+    Rig rig = new Rig(2, 2);
+    rig.submit("job", Rig.scan(0, 1));
+    rig.begin(rig.tasks.getFirst());
+    rig.tell(new Event.Drain(rig.tasks.getFirst().worker(), true));
+    rig.pass(MINUTE);
+    assertThat(rig.tasks).extracting(Held::worker).containsExactlyInAnyOrder("w0", "w1");
+  }
+
+  /** Two workers of one name keep displacing each other. */
+  @Test
+  void aWorkerThatKeepsRegisteringDoesNotKeepANewLeaderWaiting() {
+    Rig rig = new Rig(3, 1);
+    rig.replaceLeader(
+        new Event.JobAdded("job", "team", null, true), Rig.stages("job", Rig.scan(0, 4)));
+    rig.start("w0");
+    for (int i = 0; i < 10; i++) {
+      rig.start("w1");
+      rig.pass(SECOND / 2);
+    }
+    assertThat(rig.on("w0")).isNotEmpty();
+  }
+
+  /** Each restore of one backup elects a leader of the same term. */
+  @Test
+  void twoLeadersOfOneTermGiveNoTwoTasksOneId() {
+    Rig rig = new Rig(1, 2);
+    rig.submit("job", Rig.scan(0, 1));
+    rig.scheduler = new Scheduler(1, Tuning.DEFAULT, rig.now);
+    rig.tell(new Event.JobAdded("job", "team", null, true), Rig.stages("job", Rig.scan(0, 1)));
+    rig.tell(new Event.WorkerConnected("w0"));
+    rig.submit("next", Rig.scan(0, 1));
+    assertThat(rig.tasks)
+        .extracting(task -> task.order().task())
+        .hasSize(2)
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -169,6 +210,28 @@ class StuckWorkTest {
       }
     }
     assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aSummaryThatCannotBeSentFailsItsStageAtTheThirdTry(int failures) {
+    Rig rig = new Rig(1, 1);
+    rig.hungDisks.add("w0");
+    rig.submit("job", Rig.scan(0, 1));
+    rig.finishAll();
+    for (int tries = 1; tries <= failures; tries++) {
+      long request = rig.sent("w0", ToWorker.Summarize.class).getLast().request();
+      if (tries == failures) {
+        rig.hungDisks.clear();
+      }
+      rig.say("w0", new ToLeader.SummaryUnsent(request, "too large"));
+      rig.pass(6 * SECOND);
+    }
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(3 - failures);
+    assertThat(rig.commands(Command.StageFailed.class))
+        .hasSize(failures - 2)
+        .allSatisfy(failed -> assertThat(failed.message()).contains("w0", "too large"));
+    assertThat(rig.disks.get("w0")).hasSize(1);
   }
 
   private static void beginOnce(Rig rig, Held task) {

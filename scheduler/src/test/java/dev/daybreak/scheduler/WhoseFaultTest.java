@@ -131,6 +131,41 @@ class WhoseFaultTest {
     assertThat(rig.commands(Command.HandOver.class)).isNotEmpty();
   }
 
+  @Test
+  void aLeaderWhoseWorkersAllHaveOldKeysOffersToHandOver() {
+    Rig rig = new Rig(2, 1);
+    rig.submit("job", Rig.scan(0, 1));
+    rig.forEachTask(150, task -> rig.fail(task, ErrorCode.ACCESS_DENIED, JobException.BAD_KEYS));
+    assertThat(rig.commands(Command.HandOver.class))
+        .isNotEmpty()
+        .allMatch(Command.HandOver::useless);
+  }
+
+  @Test
+  void aLeaderWhoseWorkersAreAllDrainedOffersToHandOver() {
+    Rig rig = new Rig(2, 1);
+    rig.tell(new Event.Drain("w0", true), new Event.Drain("w1", true));
+    rig.submit("job", Rig.scan(0, 1));
+    rig.pass(150 * SECOND);
+    assertThat(rig.commands(Command.HandOver.class))
+        .isNotEmpty()
+        .allMatch(Command.HandOver::useless);
+  }
+
+  @Test
+  void aLeaderWhoseWorkersAreOnlyBusyOrIdleStays() {
+    Rig rig = new Rig(2, 1);
+    rig.pass(150 * SECOND);
+    rig.submit("job", Rig.scan(0, 2000));
+    for (int second = 0; second < 100; second++) {
+      rig.finish(rig.tasks.getFirst());
+      rig.pass(SECOND);
+    }
+    List.copyOf(rig.tasks).forEach(rig::begin);
+    rig.pass(300 * SECOND);
+    assertThat(rig.commands(Command.HandOver.class)).isEmpty();
+  }
+
   /** The worker has reset its request, but the store has all of its bytes and may yet keep it. */
   @Test
   void anUploadWaitsForAPartThatTheStoreHasNotAnswered() {

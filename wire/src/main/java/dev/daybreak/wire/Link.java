@@ -1,5 +1,7 @@
 package dev.daybreak.wire;
 
+import java.util.Optional;
+
 /**
  * One connection. Messages arrive in order and at most once, and none is lost unless the link
  * closes. Links are compared by identity. Any thread may call these methods, and none blocks.
@@ -27,6 +29,11 @@ public interface Link<O> {
     void opened(Link<O> link);
 
     void received(Link<O> link, I message);
+
+    /** What to send in place of a message that cannot be encoded. With none, the link closes. */
+    default Optional<O> substitute(O message, Throwable failure) {
+      return Optional.empty();
+    }
 
     /** The last call for an opened link. */
     void closed(Link<O> link);

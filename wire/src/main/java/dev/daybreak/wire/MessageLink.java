@@ -73,7 +73,7 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
     flushIsDue.set(false);
     try {
       for (O message = outbox.poll(); message != null; message = outbox.poll()) {
-        var _ = channel.write(Frames.encode(channel.alloc(), message), channel.voidPromise());
+        var _ = channel.write(encode(message), channel.voidPromise());
       }
       channel.flush();
       if (channel.isOpen() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
@@ -82,6 +82,17 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
     } catch (IOException | RuntimeException | Error e) {
       // The link must not go on without that message.
       Transport.closeAfter(channel, e);
+    }
+  }
+
+  private ByteBuf encode(O message) {
+    try {
+      return Frames.encode(channel.alloc(), message);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      if (listener.substitute(message, e).orElse(null) instanceof Object instead) {
+        return Frames.encode(channel.alloc(), instead);
+      }
+      throw e;
     }
   }
 

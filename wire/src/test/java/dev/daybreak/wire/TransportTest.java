@@ -90,6 +90,25 @@ class TransportTest {
     }
   }
 
+  /** Stands for a message whose encoding overflows the stack. */
+  record Unwritable(int depth) {
+    @Override
+    public int depth() {
+      throw new StackOverflowError();
+    }
+  }
+
+  @Test
+  void closesOnAnErrorAsAMessageIsWritten() throws InterruptedException {
+    Recorder<ToWorker, Object> client = new Recorder<>();
+    transport(ours).keepConnected(serve(ours), ToWorker.class, client);
+    Link<Object> link = client.opened.take();
+    link.send(new Unwritable(0));
+    link.send(new ToLeader.TaskStarted(1));
+    assertThat(server.closed.take()).isSameAs(server.opened.take());
+    assertThat(server.received).isEmpty();
+  }
+
   @Test
   void neitherEndTrustsAnotherClustersSecret() {
     assertRefused(ours, NodeCredentials.generate());

@@ -6,6 +6,7 @@ import dev.daybreak.wire.Link;
 import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -39,6 +40,15 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
     if (numbers.get(link) instanceof Long number) {
       events.accept(new Event.Received(number, message));
     }
+  }
+
+  /** The leader would take a closed link for the worker's fault, and ask again for ever. */
+  @Override
+  public Optional<ToLeader> substitute(ToLeader message, Throwable failure) {
+    return message instanceof ToLeader.Summarized answer
+        ? Optional.of(
+            new ToLeader.SummaryUnsent(answer.request(), String.valueOf(failure.getMessage())))
+        : Optional.empty();
   }
 
   @Override

@@ -86,6 +86,10 @@ final class Slots implements AutoCloseable {
         });
   }
 
+  boolean isBusy() {
+    return !running.isEmpty();
+  }
+
   void cancel(long task) {
     if (running.get(task) instanceof SlotGroup group) {
       group.cancel();

@@ -52,7 +52,7 @@ public final class Worker implements AutoCloseable {
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
   private final Lease lease = new Lease(System::nanoTime);
   private final ControlHost host = new ControlHost(lease, this::fail);
-  private final LeaderLinks leader = new LeaderLinks(host::post);
+  private final LeaderLinks leader;
   private final Broadcasts broadcasts = new Broadcasts();
   private final Deque<Runnable> closers;
   private final Computation computation;
@@ -61,6 +61,7 @@ public final class Worker implements AutoCloseable {
   private final DiskBudget budget;
   private final PeerClient peers;
   private final Slots slots;
+  private final MemoryWatch memoryWatch;
   private final ScheduledExecutorService chores;
 
   private Worker(
@@ -82,6 +83,9 @@ public final class Worker implements AutoCloseable {
     closers.push(serving::close);
     DiskWork reading = new DiskWork("read", READING_THREADS);
     closers.push(reading::close);
+    var hungDisk = new HungDisk(reading::longestCall, host::post);
+    reading.afterEachCall(hungDisk::look);
+    leader = new LeaderLinks(hungDisk);
     address = serving.listen(config.bind(), PeerServer.acceptor(host, store, broadcasts, reading));
     Peer self = new Peer(config.name(), config.advertisedHost(), address.getPort(), config.rack());
 
@@ -91,6 +95,9 @@ public final class Worker implements AutoCloseable {
     closers.push(peers::close);
     slots = new Slots(config.slots(), memory, store, computation, lease, host::post, this::fail);
     closers.push(slots::close);
+    memoryWatch =
+        new MemoryWatch(config.memoryBytes(), MemoryWatch::processBytes, slots::isBusy, host::post);
+    closers.push(memoryWatch::close);
     chores =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("chores").daemon().factory());
@@ -102,6 +109,7 @@ public final class Worker implements AutoCloseable {
             self, incarnation, config.slots(), config.poolBytes(), config.diskBytes());
     host.start(new WorkerControl(identity), store.ledger(), this::execute);
     recovered.forEach(host::post);
+    memoryWatch.start();
     measureDisk();
     Timers.every(Duration.ofSeconds(1), chores, this::measureDisk);
 
@@ -191,7 +199,10 @@ public final class Worker implements AutoCloseable {
               () ->
                   Billing.run(
                       store.ledger().stage(work.run().stage()), () -> computation.prefetch(work)));
-      case Command.Start start -> slots.start(start);
+      case Command.Start start -> {
+        slots.start(start);
+        memoryWatch.wake();
+      }
       case Command.SetPriority(long task, int priority) -> slots.setPriority(task, priority);
       case Command.Cancel(long task) -> slots.cancel(task);
       case Command.Summarize summarize -> chore(() -> host.post(summarize(summarize)));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedHost the name by which other workers reach it
  * @param rack its rack or zone, if it has been told
  * @param coordinators where all the coordinators accept workers
+ * @param memoryBytes all that its process may take
  * @param poolBytes the heap that operators may use
  * @param blockBytes the direct memory that holds young runs and fetched blocks. More goes to disk
  * @param cacheBytes how much of the kernel's page cache its runs may take. More goes past it
@@ -33,6 +34,7 @@ public record WorkerConfig(
     List<InetSocketAddress> coordinators,
     NodeCredentials credentials,
     int slots,
+    long memoryBytes,
     long poolBytes,
     long blockBytes,
     long cacheBytes,

@@ -29,6 +29,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
   final Arithmetic arithmetic = new Arithmetic();
   Computation computation = arithmetic;
   long blockBytes = 64 << 20;
+  long memoryBytes = Long.MAX_VALUE;
 
   private final Path dir;
   private final NodeCredentials credentials;
@@ -106,6 +107,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
             List.of(address),
             credentials,
             2,
+            memoryBytes,
             1 << 20,
             blockBytes,
             0,

@@ -81,10 +81,12 @@ public final class StatusCommand implements Runnable {
     for (PoolEvent loss : outlook.losses()) {
       Terminal.print("\n" + Words.time(loss.at()) + "  " + loss.text());
       for (PoolEvent.Cost cost : loss.jobs()) {
-        Terminal.print(
-            "  %s lost %d tasks, and %s of slot time"
-                .formatted(
-                    label(cost.job(), cost.name()), cost.tasks(), Words.seconds(cost.slotS())));
+        String lost =
+            cost.tasks() == 0 && cost.slotS() == 0
+                ? "had work there"
+                : "lost %d tasks, and %s of slot time"
+                    .formatted(cost.tasks(), Words.seconds(cost.slotS()));
+        Terminal.print("  " + label(cost.job(), cost.name()) + " " + lost);
       }
     }
     if (!outlook.attention().isEmpty()) {

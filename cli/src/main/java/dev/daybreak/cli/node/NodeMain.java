@@ -103,6 +103,7 @@ public final class NodeMain {
         pool.coordinatorsForWorkers(),
         pool.loadCredentials(),
         settings.slots(),
+        settings.memory().bytes(),
         memory.poolBytes(),
         memory.blockBytes(),
         Long.getLong("daybreak.cacheBytes", memory.cacheBytes(NodeJvm.machineBytes())),

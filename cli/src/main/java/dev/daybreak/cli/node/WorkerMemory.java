@@ -23,8 +23,8 @@ record WorkerMemory(Size total) {
   /**
    * What each of a machine's workers may take. A tenth of it is left for the system.
    *
-   * <p>Invariant: no split can draw the kernel's out-of-memory killer. That leaves no report, so it
-   * could not be told from a kill from outside, and the job would be tried for ever.
+   * <p>Invariant: a worker passes its limit well before it draws the kernel's out-of-memory killer.
+   * It says so, and its death can be told from a kill from outside.
    */
   static Size fit(Size asked, int workers, long machineBytes) {
     Size share = new Size((machineBytes >> 20) * 9 / 10 / workers);

@@ -17,7 +17,7 @@ final class ElectionWatch {
   private long lastTermWithLeader;
   private int slowness = 1;
 
-  /** How many times longer than usual an election may take. */
+  /** How many times longer than usual an election may take, until there is a leader. */
   int slowness() {
     return slowness;
   }
@@ -33,6 +33,7 @@ final class ElectionWatch {
     long term = node.term();
     if (node.leader().isPresent()) {
       lastTermWithLeader = term;
+      slowness = 1;
     }
     checksAsCandidate = node.isCandidate() ? checksAsCandidate + 1 : 0;
     boolean tooLong = checksAsCandidate > MOST_CHECKS_AS_CANDIDATE * slowness;

@@ -15,6 +15,7 @@ import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Settings;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.coordinator.raft.RaftNode;
+import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.coordinator.witness.WitnessSession;
 import dev.daybreak.protocol.ToWorker;
@@ -63,6 +64,7 @@ public final class Leadership {
       Rates rates,
       StorePatience patience,
       Peers peers,
+      Succession succession,
       Runnable onStop) {}
 
   /** Why a term's leading has stopped, and who should lead next if that matters. */
@@ -207,9 +209,17 @@ public final class Leadership {
   }
 
   private void handOver(Effect.HandOver offer) {
+    List<String> live = raft.liveFollowers();
+    List<Member> followers =
+        raft.generation().members().stream().filter(each -> live.contains(each.name())).toList();
     tools
         .peers()
-        .followerWithMoreThan(offer.workers(), raft)
+        .withMoreThan(offer.workers(), followers)
+        .or(
+            () ->
+                offer.useless()
+                    ? tools.succession().withAnotherWorker(followers)
+                    : Optional.empty())
         .ifPresent(
             better -> stop(new Stop(offer.reason(), WitnessSession.Standing.LEADING, better)));
   }

@@ -4,7 +4,6 @@ import dev.daybreak.api.Identity;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.api.client.UnreachableException;
-import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -16,19 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the other coordinators what only they know. */
 public final class Peers {
-  private final Member self;
   private final @Nullable TlsFiles tls;
 
-  public Peers(Member self, @Nullable TlsFiles tls) {
-    this.self = self;
+  public Peers(@Nullable TlsFiles tls) {
     this.tls = tls;
   }
 
   /** A follower that has links to more workers than this, if any has. It may take seconds. */
-  Optional<String> followerWithMoreThan(int workers, RaftNode raft) {
-    List<String> followers = raft.liveFollowers();
-    return raft.generation().members().stream()
-        .filter(member -> !member.equals(self) && followers.contains(member.name()))
+  Optional<String> withMoreThan(int workers, List<Member> followers) {
+    return followers.stream()
         .filter(member -> workersOf(member) > workers)
         .map(Member::name)
         .findFirst();

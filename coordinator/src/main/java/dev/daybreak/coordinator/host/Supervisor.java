@@ -89,7 +89,8 @@ public final class Supervisor implements AutoCloseable {
             Tuning.DEFAULT,
             rates,
             patience,
-            new Peers(self, credentials.tls()),
+            new Peers(credentials.tls()),
+            new Succession(credentials, links, System::nanoTime),
             changed::release);
   }
 

@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerLinks.class);
 
+  /** The name under which a coordinator asks which workers are linked. No node can have it. */
+  static final String ASKER = "(a coordinator)";
+
   private final Set<String> warned = new HashSet<>();
   private final Map<String, Link<ToWorker>> links = new ConcurrentHashMap<>();
   private final AtomicLong outrankedBy = new AtomicLong();
@@ -43,6 +46,10 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
     return links.size();
   }
 
+  List<String> names() {
+    return List.copyOf(links.keySet());
+  }
+
   void send(String worker, List<ToWorker> messages) {
     Link<ToWorker> link = links.get(worker);
     if (link != null) {
@@ -52,6 +59,10 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
 
   @Override
   public synchronized void opened(Link<ToWorker> link) {
+    if (link.peer().equals(ASKER)) {
+      link.send(new ToWorker.Linked(names()));
+      return;
+    }
     Link<ToWorker> replaced = links.put(link.peer(), link);
     if (replaced != null) {
       if (warned.add(link.peer())) {

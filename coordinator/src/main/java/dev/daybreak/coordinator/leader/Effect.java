@@ -24,7 +24,7 @@ public sealed interface Effect {
   record Finished(String job) implements Effect {}
 
   /** Let another coordinator lead, if one reaches more workers than these. */
-  record HandOver(String reason, int workers) implements Effect {}
+  record HandOver(String reason, int workers, boolean useless) implements Effect {}
 
   /** A line for the node's log. */
   record Note(String text) implements Effect {}

@@ -33,11 +33,17 @@ final class JobFigures {
   private final double earlierSlotWaitS;
   private Entry.@Nullable Standing standing;
 
+  /**
+   * A new leader weighs the stages anew, but only a loss may take back what the last one showed.
+   */
+  private double leastProgress;
+
   JobFigures(String job, Ledger ledger) {
     this.job = job;
     inherited = ledger.stagesOf(job);
     standing = ledger.standingOf(job);
     earlierSlotWaitS = standing == null ? 0 : standing.slotWaitS();
+    leastProgress = standing == null ? 0 : standing.progress();
   }
 
   /** How the job stood under the last leader; null once this one has timed it. */
@@ -53,7 +59,7 @@ final class JobFigures {
   }
 
   double progress(@Nullable JobView view) {
-    double seen = view == null ? 0 : view.progress();
+    double seen = Math.max(leastProgress, view == null ? 0 : view.progress());
     return inheritedStanding(view) instanceof Entry.Standing earlier ? earlier.progress() : seen;
   }
 
@@ -64,7 +70,10 @@ final class JobFigures {
     return stages;
   }
 
-  void noteLoss(PoolEvent loss, PoolEvent.Cost cost) {
+  void noteLoss(PoolEvent loss, PoolEvent.Cost cost, boolean inherited) {
+    if (!inherited) {
+      leastProgress = 0;
+    }
     String text =
         cost.tasks() == 0 && cost.slotS() == 0
             ? loss.text()

@@ -67,6 +67,7 @@ public final class LeaderCore {
   private final SharedExchanges exchanges;
   private final Recorder recorder;
   private final Forecasts forecasts;
+  private final WitnessedFigures shown;
   private final Host host = new Host();
 
   /** The jobs that are not cleaned yet. */
@@ -148,6 +149,7 @@ public final class LeaderCore {
     pool = new Pool(name, epoch, tuning, rates, log, now);
     exchanges = new SharedExchanges(pool);
     witnessed = log.position().version();
+    shown = new WitnessedFigures(log);
     trimAtMicros = now.micros();
     log.settings().weights().forEach((team, w) -> pool.tell(new Event.TeamWeighted(team, w)));
     log.settings().draining().forEach(worker -> pool.tell(new Event.Drain(worker, true)));
@@ -182,9 +184,13 @@ public final class LeaderCore {
     while (!heldAnswers.isEmpty() && heldAnswers.getFirst().version() <= witnessed) {
       effects.add(heldAnswers.removeFirst().answer());
     }
+    shown.witnessed(witnessed);
     forecasts.age(now);
     recorder.due(now).forEach(host::propose);
-    if (pool.owesTally() && outbox.hasNext()) {
+    // Whoever sees the last job end reads the pool's figures as final, so they go with that end.
+    if (pool.isOpen()
+        && outbox.hasNext()
+        && (pool.owesTally() || outbox.endsAll(log.unfinished()))) {
       host.propose(new Change.Tallied(pool.tally()));
     }
     Batch batch = outbox.next(this::judge);
@@ -206,7 +212,7 @@ public final class LeaderCore {
 
   /** The state as clients may see it, until the next step. */
   public Reports reports() {
-    return new Reports(log, runs, admission, plans, pool, forecasts, now);
+    return new Reports(log, runs, admission, plans, pool, forecasts, shown, now);
   }
 
   private void take(Input input) {
@@ -261,6 +267,9 @@ public final class LeaderCore {
       Verdict verdict = log.apply(new Batch(epoch, List.of(change))).getFirst();
       verdicts.add(verdict);
       room.applied(change);
+      if (verdict instanceof Verdict.Accepted) {
+        shown.applied(change);
+      }
       react(change, verdict instanceof Verdict.Accepted);
     }
     Long request = sent.proposal().request();
@@ -370,8 +379,8 @@ public final class LeaderCore {
       case Command.StageFailed(String job, int stage, ErrorCode code, String message) ->
           withUnfinished(job, run -> run.stageFailed(stage, code, message));
       case Command.StopSharing(String job) -> withUnfinished(job, JobRun::stopSharing);
-      case Command.HandOver(String reason, int workers) ->
-          effects.add(new Effect.HandOver(reason, workers));
+      case Command.HandOver(String reason, int workers, boolean useless) ->
+          effects.add(new Effect.HandOver(reason, workers, useless));
       case Command.Notice notice -> {
         effects.add(new Effect.Note(Pool.textOf(notice)));
         if (pool.record(notice, log, now) instanceof PoolEvent event) {

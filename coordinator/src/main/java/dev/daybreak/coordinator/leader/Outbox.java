@@ -51,6 +51,17 @@ final class Outbox {
     return underWay.isEmpty() && !waiting.isEmpty();
   }
 
+  /** Whether the proposals that wait would end all of so many jobs. */
+  boolean endsAll(int jobs) {
+    return jobs > 0
+        && waiting.size() >= jobs
+        && waiting.stream()
+                .flatMap(proposal -> proposal.changes().stream())
+                .filter(Change.Ended.class::isInstance)
+                .count()
+            >= jobs;
+  }
+
   /**
    * The next batch, if there is one and the last is committed.
    *

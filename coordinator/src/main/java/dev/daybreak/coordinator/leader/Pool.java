@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The scheduler, the events that are waiting for it, and the pool's record across leaders. */
@@ -47,6 +48,7 @@ final class Pool {
   private final Deque<PoolEvent> history;
   private final Deque<PoolEvent> unlogged = new ArrayDeque<>();
   private final Roster roster;
+  private final InheritedHolders holders;
   private final Map<String, Double> teamSlotS;
   private final List<Event> told = new ArrayList<>();
   private final List<Event> heard = new ArrayList<>();
@@ -57,6 +59,7 @@ final class Pool {
 
   private boolean tallyOwed;
   private long movedBytes;
+  private double shownIdleS;
 
   Pool(String leader, long epoch, Tuning tuning, Rates rates, JobLog log, Moment now) {
     Tally tally = log.tally();
@@ -70,6 +73,7 @@ final class Pool {
     }
     teamSlotS = new TreeMap<>(tally.teamSlotS());
     roster = new Roster(log.ledger().workers());
+    holders = new InheritedHolders(log);
     history = new ArrayDeque<>(log.ledger().events());
     tally.events().forEach(this::record);
     record(PoolEvent.of(now.wall(), PoolEvent.Kind.LEADER_ELECTED, leader, leader + " leads."));
@@ -186,6 +190,19 @@ final class Pool {
     return figures(view, null);
   }
 
+  /** The idle time to show beyond what is witnessed, since a pool with no job logs nothing. */
+  double idleSince(Tally witnessed, Tally current, JobLog log) {
+    if (log.unfinished() == 0) {
+      shownIdleS = Math.max(shownIdleS, current.slotS().idle());
+    }
+    return Math.max(0, shownIdleS - witnessed.slotS().idle());
+  }
+
+  /** Whether slots have been used since this tally, as workers may tell a new leader. */
+  boolean hasUsedSince(Tally logged) {
+    return figures(view(), null).slotS().used() > logged.slotS().used();
+  }
+
   /** Oldest first. */
   List<PoolEvent> events() {
     return List.copyOf(history);
@@ -200,23 +217,28 @@ final class Pool {
   }
 
   boolean owesTally() {
-    return tallyOwed && isOpen();
+    return tallyOwed;
   }
 
-  /** What has happened to nodes since this was last called. */
-  List<Entry> news(Moment now) {
+  /** The workers that may keep something of a job, with their incarnations. */
+  Map<String, Long> holdersOf(String job) {
+    Map<String, Long> all = holders.awaitedOf(job);
+    all.putAll(requireNonNull(scheduler).holders(job));
+    return all;
+  }
+
+  /**
+   * What has happened to nodes since this was last called.
+   *
+   * @param lost is told of the workers that turn out to have gone with the last leader
+   */
+  List<Entry> news(JobLog log, Moment now, Consumer<PoolEvent> lost) {
+    List<PoolView.WorkerView> workers = view().workers();
+    List<Command.Notice> losses = holders.restartedAmong(workers);
     List<Entry> entries =
         new ArrayList<>(
-            roster.update(
-                view().workers(),
-                now,
-                worker ->
-                    record(
-                        PoolEvent.of(
-                            now.wall(),
-                            PoolEvent.Kind.WORKER_LOST,
-                            worker,
-                            worker + " has not reported to the new leader."))));
+            roster.update(workers, now, worker -> losses.add(holders.neverCame(worker))));
+    losses.forEach(loss -> lost.accept(requireNonNull(record(loss, log, now))));
     unlogged.forEach(event -> entries.add(new Entry.Event(event)));
     unlogged.clear();
     return entries;

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Recorder {
   static final int MAX_STAGES_AT_ONCE = 256;
   private static final int MAX_JOBS_AT_ONCE = 256;
+  private static final int MAX_HOLDERS_AT_ONCE = 4096;
   private static final long EVERY_MICROS = 1_000_000;
   private static final double RAN_EVERY_S = 2;
   private static final double PROGRESS_STEP = 0.005;
@@ -43,19 +44,19 @@ final class Recorder {
     this.pool = pool;
     this.runs = runs;
     dueMicros = now.micros();
-    pool.events().forEach(this::tellJobs);
+    pool.events().forEach(event -> tellJobs(event, true));
   }
 
   void happened(PoolEvent event, Moment now) {
-    tellJobs(event);
+    tellJobs(event, false);
     // It may be a crash, which the next leader must know of.
     dueMicros = now.micros();
   }
 
-  private void tellJobs(PoolEvent event) {
+  private void tellJobs(PoolEvent event, boolean inherited) {
     for (PoolEvent.Cost cost : event.jobs()) {
       if (runs.get(cost.job()) instanceof JobRun run) {
-        run.figures().noteLoss(event, cost);
+        run.figures().noteLoss(event, cost, inherited);
       }
     }
   }
@@ -66,7 +67,7 @@ final class Recorder {
       return List.of();
     }
     dueMicros = now.micros() + EVERY_MICROS;
-    List<Entry> entries = pool.news(now);
+    List<Entry> entries = pool.news(log, now, event -> tellJobs(event, false));
     entries.addAll(changedStages(now));
     List<Change> changes = new ArrayList<>();
     // The loss of a rack makes many events, each of which names many jobs.
@@ -81,7 +82,7 @@ final class Recorder {
         bytes = 0;
       }
     }
-    if (!entries.isEmpty() || busy || log.unfinished() > 0) {
+    if (!entries.isEmpty() || busy || log.unfinished() > 0 || pool.hasUsedSince(log.tally())) {
       changes.add(new Change.Tallied(pool.tally()));
     }
     busy = log.unfinished() > 0;
@@ -93,6 +94,7 @@ final class Recorder {
       runs.values().stream().filter(run -> run.staging() != null).forEach(turns::add);
     }
     List<Entry> changed = new ArrayList<>();
+    int holdersLogged = 0;
     for (int jobs = 0;
         jobs < MAX_JOBS_AT_ONCE && changed.size() < MAX_STAGES_AT_ONCE && !turns.isEmpty();
         jobs++) {
@@ -106,6 +108,13 @@ final class Recorder {
         Entry.Standing standing = forecasts.standingOf(run, view, now);
         if (differs(standing, log.ledger().standingOf(run.id()))) {
           changed.add(standing);
+        }
+        if (holdersLogged < MAX_HOLDERS_AT_ONCE) {
+          Map<String, Long> holders = pool.holdersOf(run.id());
+          if (!holders.equals(log.ledger().holdersOf(run.id()))) {
+            changed.add(new Entry.Holders(run.id(), holders));
+            holdersLogged += holders.size();
+          }
         }
         if (log.settings().limitsOf(run.logged().team()).timeS() != null
             && run.secondsRun() - log.ledger().secondsRun(run.id()) >= RAN_EVERY_S) {

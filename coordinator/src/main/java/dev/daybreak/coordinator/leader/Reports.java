@@ -12,6 +12,7 @@ import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.Outlook;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.PoolStatus;
+import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Ending;
@@ -43,6 +44,7 @@ public final class Reports {
   private final PlanMemory plans;
   private final Pool pool;
   private final Forecasts forecasts;
+  private final WitnessedFigures shown;
   private final Moment now;
 
   /** By id. One of a job with many stages is costly, and many may ask for it. */
@@ -58,6 +60,7 @@ public final class Reports {
       PlanMemory plans,
       Pool pool,
       Forecasts forecasts,
+      WitnessedFigures shown,
       Moment now) {
     this.log = log;
     this.runs = runs;
@@ -65,6 +68,7 @@ public final class Reports {
     this.plans = plans;
     this.pool = pool;
     this.forecasts = forecasts;
+    this.shown = shown;
     this.now = now;
   }
 
@@ -140,12 +144,11 @@ public final class Reports {
         DeadlineState.ofUnfinished(run.deadline(), now.wall(), end.at(), end.known()),
         end.known() ? end.at() : null,
         view != null && view.overrunning(),
-        run.figures().progress(view),
+        shown.of(job.id()).progress(),
         stages.stream().mapToLong(StageProfile::splits).sum(),
         stages.stream().mapToLong(StageProfile::splitsDone).sum(),
         stages.stream().mapToInt(StageProfile::tasksRunning).sum(),
-        // What is logged, which no failover can lower. An ending replaces the ledger's entries.
-        ending != null ? ending.slotS() : JobFigures.slotS(log.ledger().stagesOf(job.id())));
+        shown.of(job.id()).slotS());
   }
 
   private static List<StageProfile> needed(JobProfile profile) {
@@ -278,8 +281,7 @@ public final class Reports {
     PoolView view = pool.view();
     List<PoolView.WorkerView> usable = usable(view);
     Tally tally = pool.show(view);
-    // While they grow, slot times are those that are logged, as jobs' are.
-    Tally lasting = log.unfinished() > 0 ? log.tally() : tally;
+    Tally lasting = shown.tally();
     return new PoolStatus(
         now.wall(),
         pool.leader(),
@@ -289,7 +291,7 @@ public final class Reports {
         usable.stream().mapToInt(PoolView.WorkerView::slotsInUse).sum(),
         view.workers().stream().mapToInt(PoolView.WorkerView::tasksRunning).sum(),
         log.unfinished(),
-        lasting.slotS(),
+        lasting.slotS().plus(new SlotSeconds(0, 0, 0, 0, pool.idleSince(lasting, tally, log))),
         tally.movedBytes(),
         requireNonNull(tally.account()),
         pool.rates(),

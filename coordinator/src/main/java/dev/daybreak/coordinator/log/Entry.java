@@ -7,6 +7,7 @@ import dev.daybreak.api.Account;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.SlotSeconds;
 import java.time.Instant;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One thing in the {@link Ledger}. It replaces any earlier entry about the same. */
@@ -31,6 +32,9 @@ public sealed interface Entry {
 
   /** For how long an unfinished job has run, by its leaders' monotonic clocks. */
   record Ran(String job, double seconds) implements Entry {}
+
+  /** The workers that may keep something of an unfinished job, with their incarnations. */
+  record Holders(String job, Map<String, Long> workers) implements Entry {}
 
   /**
    * How an unfinished job stood, for the next leader to show until it has timed the job itself.

@@ -29,6 +29,8 @@ public final class Ledger {
 
   private record StandingKey(String job) {}
 
+  private record HoldersKey(String job) {}
+
   /** By what each is about, the least recently written first. */
   private final SequencedMap<Object, Line> lines = new LinkedHashMap<>();
 
@@ -69,7 +71,11 @@ public final class Ledger {
         lines.putLast(new StandingKey(standing.job()), line);
         stages.computeIfAbsent(standing.job(), _ -> new TreeMap<>());
       }
-      case Entry.Stage _, Entry.Ran _, Entry.Standing _ -> {}
+      case Entry.Holders holders when isUnfinished.test(holders.job()) -> {
+        lines.putLast(new HoldersKey(holders.job()), line);
+        stages.computeIfAbsent(holders.job(), _ -> new TreeMap<>());
+      }
+      case Entry.Stage _, Entry.Ran _, Entry.Standing _, Entry.Holders _ -> {}
     }
   }
 
@@ -82,6 +88,7 @@ public final class Ledger {
     stagesOf(job).keySet().forEach(stage -> lines.remove(new StageKey(job, stage)));
     lines.remove(new RanKey(job));
     lines.remove(new StandingKey(job));
+    lines.remove(new HoldersKey(job));
     stages.remove(job);
   }
 
@@ -109,6 +116,12 @@ public final class Ledger {
     return lines.get(new StandingKey(job)) instanceof Line(_, Entry.Standing standing)
         ? standing
         : null;
+  }
+
+  public Map<String, Long> holdersOf(String job) {
+    return lines.get(new HoldersKey(job)) instanceof Line(_, Entry.Holders holders)
+        ? holders.workers()
+        : Map.of();
   }
 
   /** By id. */

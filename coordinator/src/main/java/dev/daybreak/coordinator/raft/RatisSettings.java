@@ -33,7 +33,10 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  /** An election's longest wait is multiplied by {@code slowness}. Heartbeats keep their pace. */
+  /**
+   * An election's longest wait is multiplied by {@code slowness}, until the member hears of a
+   * leader. Ratis then goes from the first election's settings to the usual ones.
+   */
   static RaftProperties properties(Member self, Path folder, int slowness) {
     var p = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
@@ -41,9 +44,10 @@ final class RatisSettings {
     GrpcConfigKeys.Server.setPort(p, self.raftPort());
 
     RaftServerConfigKeys.Rpc.setTimeoutMin(p, millis(500));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(p, millis(1000L * slowness));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(p, millis(1000));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(p, millis(200));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(p, millis(600L * slowness));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
+        p, millis(slowness == 1 ? 600 : 1000L * slowness));
     RaftServerConfigKeys.Rpc.setRequestTimeout(p, millis(Math.max(3000, 1000L * slowness)));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, millis(1500));
     // By default a member that was away is tried only every five seconds.

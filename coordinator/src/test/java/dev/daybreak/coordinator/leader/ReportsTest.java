@@ -33,6 +33,7 @@ class ReportsTest {
   @BeforeEach
   void start() {
     world = new World(store, store, root.resolve("state"));
+    world.witnessesUnasked = true;
   }
 
   private void submit(String id, String name, Instant deadline, String... after) {
@@ -107,13 +108,18 @@ class ReportsTest {
 
   @Test
   void aJobWhoseSuccessIsNotYetWitnessedShowsItsSlotTime() {
-    submit("a", "a", null);
+    submitStuck("a");
+    pass(3 * SECOND);
+    double before = world.status("a").slotS().used();
+    world.endHeldTasks();
     world.runUntil(() -> world.reports().log().get("a").ending() != null);
     JobStatus committing = world.status("a");
     world.settle();
 
     assertThat(committing.state()).isEqualTo(JobState.COMMITTING);
-    assertThat(committing.slotS().used()).isPositive().isEqualTo(world.status("a").slotS().used());
+    assertThat(committing.slotS().used())
+        .isPositive()
+        .isBetween(before, world.status("a").slotS().used());
   }
 
   @Test

@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.DeadlineState;
 import dev.daybreak.api.Outlook;
+import dev.daybreak.api.PoolEvent;
+import dev.daybreak.api.PoolStatus;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No false all-clear, and figures that outlive a leader, after each of the leader's steps. */
 class TrueFiguresTest {
@@ -24,10 +27,12 @@ class TrueFiguresTest {
   private final ObjectStore store = ObjectStores.fromEnvironment();
   @TempDir private Path root;
   private World world;
+  private int worlds;
 
   @BeforeEach
   void start() {
-    world = new World(store, store, root.resolve("state"));
+    world = new World(store, store, root.resolve("state" + worlds++));
+    world.witnessesUnasked = true;
   }
 
   private void submit(String id, String name, Integer dueInS, String... after) {
@@ -152,22 +157,57 @@ class TrueFiguresTest {
     assertThat(world.status("a").slotS().recomputed()).isZero();
   }
 
-  @Test
-  void aFailoverKeepsTheProgressOfTheLastSecond() {
-    submitStuck("a", "a", null);
-    pass(2);
-    world.hangs = BlockingCall.Advance.class::isInstance;
-    world.endHeldTasks();
-    double before = world.status("a").progress();
-    world.crash(false);
+  /** At each moment from the end of a stage's tasks until all of that has been shown. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailoverAtAnyMomentTakesBackNoFigure(boolean oldDisks) {
+    boolean shown = false;
+    for (int moves = 0; !shown; moves++) {
+      assertThat(moves).isLessThan(1000);
+      start();
+      submitStuck("a", "a", null);
+      pass(2);
+      world.hangs = BlockingCall.Advance.class::isInstance;
+      world.endHeldTasks();
+      world.run(moves);
+      List<Double> before = figuresOf("a");
+      shown = world.status("a").progress() > 0;
+      world.crash(oldDisks);
+      watch(3, () -> assertNoneFell(before, figuresOf("a")));
+    }
+  }
 
-    KnownIssue.shows(
-        "progress-jumps-at-failover",
-        "progress shown",
-        () ->
-            assertThat(world.status("a").progress())
-                .as("progress shown")
-                .isGreaterThanOrEqualTo(before));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailoverAtAnyMomentOfAJobsLifeLowersNoSlotTime(boolean oldDisks) {
+    boolean settled = false;
+    for (int moves = 0; !settled; moves++) {
+      assertThat(moves).isLessThan(1000);
+      start();
+      String id = "a" + moves;
+      submitStuck(id, id, null);
+      pass(1);
+      world.endHeldTasks();
+      world.run(moves);
+      List<Double> before = figuresOf(id);
+      settled = world.isSettled();
+      world.crash(oldDisks);
+      watch(2, () -> assertNoneFell(before, figuresOf(id)));
+    }
+  }
+
+  private List<Double> figuresOf(String id) {
+    PoolStatus pool = world.reports().pool();
+    return List.of(
+        world.status(id).progress(),
+        world.status(id).slotS().used(),
+        pool.slotS().used(),
+        pool.teams().stream().mapToDouble(PoolStatus.TeamShare::slotS).sum());
+  }
+
+  private static void assertNoneFell(List<Double> before, List<Double> after) {
+    assertThat(after)
+        .zipSatisfy(before, (now, then) -> assertThat(now).isGreaterThanOrEqualTo(then - 1e-6));
   }
 
   @Test
@@ -212,13 +252,8 @@ class TrueFiguresTest {
     double before = world.reports().pool().slotS().used();
     world.crash(false);
 
-    KnownIssue.shows(
-        "idle-pools-slot-time-falls",
-        "slot time",
-        () ->
-            assertThat(world.reports().pool().slotS().used())
-                .as("slot time")
-                .isGreaterThanOrEqualTo(before));
+    assertThat(before).isEqualTo(world.status("a").slotS().used()).isPositive();
+    assertThat(world.reports().pool().slotS().used()).isGreaterThanOrEqualTo(before);
   }
 
   @Test
@@ -267,9 +302,37 @@ class TrueFiguresTest {
     pass(12);
     assertThat(outlook().losses()).hasSize(1);
 
-    KnownIssue.shows(
-        "loss-with-leader-not-shown",
-        "the job's losses",
-        () -> assertThat(world.detail("a").profile().redone()).as("the job's losses").hasSize(1));
+    assertThat(outlook().losses().getFirst().jobs())
+        .extracting(PoolEvent.Cost::job)
+        .containsExactly("a");
+    assertThat(world.detail("a").profile().redone()).hasSize(1);
+  }
+
+  @Test
+  void aLossOutlivesASecondFailoverBeforeTheWorkerIsGivenUp() {
+    submitAndScan("a");
+    for (int seconds : List.of(5, 12, 12)) {
+      world.crashWithWorker();
+      pass(seconds);
+    }
+    assertThat(world.detail("a").profile().redone()).hasSize(1);
+  }
+
+  @Test
+  void aWorkerThatIsRestartedAsTheLeaderChangesIsShownAsLostOnce() {
+    submitAndScan("a");
+    world.crash(false);
+    pass(12);
+    assertThat(outlook().losses()).isEmpty();
+
+    world.worker.restart();
+    for (int leaders = 0; leaders < 2; leaders++) {
+      world.crash(false);
+      pass(12);
+      assertThat(outlook().losses()).hasSize(1);
+      assertThat(world.detail("a").profile().redone())
+          .singleElement()
+          .satisfies(redo -> assertThat(redo.toString()).contains("restarted"));
+    }
   }
 }

@@ -64,6 +64,10 @@ final class World {
   Predicate<BlockingCall> hangs = _ -> false;
 
   private final List<Effect.Run> hung = new ArrayList<>();
+
+  /** Whether changes that nothing waits for are witnessed too before long, as by a real host. */
+  boolean witnessesUnasked;
+
   Duration clockError = Duration.ZERO;
   long heapBytes = 4L << 30;
 
@@ -258,6 +262,9 @@ final class World {
       case null -> {
         pending.addAll(hung.stream().filter(run -> !hangs.test(run.call())).toList());
         hung.removeIf(run -> !hangs.test(run.call()));
+        if (witnessesUnasked && committed.position().version() > witnessed.position().version()) {
+          pending.add(new Effect.Testify());
+        }
         // Late sweeps go on for minutes after the last job has ended.
         micros += committed.unfinished() == 0 ? 20 * TICK_MICROS : TICK_MICROS;
         tell();

@@ -251,6 +251,14 @@ class StoredTest {
   }
 
   @Test
+  void savedHoldersStillMeanTheSame() throws IOException {
+    var holders = new Entry.Holders("j", Map.of("w", 5L));
+    var batch = new Batch(7, List.of(new Change.Entered(List.of(holders))));
+    Path saved = SAMPLES.resolveSibling("stored-v2").resolve("batch-holders");
+    assertThat(Stored.decode(Files.readAllBytes(saved), Batch.class)).isEqualTo(batch);
+  }
+
+  @Test
   void aSavedTimeRunStillMeansTheSame() throws IOException {
     var batch = new Batch(7, List.of(new Change.Entered(List.of(new Entry.Ran("j", 2.5)))));
     Path saved = SAMPLES.resolveSibling("stored-v2").resolve("batch-ran");

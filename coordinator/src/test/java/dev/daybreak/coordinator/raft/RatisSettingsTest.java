@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.coordinator.witness.Member;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -22,6 +24,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +66,36 @@ class RatisSettingsTest {
           .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
       assertThat(server.getDivision(GROUP).getRaftLog().getNextIndex()).isOne();
     }
+  }
+
+  @Test
+  void aLongWaitForVotesEndsOnceALeaderIsHeard(@TempDir Path folder) throws Exception {
+    try (RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(FOLLOWER.getId())
+            .setGroup(RaftGroup.valueOf(GROUP, FOLLOWER, LEADER))
+            .setStateMachine(new BaseStateMachine())
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(
+                RatisSettings.properties(new Member("follower", "127.0.0.1", 0, 0, 0), folder, 16))
+            .build()) {
+      server.start();
+      assertThat(longestElectionMillis(server.getDivision(GROUP))).isBetween(12_000L, 16_000L);
+      server.appendEntries(firstEntry());
+      assertThat(longestElectionMillis(server.getDivision(GROUP))).isLessThanOrEqualTo(1000);
+    }
+  }
+
+  /** Ratis has no public way to draw the wait, and a test may not time it. */
+  private static long longestElectionMillis(RaftServer.Division member) throws Exception {
+    Method draw = member.getClass().getDeclaredMethod("getRandomElectionTimeout");
+    draw.setAccessible(true);
+    long longest = 0;
+    for (int i = 0; i < 1000; i++) {
+      longest =
+          Math.max(longest, ((TimeDuration) draw.invoke(member)).toLong(TimeUnit.MILLISECONDS));
+    }
+    return longest;
   }
 
   private static AppendEntriesRequestProto firstEntry() {

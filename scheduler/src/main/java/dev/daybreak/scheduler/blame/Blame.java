@@ -76,6 +76,14 @@ public final class Blame {
     }
   }
 
+  public void summaryUnsent(StageState stage, Worker holder, String cause) {
+    fail(
+        stage,
+        ErrorCode.LIMIT_EXCEEDED,
+        "%s cannot send the leader its summary of a stage: %s. Write fewer files or columns, or add workers or memory."
+            .formatted(holder.name(), cause));
+  }
+
   public void review() {
     diskPressure.review();
     for (StoreAccess.Fault denial : storeBlame.review()) {

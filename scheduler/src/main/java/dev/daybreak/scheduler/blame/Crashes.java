@@ -20,8 +20,9 @@ import java.util.Map;
 /**
  * Connects the end of a worker's process with the splits that it was running.
  *
- * <p>Invariant: only a crash that the worker itself reports is charged to a split. A worker that
- * just vanishes may have been killed from outside, so its splits are only run with more care.
+ * <p>Invariant: only a crash that the worker itself reports, or has warned of, is charged to a
+ * split. A worker that just vanishes may have been killed from outside, so its splits are only run
+ * with more care.
  */
 public final class Crashes {
 
@@ -30,9 +31,15 @@ public final class Crashes {
    *
    * @param alone whether it held one split and nothing else
    * @param suspected whether they have been noted as present at a death
+   * @param excessBytes the memory that it took beyond its limit
    */
   private record Loss(
-      long incarnation, List<Attempt> present, boolean alone, boolean suspected, long atMicros) {}
+      long incarnation,
+      List<Attempt> present,
+      boolean alone,
+      boolean suspected,
+      long excessBytes,
+      long atMicros) {}
 
   private final State state;
   private final Attempts attempts;
@@ -90,7 +97,20 @@ public final class Crashes {
     losses.put(worker.member, loss);
   }
 
+  /** Call once the worker's link has closed, and its session has ended. */
+  public void vanished(Member member) {
+    if (losses.get(member) instanceof Loss loss && loss.excessBytes > 0) {
+      reported(
+          member,
+          "it ended while it took %d MiB or more beyond its memory, as when the kernel kills it"
+              .formatted(loss.excessBytes >> 20));
+    }
+  }
+
   public void registered(Worker worker) {
+    if (losses.get(worker.member) instanceof Loss last && last.incarnation != worker.incarnation) {
+      vanished(worker.member);
+    }
     Loss loss = losses.remove(worker.member);
     if (loss != null && loss.suspected && loss.incarnation == worker.incarnation) {
       loss.present.forEach(attempt -> attempt.stage.suspects.absolve(attempt.range));
@@ -158,6 +178,8 @@ public final class Crashes {
     // With any other task on the worker, the last news of which one was running may be stale.
     boolean alone =
         worker.attempts.size() == 1 && worker.attempts.iterator().next().range.size() == 1;
-    return new Loss(worker.incarnation, presentOn(worker), alone, suspected, state.now);
+    long excessBytes = worker.member.leaving ? 0 : worker.excessBytes;
+    return new Loss(
+        worker.incarnation, presentOn(worker), alone, suspected, excessBytes, state.now);
   }
 }

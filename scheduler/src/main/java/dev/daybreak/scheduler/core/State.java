@@ -29,8 +29,10 @@ public final class State {
     this.now = now;
     pool = new Pool(now, vacancies);
     fetchCost = new FetchCost(tuning, pool, now);
-    // Tasks outlive leaders, so each term counts from a place of its own, far from any other.
-    this.lastId = new SplittableRandom(term).nextLong() >>> 2;
+    // Tasks outlive leaders, so each counts from a place of its own, far from any other.
+    // The term alone would not do, since a restored pool can have the same one again.
+    this.lastId =
+        new SplittableRandom(new SplittableRandom(term).nextLong() + now).nextLong() >>> 2;
   }
 
   public long newId() {

@@ -98,6 +98,7 @@ public final class StageState {
   boolean reported;
   public boolean failed;
   Summaries.@Nullable Round summaryRound;
+  int summariesUnsent;
 
   /** When it was added, or one of its tasks was last handed out. */
   public long lastHandedMicros;

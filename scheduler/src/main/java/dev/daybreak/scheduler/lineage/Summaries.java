@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Collects the summary of a complete stage from the holders of one exact cover of it. */
 public final class Summaries {
@@ -41,6 +42,9 @@ public final class Summaries {
   private final Quarantine quarantine;
   private final LateParts lateParts;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
+
+  /** The rounds in which an answer could not be sent, and when each is begun anew. */
+  private final Map<Round, Long> retries = new LinkedHashMap<>();
 
   public Summaries(State state, Runs runs, Quarantine quarantine, LateParts lateParts) {
     this.runs = runs;
@@ -114,6 +118,31 @@ public final class Summaries {
       state.shared.announce(
           stage, new Command.StageComplete(stage.job.id, stage.plan.id(), merged));
     }
+  }
+
+  /**
+   * Asks again after a while, since the holder may only have lacked memory for a moment. Gives the
+   * stage if that has been tried enough.
+   */
+  public Optional<StageState> unsent(long id) {
+    Request request = requests.remove(id);
+    return request != null
+            && request.round.current()
+            && retries.putIfAbsent(request.round, state.now + Tuning.RETRY_MICROS) == null
+            && ++request.round.stage.summariesUnsent >= Tuning.STRIKES
+        ? Optional.of(request.round.stage)
+        : Optional.empty();
+  }
+
+  public void retryDue() {
+    retries.forEach(
+        (round, dueMicros) -> {
+          if (round.current() && dueMicros <= state.now) {
+            round.stage.summaryRound = null;
+            state.jobs.touch(round.stage.job);
+          }
+        });
+    retries.keySet().removeIf(round -> !round.current());
   }
 
   public boolean isOwedBy(Worker holder) {

@@ -12,6 +12,7 @@ import dev.daybreak.scheduler.lineage.Runs;
 import dev.daybreak.scheduler.lineage.SharedStages;
 import dev.daybreak.scheduler.lineage.StageState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class Adoption {
   /** What workers hold of jobs that may yet be added: by job, then by the worker's session. */
   private final Map<String, Map<Worker, List<ToLeader.HeldRuns>>> kept = new LinkedHashMap<>();
 
+  private final Set<String> heard = new HashSet<>();
   private Set<String> loading = Set.of();
   private boolean open = true;
   private boolean inheritedAny;
@@ -116,7 +118,10 @@ public final class Adoption {
 
   public void adopt(Worker worker, ToLeader.Register inventory) {
     expectedWorkers = Math.max(expectedWorkers, inventory.poolSize());
-    lastRegistration = state.now;
+    // One that keeps registering must not keep the jobs waiting.
+    if (open && heard.add(worker.name())) {
+      lastRegistration = state.now;
+    }
     inventory.jobs().forEach(id -> adoptJob(worker, id));
     inventory.runs().forEach(held -> adoptRuns(worker, held));
     for (ToLeader.HeldTask task : inventory.tasks()) {

@@ -19,12 +19,21 @@ public final class Liveness {
   private final State state;
   private long nextPing;
   private long nextOffer;
+
+  /** When a split last waited for a slot. */
+  private long lastWaiting;
+
+  /** When a task last finished, or none had been waiting for a while. */
+  private long lastProgress;
+
   private int largestPool;
   private @Nullable Long cutOffSincePing;
 
   public Liveness(State state) {
     this.state = state;
     this.nextPing = state.now;
+    this.lastWaiting = state.now;
+    this.lastProgress = state.now;
     // A new leader must have the time to find that an upload is damaged, and to replace it.
     this.nextOffer = state.now + Tuning.PATIENCE_MICROS + Tuning.RETURN_MICROS;
   }
@@ -53,16 +62,37 @@ public final class Liveness {
         && (pings >= worker.member.summaryPings || !owesSummary.test(worker));
   }
 
-  /**
-   * A worker that this leader lacks may reach the store. Only a coordinator with more workers takes
-   * over, so a store that is down for all moves nothing back and forth.
-   */
+  /** A worker that this leader lacks may do what its own cannot. */
   private void handOverIfHeldUp() {
-    if (state.now >= nextOffer && state.jobs.all().stream().anyMatch(job -> job.store.isHeldUp())) {
-      nextOffer = state.now + Tuning.PATIENCE_MICROS;
-      int linked = (int) state.pool.members().stream().filter(member -> member.connected).count();
-      state.outbox.add(new Command.HandOver("The store does not serve its workers", linked));
+    if (!state.jobs.runnable.isEmpty()) {
+      lastWaiting = state.now;
+    } else if (state.now - lastWaiting > Tuning.STALE_MICROS) {
+      lastProgress = state.now;
     }
+    if (state.now < nextOffer) {
+      return;
+    }
+    if (state.jobs.all().stream().anyMatch(job -> job.store.isHeldUp())) {
+      offer("The store does not serve its workers");
+    } else if (state.now - lastProgress >= Tuning.PATIENCE_MICROS && !runsLongTask()) {
+      offer("Its workers get no task done");
+    }
+  }
+
+  public void taskFinished() {
+    lastProgress = state.now;
+  }
+
+  private boolean runsLongTask() {
+    return state.pool.usable.stream()
+        .flatMap(worker -> worker.attempts.stream())
+        .anyMatch(attempt -> attempt.ranMicros(state.now) >= Tuning.STALE_MICROS);
+  }
+
+  private void offer(String reason) {
+    nextOffer = state.now + Tuning.PATIENCE_MICROS;
+    int linked = (int) state.pool.members().stream().filter(member -> member.connected).count();
+    state.outbox.add(new Command.HandOver(reason, linked, true));
   }
 
   /** A drained worker is expected to leave. */
@@ -82,7 +112,7 @@ public final class Liveness {
     } else if (state.ping - cutOffSincePing >= Tuning.STALE_MICROS / Tuning.PING_MICROS) {
       state.outbox.add(
           new Command.HandOver(
-              "It reaches %d of %d workers".formatted(reached, largestPool), reached));
+              "It reaches %d of %d workers".formatted(reached, largestPool), reached, false));
       // They may really be gone, and then asking again would not help.
       largestPool = reached;
       cutOffSincePing = null;

@@ -45,6 +45,9 @@ public final class Worker {
 
   public int failuresInRow;
 
+  /** The memory that it last said it takes beyond its limit. */
+  public long excessBytes;
+
   /** Counts of {@link #attempts}. An active one holds a slot, or will as soon as one is free. */
   public int active;
 

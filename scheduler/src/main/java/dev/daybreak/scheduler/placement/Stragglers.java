@@ -6,7 +6,6 @@ import dev.daybreak.scheduler.forecast.Lateness;
 import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Attempts;
 import dev.daybreak.scheduler.lineage.StageState;
-import dev.daybreak.scheduler.membership.Pool;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,15 +28,12 @@ public final class Stragglers {
   }
 
   public void duplicateLate() {
-    Pool pool = state.pool;
-    if (pool.usable.size() < 2) {
-      return;
-    }
     int spare = state.vacancies.idleSlots();
     Map<StageState, Boolean> heldUp = new HashMap<>();
     Map<StageState, Boolean> slowStore = new HashMap<>();
     for (Attempt attempt : attempts.all()) {
-      if (attempt.writtenOff || attempt.alone || !late(attempt, spare > 0)) {
+      boolean hasOther = state.pool.usable.size() > (attempt.worker.usable() ? 1 : 0);
+      if (!hasOther || attempt.writtenOff || attempt.alone || !late(attempt, spare > 0)) {
         continue;
       }
       boolean sourceIsSlow =

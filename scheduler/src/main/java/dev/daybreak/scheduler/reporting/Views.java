@@ -70,6 +70,15 @@ public final class Views {
         stages);
   }
 
+  public static Map<String, Long> holders(Job job) {
+    Map<String, Long> holders = new HashMap<>();
+    Stream.concat(
+            Stream.of(job), job.borrowed.keySet().stream().map(number -> job.stage(number).job))
+        .flatMap(each -> each.workers.stream())
+        .forEach(worker -> holders.put(worker.name(), worker.incarnation));
+    return holders;
+  }
+
   private static Stream<Integer> numbers(Job job) {
     return Stream.concat(job.borrowed.keySet().stream(), job.stages.keySet().stream()).sorted();
   }
@@ -192,6 +201,7 @@ public final class Views {
         workers.add(
             new PoolView.WorkerView(
                 last.peer,
+                last.incarnation,
                 stateOf(member),
                 last.slots,
                 last.running,

@@ -156,7 +156,7 @@ final class Leadership {
         Reports reports = requireNonNull(reports());
         world.promises.reported(reports.status(reports.log().get(job)));
       }
-      case Effect.HandOver(String reason, _) -> host.resign(this, reason);
+      case Effect.HandOver(String reason, _, _) -> host.resign(this, reason);
       case Effect.Note _ -> {}
     }
   }

@@ -96,6 +96,7 @@ final class ModelWorker {
 
   void receive(ToWorker message) {
     switch (message) {
+      case ToWorker.Linked _ -> {}
       case ToWorker.Lead _ -> register();
       case ToWorker.Ping ping -> {
         poolSize = ping.poolSize();

@@ -28,6 +28,9 @@ public sealed interface Event {
   /** The bytes behind each unfinished file. */
   record Writing(Map<Long, Long> bytesByFile) implements Event {}
 
+  /** The process takes this much more memory than it may, or is within bounds again if none. */
+  record OverMemory(long excessBytes) implements Event {}
+
   /** The process is to end, once that costs no work. */
   record StopAsked() implements Event {}
 

@@ -41,6 +41,7 @@ public final class WorkerControl {
   private boolean leaving;
   private boolean stopOrdered;
   private long movedBytes;
+  private long excessBytes;
 
   public WorkerControl(Identity self) {
     this.self = self;
@@ -63,6 +64,10 @@ public final class WorkerControl {
       case Event.DiskMeasured(long freeBytes) -> blobs.measured(freeBytes);
       case Event.DiskRefused(Map<Long, Long> bytesByFile) -> blobs.tellWhoFills(bytesByFile);
       case Event.Writing(Map<Long, Long> bytesByFile) -> blobs.tellWhoWrites(bytesByFile);
+      case Event.OverMemory(long bytes) -> {
+        excessBytes = bytes;
+        out.tell(new ToLeader.OverMemory(bytes));
+      }
       case Event.StopAsked() -> {
         leaving = true;
         out.tell(new ToLeader.Leaving());
@@ -154,6 +159,7 @@ public final class WorkerControl {
       case ToWorker.CancelTask(long task) -> tasks.cancel(task);
       case ToWorker.Summarize order -> summaries.start(order);
       case ToWorker.CopyRuns order -> replicas.start(order);
+      case ToWorker.Linked _ -> {}
       case ToWorker.MayStop() -> out.add(new Command.Stop());
       case ToWorker.DropRuns(List<RunId> runs) -> runs.forEach(holdings::drop);
       case ToWorker.DropJob(String name) -> {
@@ -177,6 +183,9 @@ public final class WorkerControl {
             holdings.inventory(),
             tasks.inventory()));
     tasks.tellWhichArePaused();
+    if (excessBytes > 0) {
+      out.tell(new ToLeader.OverMemory(excessBytes));
+    }
     if (leaving) {
       out.tell(new ToLeader.Leaving());
     }

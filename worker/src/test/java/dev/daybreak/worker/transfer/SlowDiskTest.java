@@ -66,6 +66,7 @@ class SlowDiskTest implements Host {
         // This call is later, and is given longer, so its failure shows that the limit has passed.
         client.fetch(fetch(4, new Peer("silent", holder.host(), silent.getLocalPort())));
         assertThat(events.take()).isEqualTo(new Event.FetchFailed(4));
+        assertThat(disk.longestCall()).isPositive();
       } finally {
         diskMoves.complete(true);
       }
