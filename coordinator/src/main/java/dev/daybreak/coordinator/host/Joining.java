@@ -45,6 +45,11 @@ final class Joining {
   /** Whether the configured list has been acted on. */
   private boolean joinedOnce;
 
+  /** The last generation that this process has joined, and the version that it began with. */
+  private @Nullable Generation previous;
+
+  private long previousBase;
+
   private volatile @Nullable DiskNote note;
 
   Joining(Member self, List<Member> configured, String pool, RaftDisk disk, Witness witness) {
@@ -91,6 +96,11 @@ final class Joining {
       LOG.warn(
           "This node's list of coordinators is out of date: they are {}.", generation.members());
     }
+    if (joinedOnce && previous != null && previous.number() + 1 == generation.number()) {
+      witness.noteContinued(generation, witness.restoredUpTo(previous, previousBase));
+    }
+    previous = generation;
+    previousBase = base.position().version();
     noteJoined(generation.group(), base.position().version());
     return new Joined(generation, base);
   }

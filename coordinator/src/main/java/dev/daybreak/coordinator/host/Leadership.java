@@ -155,13 +155,23 @@ public final class Leadership {
             });
   }
 
+  /**
+   * The witness is asked only if some job that is still looked after is older than the generation.
+   */
+  private long restoredUpTo(JobLog log) {
+    long base = raft.baseVersion();
+    return log.jobs().values().stream().anyMatch(job -> job.number() <= base && !job.cleaned())
+        ? tools.witness().restoredUpTo(raft.generation(), base)
+        : base;
+  }
+
   private void loop() throws InterruptedException {
     JobLog log = JobLog.of(raft.state());
     var _ = firstTestimony.join();
     strayPlans.discardThoseNotIn(log);
     var core =
         new LeaderCore(
-            tools.name(), epoch, log, raft.baseVersion(), tools.tuning(), tools.rates(), now());
+            tools.name(), epoch, log, restoredUpTo(log), tools.tuning(), tools.rates(), now());
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     List<Object> taken = new ArrayList<>();
     while (stop.get() == null) {

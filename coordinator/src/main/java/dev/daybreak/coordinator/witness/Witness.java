@@ -70,12 +70,16 @@ public final class Witness {
   /** An empty object for each list of members that another has replaced. */
   private final String formerMembers;
 
+  /** An object for each generation that is known to have followed the last with no restore. */
+  private final String continued;
+
   private volatile boolean hasSeenOwner;
   private volatile @Nullable Seen confirmed;
 
   public Witness(ObjectStore store, String stateUrl) {
     this.owner = stateUrl + "/owner";
     this.formerMembers = stateUrl + "/members/";
+    this.continued = stateUrl + "/continued/";
     this.store = store;
     this.testimonies = stateUrl + "/witness/";
     this.contents = stateUrl + "/testimonies/";
@@ -223,6 +227,24 @@ public final class Witness {
     // Whoever else writes this has read the same testimonies.
     store.put(url, Stored.encode(base), Condition.ALWAYS);
     return base;
+  }
+
+  /**
+   * The last version of the job log that may have come from a backup.
+   *
+   * @param baseVersion that the generation began with
+   */
+  public long restoredUpTo(Generation generation, long baseVersion) {
+    return store
+        .get(continued + generation.group())
+        .map(note -> Stored.decode(note.bytes(), Long.class))
+        .orElse(baseVersion);
+  }
+
+  /** Only a member that ran in the generation before can say so, since a restore stops them all. */
+  public void noteContinued(Generation generation, long restoredUpTo) {
+    requireMounted();
+    store.put(continued + generation.group(), Stored.encode(restoredUpTo), Condition.ALWAYS);
   }
 
   /**

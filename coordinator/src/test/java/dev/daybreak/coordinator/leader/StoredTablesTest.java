@@ -65,4 +65,10 @@ class StoredTablesTest {
     assertThat(((Change.Submitted) batch.changes().getFirst()).table())
         .isEqualTo(new TargetTable.Version("uuid", 5L, 2));
   }
+
+  @Test
+  void aSavedNoteOfAContinuedGenerationIsRead() throws IOException {
+    assertThat(readWhole(Path.of("src/test/resources/stored-v2/continued"), Long.class))
+        .isEqualTo(42);
+  }
 }

@@ -1,0 +1,94 @@
+package dev.daybreak.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A job's table is dropped before the job can run, and the pool begins new generations. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES)
+class TableGenerationsTest {
+  private TestCluster cluster;
+  private String job;
+
+  @BeforeEach
+  void submitAndDrop(@TempDir Path root) throws IOException {
+    Path folder = root.toRealPath().resolve("table");
+    String table = IcebergUrl.of(folder.toString());
+    try (var store = ObjectStores.fromEnvironment()) {
+      FakeTable.append(store, table, "old");
+    }
+    cluster = new TestCluster(root, false);
+    var append = new TableWrite(TableWrite.Mode.APPEND, List.of());
+    job = cluster.client().submit(Submission.of("SELECT 1", Map.of(), table).writing(append)).id();
+    FileUtils.deleteFully(folder);
+    awaitJoined();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  /** The others go on running. */
+  private void loseDisk(int node) throws IOException {
+    int before = cluster.generation().number();
+    cluster.stop(node);
+    FileUtils.deleteFully(cluster.dir(node));
+    cluster.start(node);
+    TestCluster.await(() -> cluster.generation().number() > before);
+    awaitJoined();
+  }
+
+  private void awaitJoined() {
+    TestCluster.await(() -> IntStream.range(0, 3).allMatch(this::hasJoined));
+  }
+
+  private boolean hasJoined(int node) {
+    try {
+      return TestCluster.noteIn(cluster.dir(node)).group().equals(cluster.generation().group());
+    } catch (UncheckedIOException noNoteYet) {
+      return false;
+    }
+  }
+
+  private String errorCode() {
+    cluster.startWorker();
+    return cluster.client().watch(List.of(job), Duration.ofMinutes(2)).getFirst().errorCode();
+  }
+
+  @Test
+  void aLostDiskLeavesNoDoubt() throws IOException {
+    loseDisk(cluster.leader());
+    loseDisk(cluster.leader());
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
+  }
+
+  @Test
+  void whatMayHaveBeenARestoreIsNotForgotten() throws IOException {
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      FileUtils.deleteFully(cluster.dir(node));
+    }
+    cluster.startAll();
+    awaitJoined();
+    loseDisk(cluster.leader());
+    assertThat(errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+}
