@@ -1,10 +1,10 @@
 package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.stream.Collectors;
@@ -25,6 +25,12 @@ class GuardLimitsTest extends StagedQueries {
         "notes",
         "SELECT i % 60 AS k, if(i % 2 = 0, (i % 7)::VARCHAR, 'n/a') AS body FROM range(600) t(i)");
     table("meters", "SELECT i AS k, i % 2 = 0 AS used, (i % 7)::INTEGER AS n FROM range(60) t(i)");
+    table("a", "SELECT i AS id, i % 10 AS kind FROM range(15000) t(i) WHERE kind < 9");
+    table(
+        "b",
+        """
+        SELECT i AS id, i % 10 AS kind, if(kind = 9, 'n/a', nullif(i, 5)::VARCHAR) AS code,
+               if(kind = 9, 9007199254740993, i) AS huge FROM range(15000) t(i)""");
   }
 
   private static void check(String sql) {
@@ -48,17 +54,20 @@ class GuardLimitsTest extends StagedQueries {
   @ValueSource(
       strings = {
         "SELECT CASE WHEN (SELECT min(CAST(u.k::VARCHAR AS INT)) %% 2 = 0 FROM meters u WHERE u.k = d.k) THEN %s END AS x FROM meters d",
+        "SELECT CASE WHEN k > 50 THEN 0 WHEN EXISTS (FROM meters u WHERE u.k = d.k AND CAST(u.k::VARCHAR AS INT) %% 2 = 1) THEN 1 WHEN %1$s > 5 THEN 2 ELSE %1$s END AS x FROM meters d",
+        "SELECT (SELECT max(%s) FROM (FROM meters u WHERE u.n = o.n QUALIFY row_number() OVER (ORDER BY used DESC, k) < 3) d) AS x FROM meters o",
         "SELECT (SELECT max(%s) FROM (FROM meters u WHERE u.used AND u.n = o.n ORDER BY k LIMIT 2) d) AS x FROM meters o",
         "SELECT d.k, e.body FROM (FROM meters WHERE used) d LEFT JOIN notes e ON e.k = d.k AND CAST(body AS INT) = d.n"
       })
   void otherGuardsHoldToo(String sql) {
-    KnownIssue.shows("guard-does-not-hold", "n/a", () -> check(sql.formatted(GREATEST)));
+    check(sql.formatted(GREATEST));
   }
 
-  @Test
-  void aConditionAfterManySubqueriesStillGuards() {
+  @ParameterizedTest
+  @ValueSource(ints = {8, 16})
+  void aConditionAfterManySubqueriesStillGuards(int count) {
     String many =
-        IntStream.range(0, 8)
+        IntStream.range(0, count)
             .mapToObj(
                 i ->
                     "(SELECT min(CAST(u.k::VARCHAR AS INT)) FROM meters u WHERE u.k = d.k) > -%d AND "
@@ -66,6 +75,34 @@ class GuardLimitsTest extends StagedQueries {
             .collect(Collectors.joining());
     String sql =
         "SELECT k FROM meters d WHERE %s EXISTS (FROM meters u WHERE u.k = d.k AND u.used) AND %s > 3";
-    KnownIssue.shows("guard-does-not-hold", "n/a", () -> check(sql.formatted(many, GREATEST)));
+    check(sql.formatted(many, GREATEST));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a JOIN b ON a.kind = b.kind AND a.id = CAST(code AS BIGINT)",
+        "a LEFT JOIN b ON a.kind = b.kind AND a.id = CAST(code AS BIGINT)",
+        "a RIGHT JOIN b ON a.kind = b.kind AND a.id = CAST(code AS BIGINT)",
+        "a FULL JOIN b ON a.kind = b.kind AND a.id = CAST(code AS BIGINT)",
+        "b SEMI JOIN a ON a.kind = b.kind AND a.id = CAST(code AS BIGINT)",
+        "b ANTI JOIN a ON a.kind = b.kind AND a.id = CAST(code AS BIGINT)",
+        "a JOIN b ON a.kind >= b.kind AND a.id = CAST(code AS BIGINT)",
+        "a, b WHERE a.id IN (SELECT id FROM a WHERE id % 3 = 0) AND a.kind >= b.kind AND a.id = CAST(code AS BIGINT)",
+        "a JOIN b ON a.kind = b.kind AND a.id = CAST(code AS BIGINT) JOIN b c ON c.kind = a.kind AND CAST(c.code AS BIGINT) = a.id + 10",
+        "a JOIN b ON (a.kind > b.kind AND a.id = CAST(code AS BIGINT)) OR (a.kind = b.kind AND a.id = CAST(code AS BIGINT) AND a.id > 9)"
+      })
+  void aConditionOnBothSidesGuardsAKey(String from) {
+    String sql = "SELECT count(*) AS n FROM " + from;
+    Path output = write(sql, "parquet", SMALL, new ArrayList<>());
+    assertThat(duck.difference(sql.replace("CAST(", "TRY_CAST("), "FROM " + DuckDb.quote(output)))
+        .isEmpty();
+    assertThatThrownBy(() -> run("WITH a AS (SELECT id, id % 10 AS kind FROM b) " + sql))
+        .hasMessageContaining("Cannot cast the VARCHAR 'n/a'");
+  }
+
+  @Test
+  void aConditionOnBothSidesGuardsAKeyThatWouldBeRounded() {
+    run("SELECT count(*) AS n FROM a JOIN b ON a.kind >= b.kind AND a.id::DOUBLE = huge");
   }
 }

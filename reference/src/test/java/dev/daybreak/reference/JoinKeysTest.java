@@ -3,8 +3,10 @@ package dev.daybreak.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
@@ -68,7 +70,9 @@ class JoinKeysTest extends StagedQueries {
   void aKeyOfFewValuesIsNotTheOnlyOne() {
     assertThat(
             joins(run("SELECT count(*) AS n FROM a JOIN b ON a.kind = b.kind AND a.id = b.wide")))
-        .allMatch(join -> join.keys().size() == 2);
+        .filteredOn(join -> join.kind() == JoinKind.INNER)
+        .singleElement()
+        .matches(join -> join.keys().size() == 2);
   }
 
   @Test
@@ -103,8 +107,8 @@ class JoinKeysTest extends StagedQueries {
     String in = "(%1$s) IN (SELECT %1$s FROM b WHERE id %% 2 = 0)".formatted(columns);
     for (String condition : List.of("NOT " + in, in + " OR kind = 1")) {
       List<Stage> stages = run("SELECT count(*) AS n FROM a WHERE " + condition);
-      // Without a key, rows meet only the patterns of nulls, or the rows that have a null.
-      assertThat(joins(stages)).filteredOn(join -> join.keys().isEmpty()).hasSizeLessThan(2);
+      // Without a key, rows meet only the patterns of nulls.
+      assertThat(joins(stages)).filteredOn(join -> join.keys().isEmpty()).allMatch(JoinKeysTest::meetsPatterns);
       assertThat(joins(stages)).filteredOn(join -> !join.keys().isEmpty()).hasSizeGreaterThan(1);
     }
   }
@@ -118,6 +122,9 @@ class JoinKeysTest extends StagedQueries {
         "p,q | y.p < 0",
         "p,q,r | true",
         "p,q,r,s | true",
+        "p,q,r,s | y.p + y.q + y.r + y.s > 0",
+        "p,q,r,s | y.p < 0",
+        "s,r,q,p,q | y.p < 9",
         "p,q | y.s = x.s",
         "p,q | y.s < x.s"
       })
@@ -139,6 +146,20 @@ class JoinKeysTest extends StagedQueries {
             duck.difference(
                 "FROM (" + expected + ") WHERE NOT found", "FROM " + DuckDb.quote(absent)))
         .isEmpty();
+  }
+
+  @Test
+  void rowsOfManyColumnsWithNullsAreMatchedByKeys() {
+    String sql = "SELECT count(*) AS n FROM x WHERE (p, q, r, s) NOT IN (SELECT p, q, r, s FROM y)";
+    List<Stage> stages = new ArrayList<>();
+    write(sql, "parquet", SMALL, stages);
+    assertThat(joins(stages))
+        .allMatch(join -> join.keys().isEmpty() ? meetsPatterns(join) : join.residual().isEmpty());
+  }
+
+  private static boolean meetsPatterns(Node.Join join) {
+    return Nodes.inputs(join).stream()
+        .anyMatch(side -> side.outputs().stream().allMatch(column -> column.type().equals(Type.BOOLEAN)));
   }
 
   /** For the queries on which DuckDB tries every pair. */

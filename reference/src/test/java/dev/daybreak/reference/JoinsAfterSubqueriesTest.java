@@ -7,7 +7,6 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,17 +69,20 @@ class JoinsAfterSubqueriesTest extends StagedQueries {
     assertCount(sql + " SELECT count(*) AS n FROM s5", 0);
   }
 
-  @Test
-  void aCastIsAKeyAfterARowNotIn() {
-    String sql =
-        "SELECT count(*) AS n FROM g x, g y WHERE (y.id, y.dy) NOT IN (SELECT id, dy FROM ex) AND x.id = y.code::BIGINT";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(y.id, y.dy) NOT IN (SELECT id, dy FROM ex) AND x.id = y.code::BIGINT",
+        "(y.id, y.dy, y.id + 1) NOT IN (SELECT id, dy, id + 1 FROM ex) AND x.id = y.code::BIGINT",
+        "y.id % 2 < 2 AND y.id % 3 < 3 AND y.id % 4 < 4 AND y.id % 5 < 5 AND x.id % 2 < 2 AND x.id = y.id::DOUBLE",
+        "(x.dy = 1 AND x.id = y.id::DOUBLE) OR (x.dy > y.dy - 1 AND x.id = y.id::DOUBLE)"
+      })
+  void aCastIsAKeyHoweverFewRowsAreExpected(String condition) {
+    String sql = "SELECT count(*) AS n FROM g x, g y WHERE " + condition;
     Reference.Options options =
         Reference.Options.defaults().withOnStage(JoinsAfterSubqueriesTest::assertKeyed);
-    String output = dir.resolve("pairs.csv").toString();
-    KnownIssue.shows(
-        "row-not-in-hides-pairs",
-        "tries every pair",
-        () -> Reference.run(sql, TABLES, output, ObjectStores.fromEnvironment(), options));
+    String output = dir.resolve("pairs" + condition.hashCode() + ".csv").toString();
+    Reference.run(sql, TABLES, output, ObjectStores.fromEnvironment(), options);
   }
 
   private static void assertKeyed(Stage stage) {

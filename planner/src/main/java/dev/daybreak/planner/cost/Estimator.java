@@ -44,7 +44,12 @@ public final class Estimator {
 
   public Estimator(Map<String, PinnedTable> tables, Node root) {
     this.tables = tables;
-    Nodes.find(root, Node.Let.class).forEach(let -> definitions.put(let.id(), let.definition()));
+    learn(root);
+  }
+
+  /** Says what the tree's shared queries are. */
+  public void learn(Node tree) {
+    Nodes.find(tree, Node.Let.class).forEach(let -> definitions.put(let.id(), let.definition()));
   }
 
   /** Says what a stage wrote, or is expected to. */
@@ -96,7 +101,27 @@ public final class Estimator {
     return of(node).rows();
   }
 
-  /** The size of the node's output in memory. */
+  /** As {@link #rows}, if no filter or join below it were to drop a row that is read. */
+  public double rowsIfAllPass(Node node) {
+    return switch (node) {
+      case Node.Scan n -> Math.max(rows(n), rowsRead(n));
+      case Node.Use n -> rowsIfAllPass(Objects.requireNonNull(definitions.get(n.id())));
+      case Node.Let n -> rowsIfAllPass(n.body());
+      case Node.Union n -> n.inputs().stream().mapToDouble(this::rowsIfAllPass).sum();
+      case Node.Filter n -> rowsIfAllPass(n.input());
+      case Node.Sort n -> Math.min(rowsIfAllPass(n.input()), Math.max(1, (double) n.limit()));
+      case Node.Aggregate n when n.keys().isEmpty() -> 1;
+      case Node.Unary n -> rows(n) * rowsIfAllPass(n.input()) / rows(n.input());
+      case Node.Join n ->
+          Math.max(
+              rows(n),
+              Math.max(
+                  n.kind().emitsLeft() ? rowsIfAllPass(n.left()) : 0,
+                  n.kind().emitsRight() ? rowsIfAllPass(n.right()) : 0));
+      default -> rows(node);
+    };
+  }
+
   /** The bytes of a node that is only being considered, and whose estimate is not kept. */
   public double bytesOfCandidate(Node node) {
     Interrupts.check();
@@ -105,6 +130,7 @@ public final class Estimator {
     return bytes;
   }
 
+  /** The size of the node's output in memory. */
   public double bytes(Node node) {
     Estimate estimate = of(node);
     return estimate.rows()
@@ -308,6 +334,8 @@ public final class Estimator {
                 .withRows(Math.min(left.rows() * right.rows() / domain, mostMatches(join))),
             join.residual());
     double matches = inner.rows();
+    // With no condition an anti join keeps all rows or none, and plans must be ready for all.
+    double leastKept = join.keys().isEmpty() && join.residual().isEmpty() ? 1 : MIN_ANTI_SHARE;
     return switch (join.kind()) {
       case INNER -> inner;
       case LEFT -> both.withRows(Math.max(matches, left.rows()));
@@ -315,9 +343,9 @@ public final class Estimator {
       case FULL -> both.withRows(Math.max(matches, left.rows() + right.rows()));
       case SEMI -> left.with(keys).withRows(Math.min(left.rows(), matches));
       case RIGHT_SEMI -> right.with(keys).withRows(Math.min(right.rows(), matches));
-      case ANTI -> left.withRows(Math.max(left.rows() * MIN_ANTI_SHARE, left.rows() - matches));
+      case ANTI -> left.withRows(Math.max(left.rows() * leastKept, left.rows() - matches));
       case RIGHT_ANTI ->
-          right.withRows(Math.max(right.rows() * MIN_ANTI_SHARE, right.rows() - matches));
+          right.withRows(Math.max(right.rows() * leastKept, right.rows() - matches));
     };
   }
 }

@@ -69,8 +69,7 @@ final class GuardedKeys {
 
   private static List<Expr> keyOf(Expr term, List<List<Expr>> branches, Node.Join join) {
     if (!(term instanceof Call(var function, var args, _))
-        || (function != Function.EQUAL && function != Function.NOT_DISTINCT)
-        || Exprs.calls(term, Function.ERROR)) {
+        || (function != Function.EQUAL && function != Function.NOT_DISTINCT)) {
       return List.of();
     }
     Node left = sourceOf(args.getFirst(), join);
@@ -80,8 +79,17 @@ final class GuardedKeys {
     }
     List<List<Expr>> guards =
         branches.stream().map(branch -> branch.subList(0, branch.indexOf(term))).toList();
-    return List.of(
-        Exprs.test(function, of(args.getFirst(), left, guards), of(args.getLast(), right, guards)));
+    Expr key =
+        Exprs.test(function, of(args.getFirst(), left, guards), of(args.getLast(), right, guards));
+    boolean hasOtherGuards =
+        guards.stream()
+            .flatMap(List::stream)
+            .anyMatch(each -> !Exprs.within(each, left) && !Exprs.within(each, right));
+    if (!hasOtherGuards || !Failures.mayReject(term)) {
+      return List.of(key);
+    }
+    List<Expr> ways = guards.stream().map(way -> Exprs.connect(Function.AND, way)).toList();
+    return List.of(Failures.lenient(Exprs.connect(Function.OR, ways)), key);
   }
 
   /** The smallest part of a nest of joins that has the expression's columns. */

@@ -83,11 +83,15 @@ public final class JoinOrder {
         && args.stream().noneMatch(arg -> Exprs.symbols(arg).isEmpty());
   }
 
+  /** A guess at what conditions drop is no ground for leaving a key out, so they drop nothing. */
   private boolean triesManyPairs(Node.Join join) {
-    double rows = estimator.of(join.left()).rows() + estimator.of(join.right()).rows();
+    double left = estimator.rowsIfAllPass(join.left());
+    double right = estimator.rowsIfAllPass(join.right());
     Node byKeys =
         new Node.Join(join.kind(), join.left(), join.right(), join.keys(), List.of(), List.of());
-    return estimator.of(byKeys).rows() > Math.max(MANY_PAIRS, SMALL_TABLE_ROWS * rows);
+    double share =
+        estimator.rows(byKeys) / (estimator.rows(join.left()) * estimator.rows(join.right()));
+    return left * right * share > Math.max(MANY_PAIRS, SMALL_TABLE_ROWS * (left + right));
   }
 
   /** Whether it is a join, under filters, and projections that can be computed for any row. */
@@ -106,14 +110,35 @@ public final class JoinOrder {
       return Nodes.mapInputs(node, this::apply);
     }
     if (join.kind() == JoinKind.FULL) {
-      return Nodes.select(
-          Joins.of(
-              join.kind(), apply(join.left()), apply(join.right()), Joins.conditions(join), ids),
-          join.outputs());
+      var full =
+          new Pair(join.kind(), apply(join.left()), apply(join.right()), Joins.conditions(join));
+      return Nodes.select(made(full, candidate(full)), join.outputs());
     }
     Nest nest = new Nest(false);
     nest.add(join);
     return Nodes.select(nest.order(), join.outputs());
+  }
+
+  /** Two sides, and their conditions in the order in which they guard each other. */
+  private record Pair(JoinKind kind, Node left, Node right, List<Expr> on) {}
+
+  private Node.Join candidate(Pair pair) {
+    return Joins.of(pair.kind(), pair.left(), pair.right(), pair.on(), ids);
+  }
+
+  /** The candidate that was chosen, in a form that honours every guard of its keys. */
+  private Node made(Pair pair, Node.Join candidate) {
+    boolean hasAllKeys =
+        pair.on().stream()
+                .filter(each -> !Joins.equatedSides(each, pair.left(), pair.right()).isEmpty())
+                .count()
+            == candidate.keys().size();
+    if (!hasAllKeys || !RejectedKeys.areAmong(pair.on(), pair.left(), pair.right())) {
+      return candidate;
+    }
+    Node checked = RejectedKeys.join(pair.kind(), pair.left(), pair.right(), pair.on(), ids);
+    estimator.learn(checked);
+    return checked;
   }
 
   /**
@@ -131,6 +156,7 @@ public final class JoinOrder {
    *     would fail
    */
   private record Move(
+      Pair pair,
       Node.Join join,
       List<Node> trees,
       @Nullable Attachment attachment,
@@ -216,7 +242,7 @@ public final class JoinOrder {
         trees.removeIf(tree -> best.trees().stream().anyMatch(used -> isSame(used, tree)));
         attachments.removeIf(attachment -> isSame(attachment, best.attachment()));
         conditions.removeAll(best.conditions());
-        trees.add(filtered(best.join()));
+        trees.add(filtered(made(best.pair(), best.join())));
       }
       return trees.getFirst();
     }
@@ -328,8 +354,11 @@ public final class JoinOrder {
       List<Expr> on = Nodes.concat(equalities.between(left.outputs(), right.outputs()), used);
       List<Expr> onLeft = guarded ? guardsOn(left, used) : List.of();
       List<Expr> onRight = guarded ? guardsOn(right, used) : List.of();
-      Node.Join join = inner(Nodes.filter(left, onLeft), Nodes.filter(right, onRight), on);
+      var pair =
+          new Pair(JoinKind.INNER, Nodes.filter(left, onLeft), Nodes.filter(right, onRight), on);
+      Node.Join join = inner(pair.left(), pair.right(), on);
       return new Move(
+          pair,
           join,
           List.of(left, right),
           null,
@@ -340,9 +369,10 @@ public final class JoinOrder {
     }
 
     private Move attaching(Node left, Attachment attachment) {
-      Node.Join join =
-          Joins.of(attachment.kind(), left, attachment.node(), attachment.conditions(), ids);
+      var pair = new Pair(attachment.kind(), left, attachment.node(), attachment.conditions());
+      Node.Join join = candidate(pair);
       return new Move(
+          pair,
           join,
           List.of(left),
           attachment,

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Streams;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
@@ -90,12 +91,7 @@ final class Decorrelator {
   }
 
   private Node withTextsKeyed(Node rows) {
-    Node keyed =
-        SplitTexts.byFingerprints(
-            rows,
-            outer,
-            text -> outer.values(Exprs.symbols(text), reach, Trees.mayReject(rows)),
-            context);
+    Node keyed = SplitTexts.byFingerprints(rows, outer, reach, Trees.mayReject(rows), context);
     outerColumns.addAll(outer.node().outputs());
     return keyed;
   }
@@ -156,6 +152,9 @@ final class Decorrelator {
                             Nodes.concat(project.exprs(), more)),
                         input.conditions);
                   });
+      case Node.Aggregate(Node.Project row, var keys, var calls, _)
+          when calls.isEmpty() && keys.equals(row.outputs()) && outer.aloneMakes(row) ->
+          Optional.of(amongAllRows(row));
       case Node.Aggregate aggregate when !aggregate.keys().isEmpty() ->
           lift(aggregate.input())
               .flatMap(this::byEquality)
@@ -178,6 +177,18 @@ final class Decorrelator {
       case Node.Join join -> liftJoin(join);
       default -> Optional.empty();
     };
+  }
+
+  /** The row that the outer row makes is found among those that all outer rows make. */
+  private Lifted amongAllRows(Node.Project row) {
+    List<Expr> same =
+        Streams.zip(
+                row.outputs().stream(),
+                row.exprs().stream(),
+                (column, value) ->
+                    Exprs.test(Function.NOT_DISTINCT, column, Failures.nullIfRejected(value)))
+            .toList();
+    return new Lifted(outer.allMade(row, reach, Trees.mayReject(row)), same);
   }
 
   private Lifted filtered(Lifted input, Node.Filter filter) {
@@ -215,7 +226,7 @@ final class Decorrelator {
 
   /** The same, less the rows that the conditions pick for no outer row. */
   private Lifted askedFor(Lifted rows) {
-    if (rows.conditions.isEmpty() || !outer.canBeCopied()) {
+    if (rows.conditions.isEmpty()) {
       return rows;
     }
     Node values = outer.values(Exprs.symbols(rows.conditions), reach, true);
@@ -284,8 +295,8 @@ final class Decorrelator {
     if (lifted.isPresent()) {
       return lifted.get();
     }
-    boolean exact = Trees.mayReject(rows) && outer.canBeCopied();
-    return new Domain(context, outer.values(Trees.freeSymbols(rows), reach, exact)).run(rows);
+    Node values = outer.values(Trees.freeSymbols(rows), reach, Trees.mayReject(rows));
+    return new Domain(context, values).run(rows);
   }
 
   private static boolean isEquality(Expr condition) {

@@ -1,18 +1,22 @@
 package dev.daybreak.sql.bind;
 
-import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /** Rows that subqueries are joined to, and earlier forms of them that are cheaper to copy. */
 final class OuterRows {
-  /** Each copy of the whole tree doubles its written size, which is limited. */
-  private static final int MAX_DOUBLINGS = 6;
+  /**
+   * Each copy of the whole tree doubles its written size, which is limited. After so many, the
+   * conditions are tested once more on the base.
+   */
+  private static final int MAX_DOUBLINGS = 3;
 
   private final Context context;
   private Node node;
@@ -20,8 +24,11 @@ final class OuterRows {
   /** The tree before subqueries were joined in. Its rows have every value that the tree's have. */
   private Node base;
 
-  /** The tree as it was when it last lost rows, or when it last could be doubled. */
+  /** The tree as it was when it last lost rows. */
   private Node kept;
+
+  /** The conditions that have dropped rows of the base. */
+  private final List<Expr> passed = new ArrayList<>();
 
   private int doublings;
 
@@ -41,17 +48,11 @@ final class OuterRows {
     node = above;
   }
 
-  /** Goes on from a filter or a join that may drop rows. */
-  void narrow(Node above) {
+  /** Goes on from a filter or a join that may drop rows. Those that stay meet the condition. */
+  void narrow(Node above, Expr condition) {
     node = above;
-    kept = doublings < MAX_DOUBLINGS ? above : kept;
-  }
-
-  /** Whether {@link #values} is supported. */
-  boolean canBeCopied() {
-    return Nodes.find(node, Node.class).stream()
-        .filter(each -> each instanceof Node.Sort || each instanceof Node.Window)
-        .allMatch(each -> Trees.freeSymbols(each).isEmpty());
+    kept = above;
+    passed.add(condition);
   }
 
   /**
@@ -63,16 +64,27 @@ final class OuterRows {
   @SuppressWarnings("ReferenceEquality")
   Node values(Collection<Symbol> symbols, List<Expr> conditions, boolean exact) {
     List<Symbol> used = own(symbols);
-    Node earlier = exact ? kept : base;
+    boolean retests = exact && doublings >= MAX_DOUBLINGS;
+    Node earlier = exact && !retests ? kept : base;
     List<Symbol> tested =
-        conditions.stream().flatMap(each -> context.subqueries.inputsOf(each).stream()).toList();
+        Nodes.concat(retests ? passed : List.of(), conditions).stream()
+            .flatMap(each -> context.subqueries.inputsOf(each).stream())
+            .toList();
     boolean suffices = earlier.outputs().containsAll(Nodes.concat(used, own(tested)));
     Node source = suffices ? earlier : node;
+    List<Expr> all = conditions;
     if (Trees.breaksTies(source)) {
       node = withTiesShared(node);
-      base = node;
       kept = node;
       source = node;
+      if (Trees.breaksTies(base)) {
+        base = node;
+        passed.clear();
+      } else {
+        doublings++;
+      }
+    } else if (retests && suffices) {
+      all = Nodes.concat(passed.stream().map(context.subqueries::lenient).toList(), conditions);
     } else if (exact && source == node && node != base) {
       // Or else each condition of a WHERE would double the work of those before it.
       node = Trees.freeSymbols(node).isEmpty() ? shared(node) : node;
@@ -81,8 +93,24 @@ final class OuterRows {
       source = node;
     }
     Relation rows = new Relation(context, source);
-    rows.joinSubqueries(conditions);
-    return Trees.distinct(Nodes.filter(rows.node(), conditions), used);
+    rows.joinSubqueries(all);
+    return Trees.distinct(Nodes.filter(rows.node(), all), used);
+  }
+
+  /** Whether it is one row that is computed from the columns of one of these, and nothing else. */
+  boolean aloneMakes(Node.Project row) {
+    Set<Symbol> used = Exprs.symbols(row.exprs());
+    return row.input().equals(FromBinder.ONE_ROW)
+        && !used.isEmpty()
+        && node.outputs().containsAll(used);
+  }
+
+  /** The distinct rows that such a projection makes of the {@link #values}. */
+  Node allMade(Node.Project row, List<Expr> conditions, boolean exact) {
+    Node values = values(Exprs.symbols(row.exprs()), conditions, exact);
+    Node copy = Trees.copy(values, context);
+    List<Expr> exprs = Exprs.substitute(row.exprs(), values.outputs(), copy.outputs());
+    return Trees.distinct(new Node.Project(copy, row.outputs(), exprs), row.outputs());
   }
 
   private List<Symbol> own(Collection<Symbol> symbols) {
@@ -98,9 +126,7 @@ final class OuterRows {
       return shared(tree);
     }
     if (tree instanceof Node.Sort || tree instanceof Node.Window) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED,
-          "A subquery that depends on a correlated LIMIT or window is supported only with equalities.");
+      return Trees.withTiesSettled(tree);
     }
     return Nodes.withInputs(tree, Nodes.inputs(tree).stream().map(this::withTiesShared).toList());
   }

@@ -99,18 +99,22 @@ final class Relation {
       boolean negated = conjunct instanceof Call call && call.function() == Function.NOT;
       Node tested = subqueries.testedRows(negated ? ((Call) conjunct).args().getFirst() : conjunct);
       if (tested != null && !Trees.freeSymbols(tested).isEmpty()) {
-        join(negated ? JoinKind.ANTI : JoinKind.SEMI, tested, List.of());
+        rows.narrow(joined(negated ? JoinKind.ANTI : JoinKind.SEMI, tested, List.of()), conjunct);
       } else {
         List<Expr> test = withSubqueries(List.of(conjunct));
-        rows.narrow(Nodes.filter(node(), test));
+        rows.narrow(Nodes.filter(node(), test), conjunct);
       }
     }
   }
 
   /** Joins rows that may depend on the current row. */
   void join(JoinKind kind, Node other, List<Expr> conditions) {
+    rows.narrow(joined(kind, other, conditions), Exprs.TRUE);
+  }
+
+  private Node joined(JoinKind kind, Node other, List<Expr> conditions) {
     joinSubqueries(List.copyOf(Trees.freeSymbols(other)));
-    rows.narrow(new Decorrelator(context, rows, List.of()).join(kind, other, conditions));
+    return new Decorrelator(context, rows, List.of()).join(kind, other, conditions);
   }
 
   void joinSubqueries(List<? extends Expr> values) {
@@ -143,13 +147,7 @@ final class Relation {
 
   /** Whether it is the result of a subquery that is yet to be joined, and may fail for a row. */
   private boolean needsGuards(Symbol symbol) {
-    return !node().outputs().contains(symbol) && mayFail(symbol);
-  }
-
-  private boolean mayFail(Symbol symbol) {
-    return context.subqueries.rowOf(symbol) instanceof Node row
-        && !Trees.freeSymbols(row).isEmpty()
-        && Trees.mayReject(row);
+    return !node().outputs().contains(symbol) && context.subqueries.mayFail(symbol);
   }
 
   /** A column that equals the symbol in the rows that meet the conditions. */
@@ -157,12 +155,7 @@ final class Relation {
     if (!needsGuards(symbol)) {
       return symbol;
     }
-    // The conditions are computed for every row, so none may rest on a subquery such as this.
-    List<Expr> reach =
-        conditions.stream()
-            .filter(each -> Exprs.symbols(each).stream().noneMatch(this::mayFail))
-            .map(Failures::lenient)
-            .toList();
+    List<Expr> reach = conditions.stream().map(context.subqueries::lenient).toList();
     if (reach.isEmpty()) {
       return symbol;
     }

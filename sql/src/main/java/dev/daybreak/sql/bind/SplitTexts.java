@@ -46,32 +46,19 @@ final class SplitTexts {
    * The subquery, in which each text that is computed from the outer row alone is found by its
    * fingerprint among all such texts. The outer rows gain a column for it.
    *
-   * @param values gives the distinct outer values of the columns that an expression uses
+   * @param reach as for {@link OuterRows#values}, as is {@code exact}
    */
   static Node byFingerprints(
-      Node subquery,
-      OuterRows outer,
-      java.util.function.Function<Expr, Node> values,
-      Context context) {
+      Node subquery, OuterRows outer, List<Expr> reach, boolean exact, Context context) {
     if (subquery instanceof Node.Shared) {
       return subquery;
     }
     if (!(subquery instanceof Node.Unnest unnest
         && unnest.input() instanceof Node.Project project
-        && project.input().equals(FromBinder.ONE_ROW)
-        && !Exprs.symbols(project.exprs()).isEmpty()
-        && outer.node().outputs().containsAll(Exprs.symbols(project.exprs())))) {
-      return Nodes.mapInputs(subquery, input -> byFingerprints(input, outer, values, context));
+        && outer.aloneMakes(project))) {
+      return Nodes.mapInputs(subquery, input -> byFingerprints(input, outer, reach, exact, context));
     }
-    Node distinct = values.apply(project.exprs().getFirst());
-    Node copy = Trees.copy(distinct, context);
-    Node texts =
-        Trees.distinct(
-            new Node.Project(
-                copy,
-                project.outputs(),
-                Exprs.substitute(project.exprs(), distinct.outputs(), copy.outputs())),
-            project.outputs());
+    Node texts = outer.allMade(project, reach, exact);
     Symbol own = project.outputs().getLast();
     Symbol sought = context.symbolLike(own);
     outer.widen(

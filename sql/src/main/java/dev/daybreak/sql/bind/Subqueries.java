@@ -7,6 +7,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -19,6 +20,7 @@ import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Literals;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,9 @@ final class Subqueries {
 
   /** For the result of each EXISTS, the rows that it tests. */
   private Map<Symbol, Node> tested = new HashMap<>();
+
+  /** For each one-row tree that may fail, its copy which cannot. */
+  private final IdentityHashMap<Node, Node> lenientRows = new IdentityHashMap<>();
 
   Subqueries(Context context) {
     this.context = context;
@@ -207,6 +212,56 @@ final class Subqueries {
       }
     }
     return inputs;
+  }
+
+  /** Whether it is the result of a subquery that may reject a value of some outer rows. */
+  boolean mayFail(Symbol symbol) {
+    return rowOf(symbol) instanceof Node row
+        && !Trees.freeSymbols(row).isEmpty()
+        && Trees.mayReject(row);
+  }
+
+  /**
+   * A condition that holds wherever this one holds without an error. Neither it nor its subqueries
+   * reject a value, so it can be computed for every row, with no guard of its own.
+   */
+  Expr lenient(Expr condition) {
+    return Failures.lenient(withLenientResults(condition));
+  }
+
+  private Expr withLenientResults(Expr expr) {
+    Map<Symbol, Expr> copies = new HashMap<>();
+    for (Symbol symbol : Exprs.symbols(expr)) {
+      if (restsOnFailure(symbol)) {
+        copies.put(symbol, lenientResult(symbol));
+      }
+    }
+    return Trees.replace(expr, copies);
+  }
+
+  private boolean restsOnFailure(Symbol symbol) {
+    return mayFail(symbol)
+        || (rowOf(symbol) instanceof Node row
+            && Trees.freeSymbols(row).stream().anyMatch(this::restsOnFailure));
+  }
+
+  private Expr lenientResult(Symbol symbol) {
+    Node row = Objects.requireNonNull(rowOf(symbol));
+    Node copy = lenientRows.get(row);
+    if (copy == null) {
+      copy = withoutFailures(Trees.copy(row, context));
+      lenientRows.put(row, copy);
+    }
+    register(copy);
+    return copy.outputs().get(row.outputs().indexOf(symbol));
+  }
+
+  private Node withoutFailures(Node node) {
+    return node instanceof Node.Shared
+        ? node
+        : Trees.mapExprs(
+            Nodes.mapInputs(node, this::withoutFailures),
+            expr -> Failures.nullIfRejected(withLenientResults(expr)));
   }
 
   /** Replaces parts of an expression, also where its subqueries use them. */

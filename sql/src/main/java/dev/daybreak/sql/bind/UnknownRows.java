@@ -5,6 +5,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -50,6 +51,9 @@ final class UnknownRows {
     if (outer.size() <= MAX_KEYED_COLUMNS && masks <= copies && Trees.freeSymbols(rows).isEmpty()) {
       return IntStream.range(0, masks).mapToObj(this::byKnownColumns);
     }
+    if (copies >= 2 && Trees.freeSymbols(rows).isEmpty()) {
+      return Stream.of(byPatternsOfNulls());
+    }
     return copies >= 2
         ? Stream.of(withInnerNull(), withOuterNull())
         : Stream.of(Nodes.filter(rows, notDifferent()));
@@ -72,6 +76,51 @@ final class UnknownRows {
     return Nodes.filter(Trees.distinct(new Node.Project(rows, columns, values), columns), tests);
   }
 
+  /**
+   * Each side's rows once for every pattern of nulls that the other side has, and blanked there.
+   * Two rows differ in nothing that is known just when they are then alike, so all of it is a key.
+   */
+  private Node byPatternsOfNulls() {
+    Node own = distinct(FromBinder.ONE_ROW, outer);
+    Node ownPatterns = distinct(FromBinder.ONE_ROW, nullsOf(outer));
+    Node others = distinct(rows, inner);
+    Node otherPatterns = Trees.copy(distinct(rows, nullsOf(inner)), context);
+    Node left = blanked(own, otherPatterns, false);
+    Node right = blanked(others, ownPatterns, true);
+    List<Expr> alike =
+        Streams.zip(
+                left.outputs().stream(),
+                right.outputs().stream(),
+                (a, b) -> Exprs.test(Function.NOT_DISTINCT, a, b))
+            .toList();
+    return Trees.join(JoinKind.INNER, left, right, alike);
+  }
+
+  /** The values, then the outer row's pattern and the inner row's, where either has a null. */
+  private Node blanked(Node values, Node patterns, boolean areInner) {
+    List<Expr> own = nullsOf(values.outputs());
+    List<Expr> both =
+        areInner ? Nodes.concat(patterns.outputs(), own) : Nodes.concat(own, patterns.outputs());
+    List<Expr> known =
+        Streams.zip(
+                patterns.outputs().stream(),
+                values.outputs().stream(),
+                (isNull, value) -> Build.onlyIf(Build.not(isNull), value))
+            .toList();
+    Node pairs =
+        Trees.join(JoinKind.INNER, values, patterns, List.of(Exprs.connect(Function.OR, both)));
+    return distinct(pairs, Nodes.concat(known, both));
+  }
+
+  private Node distinct(Node input, List<Expr> values) {
+    List<Symbol> columns = context.symbolsLike(values);
+    return Trees.distinct(new Node.Project(input, columns, values), columns);
+  }
+
+  private static List<Expr> nullsOf(List<? extends Expr> values) {
+    return values.stream().map(Build::isNull).toList();
+  }
+
   private Node withInnerNull() {
     return Nodes.filter(rows, Nodes.concat(List.of(anyNull(inner)), notDifferent()));
   }
@@ -91,6 +140,6 @@ final class UnknownRows {
   }
 
   private static Expr anyNull(List<Expr> values) {
-    return Exprs.connect(Function.OR, values.stream().map(Build::isNull).toList());
+    return Exprs.connect(Function.OR, nullsOf(values));
   }
 }
