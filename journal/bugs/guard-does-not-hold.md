@@ -20,5 +20,6 @@ A key is computed for each row of its side, before any row of the other is at ha
   so the work grows with the square of such subqueries. Testing them on the doubled tree was tried first, and passed the limit on a plan's size at ten subqueries.
 - A correlated `LIMIT` or window keeps all its columns, so its copies agree.
 - `RejectedKeys` joins on a key that is null where it would fail, and a second join raises the error for a bad row that has a partner under the earlier conditions.
+  If the guard is a subquery that reads both sides, the pairs with a bad row go on with the others, and the key is tested after it.
   That stores both sides once more, in any join that has such a key after another condition.
   Testing the cast on the pairs of the other keys would cost nothing, but tries nearly every pair where those keys have few values, which no footer tells of text.

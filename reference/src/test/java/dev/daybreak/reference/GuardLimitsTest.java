@@ -90,6 +90,8 @@ class GuardLimitsTest extends StagedQueries {
         "a JOIN b ON a.kind >= b.kind AND a.id = CAST(code AS BIGINT)",
         "a, b WHERE a.id IN (SELECT id FROM a WHERE id % 3 = 0) AND a.kind >= b.kind AND a.id = CAST(code AS BIGINT)",
         "a JOIN b ON a.kind = b.kind AND a.id = CAST(code AS BIGINT) JOIN b c ON c.kind = a.kind AND CAST(c.code AS BIGINT) = a.id + 10",
+        "a, b WHERE EXISTS (FROM meters WHERE k = a.kind AND k >= b.kind) AND a.id = CAST(code AS BIGINT)",
+        "a, b WHERE (SELECT count(*) FROM meters WHERE k = a.kind AND k = b.kind) > 0 AND a.id = CAST(code AS BIGINT)",
         "a JOIN b ON (a.kind > b.kind AND a.id = CAST(code AS BIGINT)) OR (a.kind = b.kind AND a.id = CAST(code AS BIGINT) AND a.id > 9)"
       })
   void aConditionOnBothSidesGuardsAKey(String from) {

@@ -128,17 +128,19 @@ public final class JoinOrder {
 
   /** The candidate that was chosen, in a form that honours every guard of its keys. */
   private Node made(Pair pair, Node.Join candidate) {
-    boolean hasAllKeys =
-        pair.on().stream()
-                .filter(each -> !Joins.equatedSides(each, pair.left(), pair.right()).isEmpty())
-                .count()
-            == candidate.keys().size();
-    if (!hasAllKeys || !RejectedKeys.areAmong(pair.on(), pair.left(), pair.right())) {
+    if (!hasAllKeys(pair, candidate) || !RejectedKeys.needChecks(pair.on(), pair.left(), pair.right())) {
       return candidate;
     }
     Node checked = RejectedKeys.join(pair.kind(), pair.left(), pair.right(), pair.on(), ids);
     estimator.learn(checked);
     return checked;
+  }
+
+  private static boolean hasAllKeys(Pair pair, Node.Join candidate) {
+    return pair.on().stream()
+            .filter(each -> !Joins.equatedSides(each, pair.left(), pair.right()).isEmpty())
+            .count()
+        == candidate.keys().size();
   }
 
   /**
@@ -241,10 +243,35 @@ public final class JoinOrder {
         known.values().forEach(moves -> best.trees().forEach(moves::remove));
         trees.removeIf(tree -> best.trees().stream().anyMatch(used -> isSame(used, tree)));
         attachments.removeIf(attachment -> isSame(attachment, best.attachment()));
-        conditions.removeAll(best.conditions());
-        trees.add(filtered(made(best.pair(), best.join())));
+        trees.add(filtered(make(best)));
       }
       return trees.getFirst();
+    }
+
+    /** Uses the move's conditions up, but for a key whose guards have yet to come. */
+    private Node make(Move move) {
+      Pair pair = move.pair();
+      List<Expr> keys = RejectedKeys.among(pair.on(), pair.left(), pair.right());
+      if (move.attachment() != null
+          || !hasAllKeys(pair, move.join())
+          || keys.stream().noneMatch(key -> awaitsGuard(key, move))) {
+        conditions.removeAll(move.conditions());
+        return made(pair, move.join());
+      }
+      conditions.removeIf(each -> move.conditions().contains(each) && !keys.contains(each));
+      Node pairs = RejectedKeys.withRejectedPairs(pair.left(), pair.right(), pair.on(), ids);
+      estimator.learn(pairs);
+      return pairs;
+    }
+
+    /** Whether a subquery that reads both sides is written before the key. */
+    private boolean awaitsGuard(Expr key, Move move) {
+      return attachments.stream()
+          .filter(attachment -> !attachment.earlier().contains(key))
+          .anyMatch(
+              attachment ->
+                  move.trees().stream()
+                      .noneMatch(tree -> Collections.disjoint(tree.outputs(), attachment.needs())));
     }
 
     /** The tree under every waiting condition that it has the columns for. */
