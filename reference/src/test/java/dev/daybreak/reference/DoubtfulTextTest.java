@@ -200,6 +200,24 @@ class DoubtfulTextTest {
   }
 
   @Test
+  void aKeyBeyondTheSampleIsNotTakenForAnotherOfItsName() throws IOException {
+    String filler = "{\"id\": 1, \"pad\": \"%s\"}\n".formatted("y".repeat(999)).repeat(6000);
+    Files.writeString(table.resolve("a.jsonl"), filler + "{\"id\": 1, \"Late\": 2}\n");
+    for (String sql :
+        List.of(
+            "SELECT count(*) FROM range(5) r(%1$s) WHERE %1$s IN (SELECT %1$s FROM t)",
+            "SELECT count(*) FROM range(5) t(%1$s) WHERE EXISTS (FROM (FROM t) t WHERE t.%1$s < 9)",
+            "SELECT count(*) * 5 FROM (SELECT id AS %1$s FROM t GROUP BY %1$s)",
+            "SELECT max(%1$s) FROM (SELECT id + 4 AS %1$s FROM t WHERE %1$s > 2)")) {
+      assertThatThrownBy(() -> run(sql.formatted("late")), sql).hasMessageContaining("\"Late\"");
+      assertThat(run(sql.formatted("other"))).isEqualTo("5");
+    }
+    assertThat(run("SELECT sum(id) AS late FROM t ORDER BY late")).isEqualTo("6001");
+    assertThat(run("SELECT count(*) FROM range(5) r(late) WHERE EXISTS (FROM t WHERE id = r.late)"))
+        .isEqualTo("1");
+  }
+
+  @Test
   void jsonNumbersBesideStrings() throws IOException {
     Files.writeString(table.resolve("a.jsonl"), "{\"x\": \"7\"}\n{\"x\": \"8\"}\n{\"x\": \"9\"}\n");
     assertThat(run("SELECT max(x) FROM t")).isEqualTo("9");

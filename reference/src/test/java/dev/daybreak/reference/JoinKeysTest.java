@@ -108,7 +108,9 @@ class JoinKeysTest extends StagedQueries {
     for (String condition : List.of("NOT " + in, in + " OR kind = 1")) {
       List<Stage> stages = run("SELECT count(*) AS n FROM a WHERE " + condition);
       // Without a key, rows meet only the patterns of nulls.
-      assertThat(joins(stages)).filteredOn(join -> join.keys().isEmpty()).allMatch(JoinKeysTest::meetsPatterns);
+      assertThat(joins(stages))
+          .filteredOn(join -> join.keys().isEmpty())
+          .allMatch(JoinKeysTest::meetsPatterns);
       assertThat(joins(stages)).filteredOn(join -> !join.keys().isEmpty()).hasSizeGreaterThan(1);
     }
   }
@@ -159,7 +161,8 @@ class JoinKeysTest extends StagedQueries {
 
   private static boolean meetsPatterns(Node.Join join) {
     return Nodes.inputs(join).stream()
-        .anyMatch(side -> side.outputs().stream().allMatch(column -> column.type().equals(Type.BOOLEAN)));
+        .anyMatch(
+            side -> side.outputs().stream().allMatch(column -> column.type().equals(Type.BOOLEAN)));
   }
 
   /** For the queries on which DuckDB tries every pair. */

@@ -30,9 +30,13 @@ public final class PartialStars {
   /** The tables, marked so that they are read as strictly as the query needs. */
   public static Map<String, PinnedTable> guard(
       String sql, Map<String, PinnedTable> tables, Environment environment) {
-    if (tables.values().stream().noneMatch(PartialStars::isSampled)
-        || !isStrict(Parser.parse(new SqlText(sql), environment.parameters()))) {
+    if (tables.values().stream().noneMatch(PartialStars::isSampled)) {
       return tables;
+    }
+    SqlText text = new SqlText(sql);
+    SqlNode query = Parser.parse(text, environment.parameters());
+    if (!isStrict(query)) {
+      return CapturedNames.guard(query, text, tables, environment);
     }
     Map<String, PinnedTable> marked = new TreeMap<>(tables);
     marked.replaceAll(
@@ -48,7 +52,7 @@ public final class PartialStars {
     return marked;
   }
 
-  private static boolean isSampled(PinnedTable table) {
+  static boolean isSampled(PinnedTable table) {
     return table.schema().origin() == Origin.SAMPLED;
   }
 

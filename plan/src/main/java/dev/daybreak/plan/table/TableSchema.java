@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param columns all columns, with the partition columns last
  * @param url as the user gave it; jobs that name the same one may share reads
  * @param format of every file, if declared; otherwise each file's extension gives it
- * @param unusable by column name; the types of these columns mean nothing
+ * @param unusable by column name; the types of these columns mean nothing. A name that is not among
+ *     the columns is one that no file may turn out to have
  * @param valueless the columns that are null in every row and have no type, so that a query takes
  *     them as it takes the keyword NULL
  * @param digits the VARCHAR columns that are known to hold only whole numbers, such as {@code 09},
@@ -128,25 +129,30 @@ public record TableSchema(
   }
 
   public TableSchema withOrigin(Origin other) {
-    return with(other, text, ofFirstVersion);
+    return with(other, unusable, text, ofFirstVersion);
   }
 
   public TableSchema withText(TextSchema other) {
-    return with(origin, other, ofFirstVersion);
+    return with(origin, unusable, other, ofFirstVersion);
   }
 
   public TableSchema asOfFirstVersion() {
-    return with(origin, text, true);
+    return with(origin, unusable, text, true);
   }
 
-  private TableSchema with(Origin other, TextSchema otherText, boolean first) {
+  public TableSchema withUnusable(Map<String, Unusable> other) {
+    return with(origin, other, text, ofFirstVersion);
+  }
+
+  private TableSchema with(
+      Origin other, Map<String, Unusable> otherUnusable, TextSchema otherText, boolean first) {
     return new TableSchema(
         columns,
         partitionColumnCount,
         url,
         format,
         other,
-        unusable,
+        otherUnusable,
         valueless,
         digits,
         folderChecks,

@@ -344,8 +344,7 @@ public final class Estimator {
       case SEMI -> left.with(keys).withRows(Math.min(left.rows(), matches));
       case RIGHT_SEMI -> right.with(keys).withRows(Math.min(right.rows(), matches));
       case ANTI -> left.withRows(Math.max(left.rows() * leastKept, left.rows() - matches));
-      case RIGHT_ANTI ->
-          right.withRows(Math.max(right.rows() * leastKept, right.rows() - matches));
+      case RIGHT_ANTI -> right.withRows(Math.max(right.rows() * leastKept, right.rows() - matches));
     };
   }
 }

@@ -128,7 +128,8 @@ public final class JoinOrder {
 
   /** The candidate that was chosen, in a form that honours every guard of its keys. */
   private Node made(Pair pair, Node.Join candidate) {
-    if (!hasAllKeys(pair, candidate) || !RejectedKeys.needChecks(pair.on(), pair.left(), pair.right())) {
+    if (!hasAllKeys(pair, candidate)
+        || !RejectedKeys.needChecks(pair.on(), pair.left(), pair.right())) {
       return candidate;
     }
     Node checked = RejectedKeys.join(pair.kind(), pair.left(), pair.right(), pair.on(), ids);

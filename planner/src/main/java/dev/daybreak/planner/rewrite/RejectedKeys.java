@@ -60,7 +60,8 @@ final class RejectedKeys {
   /** The conditions that are keys, and may reject a value. */
   static List<Expr> among(List<Expr> conditions, Node left, Node right) {
     return conditions.stream()
-        .filter(each -> Failures.mayReject(each) && !Joins.equatedSides(each, left, right).isEmpty())
+        .filter(
+            each -> Failures.mayReject(each) && !Joins.equatedSides(each, left, right).isEmpty())
         .toList();
   }
 

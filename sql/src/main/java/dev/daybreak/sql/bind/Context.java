@@ -7,6 +7,7 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
@@ -17,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import org.apache.calcite.sql.SqlIdentifier;
 
 /** What all parts of one statement share while it is bound. */
 final class Context {
@@ -31,6 +34,9 @@ final class Context {
 
   /** Each column of an outer query that a subquery has named outside an aggregate. */
   final List<Column> outerColumnsNamed = new ArrayList<>();
+
+  /** The names that mean an alias or an outer query's column because no nearer table has them. */
+  final Set<String> namesPassedOn = new TreeSet<>(NameCase.ORDER);
 
   /** The parameters whose values are written as numbers are, by identity. */
   final Set<Expr> numberParameters = Sets.newIdentityHashSet();
@@ -47,6 +53,13 @@ final class Context {
     this.text = text;
     this.tables = tables;
     this.now = now;
+  }
+
+  /** Notes a name that is resolved in the scope. */
+  void resolving(SqlIdentifier name, Scope scope) {
+    if (scope.passesOn(name)) {
+      namesPassedOn.add(name.names.getLast());
+    }
   }
 
   long size() {

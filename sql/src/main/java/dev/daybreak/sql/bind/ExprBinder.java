@@ -82,7 +82,7 @@ final class ExprBinder {
   private int depth;
 
   ExprBinder(Context context, Scope scope) {
-    this(context, scope, List.of(), new Shapes(scope));
+    this(context, scope, List.of(), new Shapes(context, scope));
   }
 
   /**
@@ -264,6 +264,7 @@ final class ExprBinder {
                         && aggregation.keys().values().contains(column.value()))) {
       return alias.get();
     }
+    context.resolving(name, scope);
     Optional<Column> own = scope.findLocal(name, text);
     ownColumnsNamed += own.isPresent() ? 1 : 0;
     Expr value =

@@ -74,6 +74,14 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
     return local.isPresent() || outer == null ? local : outer.find(name, text);
   }
 
+  /** Whether the search for the name passes a table that would end it, if it had such a column. */
+  boolean passesOn(SqlIdentifier name) {
+    String table = String.join(".", name.names.subList(0, name.names.size() - 1));
+    return matching(name).isEmpty()
+        && (columns.stream().anyMatch(column -> name.isSimple() || column.isIn(table))
+            || (outer != null && outer.passesOn(name)));
+  }
+
   /** The names of all columns in reach, to suggest from. */
   Stream<String> names(boolean qualify) {
     Stream<String> local =

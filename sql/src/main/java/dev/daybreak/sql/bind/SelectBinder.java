@@ -67,7 +67,7 @@ final class SelectBinder {
     }
     this.rows = new Relation(context, Nodes.extend(source.node(), copies));
     this.scope = outer.nested(from);
-    this.exprs = new ExprBinder(context, scope, fromOrder, new Shapes(scope));
+    this.exprs = new ExprBinder(context, scope, fromOrder, new Shapes(context, scope));
     this.outputs = new SelectList(context.text, from, exprs, null);
   }
 

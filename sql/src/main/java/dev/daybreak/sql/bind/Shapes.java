@@ -25,13 +25,15 @@ import org.apache.calcite.util.Litmus;
  * that the query never wrote.
  */
 final class Shapes {
+  private final Context context;
   private final Scope scope;
   private final Map<Object, Integer> numbers = new HashMap<>();
   private final IdentityHashMap<SqlNode, Integer> known = new IdentityHashMap<>();
   private final Map<String, Integer> aliases = new HashMap<>();
   private final List<SqlNode> subqueries = new ArrayList<>();
 
-  Shapes(Scope scope) {
+  Shapes(Context context, Scope scope) {
+    this.context = context;
     this.scope = scope;
   }
 
@@ -67,6 +69,7 @@ final class Shapes {
   private int ofName(SqlIdentifier name) {
     String folded = Names.fold(name.toString());
     if (name.isSimple() && scope.matching(name).isEmpty() && aliases.containsKey(folded)) {
+      context.resolving(name, scope);
       return aliases.get(folded);
     }
     for (Scope each = scope; each != null; each = each.outer()) {

@@ -56,7 +56,8 @@ final class SplitTexts {
     if (!(subquery instanceof Node.Unnest unnest
         && unnest.input() instanceof Node.Project project
         && outer.aloneMakes(project))) {
-      return Nodes.mapInputs(subquery, input -> byFingerprints(input, outer, reach, exact, context));
+      return Nodes.mapInputs(
+          subquery, input -> byFingerprints(input, outer, reach, exact, context));
     }
     Node texts = outer.allMade(project, reach, exact);
     Symbol own = project.outputs().getLast();

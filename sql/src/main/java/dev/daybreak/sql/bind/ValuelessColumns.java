@@ -2,6 +2,7 @@ package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ public final class ValuelessColumns {
   private final Map<String, TableSchema> tables;
   private final LocalDateTime now;
   private final ToIntFunction<Select> misfits;
+  private final Set<String> namesPassedOn = new TreeSet<>(NameCase.ORDER);
   private long work;
 
   public ValuelessColumns(
@@ -98,6 +101,12 @@ public final class ValuelessColumns {
     return Objects.requireNonNull(best.select);
   }
 
+  /** Binds the query, and gives the names that would mean a table's column if it had one. */
+  public Set<String> namesPassedOn() {
+    var _ = bind();
+    return namesPassedOn;
+  }
+
   private Attempt retyped(Attempt start, Name name) {
     Attempt best = start;
     for (Type type : TYPES) {
@@ -120,6 +129,7 @@ public final class ValuelessColumns {
       return new Attempt(types, null, e, context.expressionsBound);
     } finally {
       work += context.size();
+      namesPassedOn.addAll(context.namesPassedOn);
     }
   }
 }

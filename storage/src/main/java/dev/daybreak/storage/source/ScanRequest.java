@@ -8,6 +8,7 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.TableSchema;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a scan wants from the inside of files.
@@ -40,16 +41,21 @@ public record ScanRequest(
             && columns.size() == schema.columns().size() - schema.partitionColumnCount());
   }
 
-  /** Fails if a column that the sample missed would otherwise be dropped in silence. */
+  /** Fails if a column that the sample missed would otherwise be dropped or mistaken in silence. */
   public void checkKnown(String column, String url) {
-    if (mustSeeEveryColumn()
+    Optional<String> mistaken =
+        schema.unusable().entrySet().stream()
+            .filter(mark -> NameCase.same(mark.getKey(), column))
+            .map(mark -> " " + mark.getValue().reason())
+            .findFirst();
+    if ((mustSeeEveryColumn() || mistaken.isPresent())
         && schema.columns().stream().map(Field::name).noneMatch(NameCase.sameAs(column))) {
       throw new JobException(
           ErrorCode.BAD_DATA,
           """
           %s has a column "%s" that was not in the sample from which the table's columns were \
-          inferred. Declare the table's columns."""
-              .formatted(url, column));
+          inferred.%s Declare the table's columns."""
+              .formatted(url, column, mistaken.orElse("")));
     }
   }
 }

@@ -1,0 +1,47 @@
+package dev.daybreak.sql;
+
+import com.google.common.collect.Maps;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.table.Unusable;
+import dev.daybreak.sql.bind.ValuelessColumns;
+import dev.daybreak.sql.syntax.SqlText;
+import java.time.LocalDateTime;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.calcite.sql.SqlNode;
+
+/**
+ * A name that no table seems to have may mean an alias or an outer query's column. If a table has
+ * it after all, beyond its sample, the query meant that one, so the scan that meets it must fail.
+ */
+final class CapturedNames {
+  private CapturedNames() {}
+
+  /** Each sampled table that lacks such a name has it as an unusable column. */
+  static Map<String, PinnedTable> guard(
+      SqlNode query, SqlText text, Map<String, PinnedTable> tables, Environment environment) {
+    Map<String, TableSchema> schemas = Maps.transformValues(tables, PinnedTable::schema);
+    LocalDateTime now = LocalDateTime.ofInstant(environment.now(), environment.zone());
+    Set<String> names = new ValuelessColumns(query, text, schemas, now, _ -> 0).namesPassedOn();
+    Map<String, PinnedTable> marked = new TreeMap<>(tables);
+    marked.replaceAll((_, table) -> PartialStars.isSampled(table) ? marked(table, names) : table);
+    return marked;
+  }
+
+  private static PinnedTable marked(PinnedTable table, Set<String> names) {
+    TableSchema schema = table.schema();
+    Map<String, Unusable> unusable = new TreeMap<>(schema.unusable());
+    for (String name : names) {
+      if (schema.columns().stream().map(Field::name).noneMatch(NameCase.sameAs(name))) {
+        String why = "The query's \"%s\" was taken for an alias or an outer query's column.";
+        unusable.put(name, new Unusable(ErrorCode.BAD_DATA, why.formatted(name)));
+      }
+    }
+    return unusable.equals(schema.unusable()) ? table : table.with(schema.withUnusable(unusable));
+  }
+}
