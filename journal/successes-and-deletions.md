@@ -16,7 +16,7 @@ fetched blocks, the planner's memos, `PathGuard`, and what Ratis and Iceberg's l
 The tables are the reader's, corrected for the mending of the reader's own findings. "Known" marks what a tester of the stores had already found at
 that commit. The files in `bugs/` and the README's known issues say what became of those.
 
-## Findings that were only read, and are not mended
+## Findings that were only read
 
 | | Where | Rule | Steps that would show it |
 |---|---|---|---|
@@ -27,10 +27,14 @@ that commit. The files in `bugs/` and the README's known issues say what became 
 | E | `Submitter.fingerprint` | 3 | It leaves out `overwrite` and `after`. Send a key again with `--overwrite` added, or after another job: the answer is the first job, with no refusal. That agrees with `api.md` |
 | F | `FileStore.recover` | 2 | It knows its own files by name alone. Start a worker in a folder that has someone's `spill/spill-notes` or `runs/1.run` |
 
+B ([the key](bugs/lost-submission-hides-key.md)), C ([for a plain output](bugs/unsynced-output-succeeds.md)) and F ([a first start](bugs/worker-deletes-strangers-runs.md)) are mended.
+A stays for an object that has been removed: the restored log and the store are then as they are before a first try, and the manual says so.
+E stays: the same SQL, tables and output under one key are one job, as documented, and another fingerprint would refuse retries across an upgrade.
+
 ## Where success is reported
 | Class and method | What it rests on | Holds? |
 |---|---|---|
-| `JobRun.succeed`, `endStands`; `Commit.published` | Only a `Published` result; clients hear once the end is witnessed | Yes |
+| `JobRun.take`, `endStands` | Only a `Published` result; clients hear once the end is witnessed | Yes |
 | `Publishing.publish` | A completion that returned, of a witnessed upload, on its condition | Yes |
 | `Publishing.inquire`, `trace` | The job's id on the object, or on a kept version | Yes; but C |
 | `Publishing.judge`, `abort` ("not published") | No call in doubt, or the upload still open | **Not after a restore: A** |

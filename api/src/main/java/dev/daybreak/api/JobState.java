@@ -7,7 +7,10 @@ public enum JobState {
   /** No stage is planned yet: it waits for other jobs, for its turn, or for workers. */
   WAITING,
   RUNNING,
-  /** The decision to publish is logged, so it is too late to cancel. */
+  /**
+   * The decision to publish is logged, so it is too late to cancel, unless the store keeps it
+   * waiting.
+   */
   COMMITTING,
   SUCCEEDED,
   FAILED,

@@ -97,6 +97,16 @@ public sealed interface BlockingCall {
       implements BlockingCall {}
 
   /**
+   * Looks for an output that the job published after a backup which has been restored.
+   *
+   * @param query if it has one that was pinned before any such commit to its table
+   * @param atSubmission otherwise, that table when the job was submitted, if known
+   */
+  record Recall(
+      String job, String url, @Nullable Blob query, TargetTable.@Nullable Version atSubmission)
+      implements BlockingCall {}
+
+  /**
    * Aborts an upload that is known not to have been published, then looks at the key.
    *
    * @param blocker if a call to complete it may be under way, what kept that from taking effect
@@ -174,6 +184,9 @@ public sealed interface BlockingCall {
    */
   record Unsettled(Failed cause, Doubt call, boolean storeAnswers) implements Result {}
 
+  /** The store shows no earlier output of the job. */
+  record NoneRecalled() implements Result {}
+
   /** The upload has ended, and the store keeps no trace of how. */
   record Vanished() implements Result {}
 
@@ -183,8 +196,12 @@ public sealed interface BlockingCall {
   record Cleaned() implements Result {}
 
   record Failed(ErrorCode code, String message) implements Result {
+    /** Keys that the store does not know are the leader's fault, and no job's. */
     static Failed of(JobException failure) {
-      return new Failed(failure.code(), failure.getMessage());
+      String message = failure.getMessage();
+      boolean badKeys =
+          failure.code() == ErrorCode.ACCESS_DENIED && message.contains(JobException.BAD_KEYS);
+      return new Failed(badKeys ? ErrorCode.STORE_UNAVAILABLE : failure.code(), message);
     }
   }
 

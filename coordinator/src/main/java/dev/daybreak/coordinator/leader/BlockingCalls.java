@@ -93,6 +93,7 @@ public final class BlockingCalls {
             onDisk(inquire.url(), () -> publishing.inquire(inquire, BlockingCall.Doubt.NONE));
         case BlockingCall.Abort abort -> onDisk(abort.url(), () -> publishing.abort(abort));
         case BlockingCall.Clean clean -> clean(clean);
+        case BlockingCall.Recall recall -> onDisk(recall.url(), () -> recall(recall));
       };
     } catch (JobException e) {
       return failed(e);
@@ -274,6 +275,18 @@ public final class BlockingCalls {
       throw e;
     }
     return new BlockingCall.Opened(uploadId);
+  }
+
+  private BlockingCall.Result recall(BlockingCall.Recall recall) {
+    if (!IcebergUrl.is(recall.url())) {
+      return publishing.recall(recall);
+    }
+    return tables.recall(
+        recall,
+        () ->
+            recall.query() instanceof Blob query
+                ? requireNonNull(read(recall.job(), query, Query.class).output()).base()
+                : recall.atSubmission());
   }
 
   private BlockingCall.FilesListed listFiles(BlockingCall.ListFiles list) {

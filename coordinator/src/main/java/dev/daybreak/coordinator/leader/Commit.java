@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
+import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
@@ -41,8 +42,6 @@ final class Commit {
 
     void log(Change change);
 
-    void succeed();
-
     void fail(ErrorCode code, String message);
 
     /** Ends the job though its output may have been published. */
@@ -52,22 +51,14 @@ final class Commit {
   /** One refusal can be a passing fault, or a race with a deposed leader's call. */
   private static final int MAX_REFUSALS = 3;
 
-  /** Someone may abort an upload now and then, but not so many. */
-  private static final int MAX_ENDED_UPLOADS = 10;
-
-  /** A full disk is waited for this long. Meanwhile the job cannot be cancelled. */
-  private static final long ROOM_PATIENCE_MICROS = 45_000_000;
-
-  /** A store that loses uploads is waited for at least this long. */
-  private static final long PATIENCE_MICROS = 60_000_000;
+  /** So long after it was first turned down, a commit can be cancelled between its tries. */
+  private static final long STUCK_MICROS = 20_000_000;
 
   /** A store may end an upload a little before it shows the object. These take about 6 s. */
   private static final int LOOKS_FOR_A_VANISHED_UPLOAD = 8;
 
   /** How long after a call was given up, or its leader fell, it is taken to have had its effect. */
   static final long LATE_CALL_MICROS = 15 * 60_000_000L;
-
-  private static final String UNKNOWN_PART = "published";
 
   private static final BlockingCall.Failed TAKES_NO_PARTS =
       new BlockingCall.Failed(ErrorCode.UPLOAD_GONE, "The upload takes no more parts.");
@@ -92,16 +83,13 @@ final class Commit {
 
   private int vanishings;
 
-  /** The completions that found no room, and when the first did. */
-  private int fullTries;
+  /** The uploads that were dropped, or found no room, and the cause of the last. */
+  private int setbacks;
 
-  private long fullFromMicros;
+  private @Nullable String lastSetback;
 
-  /** The uploads in a row that the store itself has ended, and when the first was dropped. */
-  private int endedUploads;
-
-  private long endedFromMicros;
-  private long droppedMicros;
+  /** When it was first known of a decided upload that it was not published. */
+  private @Nullable Long turnedDownMicros;
 
   /** Since when a call to complete the current attempt's upload may have had its effect. */
   private @Nullable Long doubtFromMicros;
@@ -122,7 +110,16 @@ final class Commit {
         mayBeForgotten && waits ? new BlockingCall.PinnedLate(logged.submitted().table()) : null;
     if (logged.upload().publishable()) {
       note(BlockingCall.Doubt.LIVE);
+    } else if (logged.upload().committing()) {
+      turnedDownMicros = context.now().micros();
     }
+  }
+
+  /** Whether the call is one of those that find out what becomes of an upload. */
+  static boolean settles(BlockingCall call) {
+    return call instanceof BlockingCall.Publish
+        || call instanceof BlockingCall.Inquire
+        || call instanceof BlockingCall.Abort;
   }
 
   /** Makes the next move, if it is the leader's, from a state that the witness holds. */
@@ -174,14 +171,6 @@ final class Commit {
     }
   }
 
-  void published() {
-    if (handled != null && !handled.committing()) {
-      // The pool published this upload, and was then restored from an earlier backup.
-      context.log(new Change.CommitDecided(job, handled.attempt(), List.of(UNKNOWN_PART)));
-    }
-    context.succeed();
-  }
-
   /** What to do next about an upload that could be neither published nor dropped. */
   BlockingCall afterUnsettled(Upload upload, BlockingCall call, BlockingCall.Unsettled result) {
     note(result.call());
@@ -210,13 +199,23 @@ final class Commit {
     if (++vanishings < LOOKS_FOR_A_VANISHED_UPLOAD) {
       context.runAfterFailures(publish(upload), vanishings);
     } else {
-      context.failInDoubt(
-          """
+      giveUpInDoubt();
+    }
+  }
+
+  void giveUpInDoubt() {
+    context.failInDoubt(
+        """
           The output may have been published at %s, and then removed or replaced: the store's reply \
           was lost%s, and it keeps no trace. Find out whether it was read before you submit the job \
           again. A bucket with versioning can always tell."""
-              .formatted(url, mayBeForgotten ? " or the pool was restored from a backup" : ""));
-    }
+            .formatted(url, mayBeForgotten ? " or the pool was restored from a backup" : ""));
+  }
+
+  /** The look that a job which may have been restored takes before it ends in any other way. */
+  BlockingCall recall(LoggedJob logged) {
+    Blob query = pinnedLate == null ? logged.query() : null;
+    return new BlockingCall.Recall(job, url, query, logged.submitted().table());
   }
 
   private BlockingCall publish(Upload upload) {
@@ -246,16 +245,22 @@ final class Commit {
         : BlockingCall.Doubt.PAST;
   }
 
-  void unpublished(Upload upload, BlockingCall.Unpublished result) {
+  /** Takes whether a cancellation waits, for which the upload is dropped in any case. */
+  void unpublished(Upload upload, BlockingCall.Unpublished result, boolean cancelling) {
     String etagAtKey = result.etag();
     doubtFromMicros = null;
     declined = false;
     vanishings = 0;
     ErrorCode code = result.cause().code();
     boolean table = IcebergUrl.is(url);
-    if (code == ErrorCode.DISK_FULL && !table && result.leftOpen() && waitsForRoom()) {
+    setbacks++;
+    lastSetback = result.cause().message() + (table ? "" : adviceOn(code));
+    if (upload.committing() && turnedDownMicros == null) {
+      turnedDownMicros = context.now().micros();
+    }
+    if (code == ErrorCode.DISK_FULL && !table && result.leftOpen() && !cancelling) {
       // The same upload is tried again, since a second one would need yet more room.
-      context.runAfterFailures(publish(upload), fullTries);
+      context.runAfterFailures(publish(upload), setbacks);
       return;
     }
     context.log(
@@ -267,41 +272,39 @@ final class Commit {
           Cannot write %s: another writer put an object there while the job ran. \
           Choose another output, or submit again with --overwrite."""
               .formatted(url));
-    } else if (table
-        ? code != ErrorCode.UPLOAD_GONE && (code != ErrorCode.ACCESS_DENIED || !outlivesRefusal())
-        : isHopeless(upload, code)) {
-      context.fail(code, result.cause().message() + (table ? "" : adviceOn(code)));
+    } else if (isHopeless(code, table)) {
+      context.fail(code, result.cause().message());
     }
-    droppedMicros = context.now().micros();
   }
 
-  private boolean waitsForRoom() {
-    long now = context.now().micros();
-    fullFromMicros = fullTries++ == 0 ? now : fullFromMicros;
-    return fullTries < MAX_REFUSALS || now - fullFromMicros < ROOM_PATIENCE_MICROS;
-  }
-
-  /** Counts the cause of a drop. A store that only fails is waited for however long it takes. */
-  private boolean isHopeless(Upload upload, ErrorCode code) {
-    long now = context.now().micros();
-    // An upload is also given up once its parts have met an outage for a minute.
-    if (code == ErrorCode.UPLOAD_GONE
-        && (upload.publishable() || now - droppedMicros < PATIENCE_MICROS)) {
-      endedFromMicros = endedUploads++ == 0 ? now : endedFromMicros;
-      return endedUploads >= MAX_ENDED_UPLOADS && now - endedFromMicros >= PATIENCE_MICROS;
-    }
-    endedUploads = 0;
+  /** Counts the cause of a drop. One that may pass is waited for however long it takes. */
+  private boolean isHopeless(ErrorCode code, boolean table) {
     return switch (code) {
-      case DISK_FULL -> !waitsForRoom();
-      case UPLOAD_GONE, STORE_UNAVAILABLE -> false;
-      default -> !outlivesRefusal();
+      case UPLOAD_GONE, STORE_UNAVAILABLE, DISK_FULL -> false;
+      case ACCESS_DENIED -> !outlivesRefusal();
+      default -> table || !outlivesRefusal();
     };
+  }
+
+  /** Whether the job may be cancelled whenever nothing can be published. */
+  boolean isStuck() {
+    return turnedDownMicros != null && context.now().micros() - turnedDownMicros >= STUCK_MICROS;
+  }
+
+  /** Whether the next try, unless it publishes, will show that nothing can be published. */
+  boolean isStuckWithoutDoubt() {
+    return isStuck() && doubtFromMicros == null;
+  }
+
+  /** What keeps setting it back, if anything does. */
+  @Nullable String trouble() {
+    return setbacks < MAX_REFUSALS ? null : lastSetback;
   }
 
   private static String adviceOn(ErrorCode code) {
     return switch (code) {
       case DISK_FULL -> " A local output needs twice its size while it is published.";
-      case UPLOAD_GONE -> " So went every new upload. Check what aborts uploads in its bucket.";
+      case UPLOAD_GONE -> " Check what aborts uploads in its bucket.";
       default -> "";
     };
   }

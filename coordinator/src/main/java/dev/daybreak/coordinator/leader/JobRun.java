@@ -16,6 +16,7 @@ import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -24,6 +25,7 @@ import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.JobView;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +116,14 @@ final class JobRun implements Commit.Context {
   /** A failure that has to wait until it is known that the output was not published. */
   private BlockingCall.@Nullable Failed failure;
 
+  /** Whether it may have published after a backup, and has yet to look for that output. */
+  private boolean mustRecall;
+
+  private boolean recalling;
+
+  /** Each proposes a cancellation, once a call has shown whether the output is in place. */
+  private final List<Runnable> heldCancels = new ArrayList<>();
+
   private boolean endProposed;
 
   /** Whether its end has been witnessed. The log may change the job after that, by stripping it. */
@@ -141,6 +151,7 @@ final class JobRun implements Commit.Context {
     this.figures = new JobFigures(id, leader.log().ledger());
     this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, leader.now().micros());
     this.commit = new Commit(job, mayBeRestored, this);
+    this.mustRecall = mayBeRestored;
   }
 
   LoggedJob logged() {
@@ -168,6 +179,10 @@ final class JobRun implements Commit.Context {
           "The team's grant to write %s has been revoked.".formatted(job.output()));
     }
     if (failure != null && !job.upload().publishable() && !endProposed) {
+      if (mustRecall) {
+        recall(job);
+        return;
+      }
       end(JobState.FAILED, failure.code(), failure.message());
     }
     if (!admitted || endProposed) {
@@ -200,6 +215,33 @@ final class JobRun implements Commit.Context {
       // Otherwise nothing needs the upload yet, and the witness catches up in its own time.
       leader.awaitWitness(this);
     }
+  }
+
+  private void recall(LoggedJob job) {
+    if (!recalling) {
+      recalling = true;
+      run(commit.recall(job));
+    }
+  }
+
+  /** Has a cancellation proposed, at once or after the store's next answer. */
+  void cancel(Runnable propose) {
+    LoggedJob job = logged();
+    boolean publishable = job.upload().publishable();
+    if (job.ending() != null || !(publishable ? commit.isStuckWithoutDoubt() : mustRecall)) {
+      propose.run();
+      return;
+    }
+    heldCancels.add(propose);
+    if (!publishable) {
+      recall(job);
+    }
+  }
+
+  /** A cancellation, which wins over a decision to commit only if that is stuck. */
+  Change cancellation(String reason) {
+    Ending ending = leader.ending(this, JobState.CANCELLED, ErrorCode.CANCELLED, reason);
+    return new Change.Ended(id, ending, commit.isStuck());
   }
 
   private void stage(LoggedJob job, Staging plan, boolean uploadIsWitnessed) {
@@ -251,7 +293,7 @@ final class JobRun implements Commit.Context {
     } else if (change instanceof Change.Pinned && !accepted && phase == Phase.PINNING) {
       // A grant was revoked meanwhile, so it pins again under those that are left.
       phase = Phase.WAITING;
-    } else if (change instanceof Change.Ended(_, Ending ending)
+    } else if (change instanceof Change.Ended(_, Ending ending, _)
         && ending.state() != JobState.CANCELLED) {
       endProposed = accepted;
     } else if (accepted && !(change instanceof Change.Pinned || change instanceof Change.Cleaned)) {
@@ -265,6 +307,16 @@ final class JobRun implements Commit.Context {
   }
 
   void callDone(BlockingCall call, BlockingCall.Result result) {
+    take(call, result);
+    if (call instanceof BlockingCall.Recall
+        || (Commit.settles(call) && !(result instanceof BlockingCall.MustAbort))) {
+      // They follow in the log whatever the result has led to.
+      heldCancels.forEach(Runnable::run);
+      heldCancels.clear();
+    }
+  }
+
+  private void take(BlockingCall call, BlockingCall.Result result) {
     callsOut--;
     if (call instanceof BlockingCall.Open) {
       cleanup.openReturned(result, leader.now().micros());
@@ -299,16 +351,20 @@ final class JobRun implements Commit.Context {
       case BlockingCall.Opened(String uploadId) ->
           commit.opened(job.upload(), uploadId, cleanup.inDoubt());
       case BlockingCall.FilesListed list -> commit.listed(list);
-      case BlockingCall.Published() -> commit.published();
+      case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
+      case BlockingCall.NoneRecalled() -> mustRecall = false;
       case BlockingCall.Unpublished unpublished -> {
         trouble = unpublished.cause().message();
-        commit.unpublished(job.upload(), unpublished);
+        mustRecall &= !job.upload().publishable();
+        commit.unpublished(job.upload(), unpublished, !heldCancels.isEmpty());
       }
       case BlockingCall.Unsettled unsettled -> {
         trouble = unsettled.cause().message();
         runAfterFailures(commit.afterUnsettled(job.upload(), call, unsettled), ++failures);
       }
       case BlockingCall.MustAbort mustAbort -> commit.mustAbort(mustAbort);
+      case BlockingCall.Vanished() when call instanceof BlockingCall.Recall ->
+          commit.giveUpInDoubt();
       case BlockingCall.Vanished() -> commit.vanished(job.upload());
       case BlockingCall.Cleaned() when cleanup.sweptTooEarly() ->
           runAfter(cleanup.nextPauseMicros(leader.now().micros()), call);
@@ -347,10 +403,14 @@ final class JobRun implements Commit.Context {
       sweepFailed(clean, failed);
       return;
     }
+    if (call instanceof BlockingCall.Recall
+        && failed.code().fault() != ErrorCode.Fault.ENVIRONMENT) {
+      // It may not look there, which is often why the job fails.
+      mustRecall = false;
+      return;
+    }
     // After a failure to publish, the output may be in place or may yet appear.
-    if (call instanceof BlockingCall.Publish
-        || call instanceof BlockingCall.Inquire
-        || call instanceof BlockingCall.Abort
+    if (Commit.settles(call)
         || failed.code().fault() == ErrorCode.Fault.ENVIRONMENT
         || (job.state() == JobState.COMMITTING && commit.outlivesRefusal())) {
       trouble = failed.message();
@@ -434,9 +494,12 @@ final class JobRun implements Commit.Context {
     if (plan.wasAbandoned(stage)) {
       return;
     }
+    boolean uploadsAnew =
+        code == ErrorCode.UPLOAD_GONE
+            || (upload.committing() && message.endsWith(JobException.NO_ROOM));
     if (plan.isShared(stage)) {
       stopSharing();
-    } else if (code != ErrorCode.UPLOAD_GONE || !plan.uploads(stage)) {
+    } else if (!uploadsAnew || !plan.uploads(stage)) {
       failedStage = failure == null ? plan.outlineOf(stage) : failedStage;
       fail(code, message);
     } else if (plan.uploadsTo(stage, upload)) {
@@ -492,11 +555,6 @@ final class JobRun implements Commit.Context {
   }
 
   @Override
-  public void succeed() {
-    end(JobState.SUCCEEDED, null, null);
-  }
-
-  @Override
   public void fail(ErrorCode code, String message) {
     failure = requireNonNullElse(failure, new BlockingCall.Failed(code, message));
   }
@@ -508,7 +566,9 @@ final class JobRun implements Commit.Context {
 
   private void end(JobState state, @Nullable ErrorCode code, @Nullable String reason) {
     endProposed = true;
-    log(new Change.Ended(id, leader.ending(this, state, code, reason)));
+    // A pool that was restored may have forgotten its decision to publish what it has now found.
+    boolean found = state == JobState.SUCCEEDED && !logged().upload().committing();
+    log(new Change.Ended(id, leader.ending(this, state, code, reason), found));
   }
 
   /** Whether the job's end, if it has one, can be told to clients. */
@@ -542,7 +602,7 @@ final class JobRun implements Commit.Context {
   }
 
   @Nullable String trouble() {
-    return trouble;
+    return commit.trouble() instanceof String lasting && failures == 0 ? lasting : trouble;
   }
 
   @Nullable Staging staging() {

@@ -248,13 +248,19 @@ public final class LeaderCore {
 
   private void cancel(Input.CancelAsked cancel) {
     JobRun run = runs.get(cancel.job());
-    Change change =
-        run == null || run.logged().ending() != null
-            ? new Change.Barrier()
-            : new Change.Ended(
-                run.id(),
-                host.ending(run, JobState.CANCELLED, ErrorCode.CANCELLED, cancel.reason()));
-    outbox.add(new Outbox.Proposal(List.of(change), cancel.request(), cancel.precondition()));
+    Runnable propose =
+        () -> {
+          Change change =
+              run == null || run.logged().ending() != null
+                  ? new Change.Barrier()
+                  : run.cancellation(cancel.reason());
+          outbox.add(new Outbox.Proposal(List.of(change), cancel.request(), cancel.precondition()));
+        };
+    if (run == null) {
+      propose.run();
+    } else {
+      run.cancel(propose);
+    }
   }
 
   private void apply(Outbox.Sent sent) {

@@ -83,7 +83,7 @@ final class Publishing {
       }
       storeAnswers = true;
       return isOf(inquiry.job(), found)
-          ? new BlockingCall.Published()
+          ? found(inquiry.url())
           : judge(inquiry, call, asLogged(inquiry, etagOf(found)));
     } catch (StoreException e) {
       return new BlockingCall.Unsettled(failed(e), call, storeAnswers);
@@ -147,8 +147,20 @@ final class Publishing {
 
   private BlockingCall.Result trace(String job, String url) {
     return isOf(job, store.head(url)) || store.hasVersionOf(url, job)
-        ? new BlockingCall.Published()
+        ? found(url)
         : new BlockingCall.Vanished();
+  }
+
+  BlockingCall.Result recall(BlockingCall.Recall recall) {
+    return trace(recall.job(), recall.url()) instanceof BlockingCall.Published published
+        ? published
+        : new BlockingCall.NoneRecalled();
+  }
+
+  /** The call that made the name may have failed to make it durable. */
+  private BlockingCall.Published found(String url) {
+    store.syncFolder(url.substring(0, url.lastIndexOf('/') + 1));
+    return new BlockingCall.Published();
   }
 
   /** Version 0.1.0 gave the file that a job may replace another ETag than it has now. */

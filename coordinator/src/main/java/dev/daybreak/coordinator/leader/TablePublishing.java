@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.TableCommit;
 import dev.daybreak.storage.iceberg.TableSweep;
@@ -12,6 +13,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The store calls of the {@link Commit} protocol, for an output that is a table. The upload's id is
@@ -53,6 +55,17 @@ final class TablePublishing {
       case TableCommit.Unsettled(JobException cause, TableCommit.Doubt own) ->
           new BlockingCall.Unsettled(
               BlockingCall.Failed.of(cause), Doubt.valueOf(own.name()), false);
+    };
+  }
+
+  BlockingCall.Result recall(
+      BlockingCall.Recall recall, Supplier<TargetTable.@Nullable Version> base) {
+    var commit = new TableCommit(store, catalog, recall.url(), recall.job(), outputCheck);
+    return switch (commit.recall(base)) {
+      case TableCommit.Committed() -> new BlockingCall.Published();
+      case TableCommit.Rejected _ -> new BlockingCall.NoneRecalled();
+      case TableCommit.Untraceable() -> new BlockingCall.Vanished();
+      case TableCommit.Unsettled(JobException cause, _) -> BlockingCall.Failed.of(cause);
     };
   }
 

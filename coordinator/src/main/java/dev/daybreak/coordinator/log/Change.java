@@ -91,7 +91,10 @@ public sealed interface Change {
       @JsonSetter(nulls = Nulls.AS_EMPTY) boolean afterDoubt)
       implements OfJob {}
 
-  /** The decision to publish these parts. It wins over any later cancellation. */
+  /**
+   * The decision to publish these parts. It wins over a later cancellation, unless they are
+   * dropped.
+   */
   record CommitDecided(String job, int attempt, List<String> etags) implements OfJob {}
 
   /**
@@ -107,7 +110,18 @@ public sealed interface Change {
       @JsonSetter(nulls = Nulls.AS_EMPTY) boolean leftOpen)
       implements OfJob {}
 
-  record Ended(String job, Ending ending) implements OfJob {}
+  /**
+   * A job's end.
+   *
+   * @param fromStore whether the leader has it from the store that the output is, or is not, in
+   *     place. That counts for more than a decision to commit, or the lack of one
+   */
+  record Ended(String job, Ending ending, @JsonSetter(nulls = Nulls.AS_EMPTY) boolean fromStore)
+      implements OfJob {
+    public Ended(String job, Ending ending) {
+      this(job, ending, false);
+    }
+  }
 
   /** Nothing of the ended job is left in the store but its output. */
   record Cleaned(String job) implements OfJob {}

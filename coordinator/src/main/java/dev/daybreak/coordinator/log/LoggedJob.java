@@ -117,18 +117,19 @@ public record LoggedJob(
               : null;
       case Change.UploadDropped(_, int attempt, boolean keyAbsent, boolean leftOpen) ->
           attempt == upload.attempt() ? with(upload.next(keyAbsent, leftOpen), now) : null;
-      case Change.Ended(_, Ending proposed) -> mayEnd(proposed) ? ended(proposed, now) : null;
+      case Change.Ended(_, Ending proposed, boolean fromStore) ->
+          mayEnd(proposed, fromStore) ? ended(proposed, now) : null;
       case Change.Cleaned _ -> null;
     };
   }
 
   // Invariant: a job whose output can still appear ends only in success. Otherwise a paused
   // leader could publish the output of a job that has been reported cancelled or failed.
-  private boolean mayEnd(Ending how) {
+  private boolean mayEnd(Ending how, boolean fromStore) {
     return switch (how.state()) {
-      case SUCCEEDED -> upload.committing();
+      case SUCCEEDED -> upload.committing() || fromStore;
       case FAILED -> !upload.publishable() || how.code() == ErrorCode.OUTCOME_UNKNOWN;
-      case CANCELLED -> !upload.committing();
+      case CANCELLED -> fromStore ? !upload.publishable() : !upload.committing();
       case WAITING, RUNNING, COMMITTING -> false;
     };
   }
@@ -144,7 +145,7 @@ public record LoggedJob(
   }
 
   private LoggedJob ended(Ending how, long now) {
-    return new LoggedJob(
-        number, now, submitted, query, steps, startedAt, upload.closed(), how, false);
+    Upload closed = upload.closed(how.state() == JobState.SUCCEEDED);
+    return new LoggedJob(number, now, submitted, query, steps, startedAt, closed, how, false);
   }
 }

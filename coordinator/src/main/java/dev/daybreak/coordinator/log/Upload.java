@@ -50,7 +50,7 @@ public record Upload(
         attempt + 1, null, List.of(), committing, keyAbsent ? null : replaces, left, afterDoubt);
   }
 
-  Upload closed() {
-    return new Upload(attempt, id, List.of(), committing, null, abandoned, afterDoubt);
+  Upload closed(boolean published) {
+    return new Upload(attempt, id, List.of(), committing || published, null, abandoned, afterDoubt);
   }
 }

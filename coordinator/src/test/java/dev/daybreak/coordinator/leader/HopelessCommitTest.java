@@ -9,12 +9,14 @@ import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.store.StoreException.Kind;
-import dev.daybreak.testkit.KnownIssue;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -62,20 +64,56 @@ class HopelessCommitTest {
     assertThat(root.resolve("out")).isEmptyDirectory();
   }
 
+  private void assertWaitsUntilCancelled(World world, String reason) {
+    for (int looks = 0; looks < 100; looks++) {
+      world.run(7);
+      assertThat(world.status(JOB).reason()).contains(reason);
+    }
+    world.askToCancel(JOB);
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(root.resolve("out")).isEmptyDirectory();
+  }
+
+  @Test
+  void aCompletionThatIsAlwaysTurnedDownFailsTheJob() {
+    World world = runFor(200 * SECOND, failing(Kind.CONDITION_FAILED, "completeUpload"), store);
+    assertFailed(world, ErrorCode.OUTPUT_EXISTS);
+  }
+
   @ParameterizedTest
-  @CsvSource({"FULL,DISK_FULL", "UPLOAD_GONE,UPLOAD_GONE", "CONDITION_FAILED,OUTPUT_EXISTS"})
-  void aCompletionThatIsAlwaysTurnedDownFailsTheJob(Kind kind, ErrorCode code) {
-    assertFailed(runFor(200 * SECOND, failing(kind, "completeUpload"), store), code);
+  @CsvSource({"FULL,twice its size", "UPLOAD_GONE,what aborts uploads"})
+  void oneThatMayYetWorkWaitsWithItsReasonUntilItIsCancelled(Kind kind, String reason) {
+    World world = runFor(200 * SECOND, failing(kind, "completeUpload"), store);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.COMMITTING);
+    assertWaitsUntilCancelled(world, reason);
   }
 
   @Test
-  void soDoesAStoreThatFindsNoUploadForAnyPart() {
+  void aJobWhosePartsFindNoUploadWaitsLikewise() {
     World world = runFor(200 * SECOND, store, failing(Kind.UPLOAD_GONE, "uploadPart"));
-    assertFailed(world, ErrorCode.UPLOAD_GONE);
+    assertWaitsUntilCancelled(world, "what aborts uploads");
   }
 
   @Test
-  void soDoesAFolderThatHasNoRoomForTheParts() {
+  void aCommittingJobWaitsForRoomForItsNextParts() {
+    ObjectStore full =
+        FaultyStore.of(
+            store,
+            (_, _, real) -> {
+              if (opened.get() > 1 && !mended) {
+                throw new StoreException(Kind.TRY_AGAIN, "It is full. " + JobException.NO_ROOM);
+              }
+              return real.get();
+            });
+    World world = runFor(200 * SECOND, failing(Kind.UPLOAD_GONE, "completeUpload"), full);
+    mended = true;
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aFolderThatHasNoRoomForTheFirstPartsFailsTheJob() {
     ObjectStore full =
         FaultyStore.of(
             store,
@@ -94,7 +132,7 @@ class HopelessCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FULL,40", "UPLOAD_GONE,50", "TRY_AGAIN,200"})
+  @CsvSource({"FULL,200", "UPLOAD_GONE,200", "TRY_AGAIN,200"})
   void aFaultThatPassesOnlyCostsTime(Kind kind, int seconds) {
     World world = runFor(seconds * SECOND, failing(kind, "completeUpload"), store);
     mended = true;
@@ -105,20 +143,89 @@ class HopelessCommitTest {
     }
   }
 
-  @Test
-  void aCancellationBetweenTwoUploadsWins() {
-    var world =
-        new World(failing(Kind.UPLOAD_GONE, "completeUpload"), store, root.resolve("state"));
+  @ParameterizedTest
+  @CsvSource({"0,false,SUCCEEDED", "21,false,CANCELLED", "21,true,CANCELLED"})
+  void aCancellationBetweenTwoUploadsWinsOnceTheTroubleHasLasted(
+      int seconds, boolean newLeader, JobState end) {
+    ObjectStore broken =
+        FaultyStore.of(
+            failing(Kind.UPLOAD_GONE, "completeUpload"),
+            (method, _, real) -> {
+              if (method.equals("createUpload") && opened.get() > 0 && !mended) {
+                throw new StoreException(Kind.TRY_AGAIN, "The store is down.");
+              }
+              return real.get();
+            });
+    var world = new World(broken, store, root.resolve("state"));
     world.submit(JOB, World.job(root.resolve("out/result.csv")), null);
     world.runUntil(() -> world.logged(JOB).upload().attempt() > 0);
+    if (newLeader) {
+      world.crash(false);
+    }
+    long until = world.micros() + seconds * SECOND;
+    world.runUntil(() -> world.micros() >= until);
     assertThat(world.logged(JOB).upload().publishable()).isFalse();
     world.askToCancel(JOB);
     mended = true;
     world.settle();
-    KnownIssue.shows(
-        "cancel-loses-between-uploads",
-        "cancelled.*but was: succeeded",
-        () -> assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED));
+    assertThat(world.status(JOB).state()).isEqualTo(end);
+    assertThat(Files.exists(root.resolve("out/result.csv"))).isEqualTo(end == JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aCancellationLosesToATryThatFindsRoom() {
+    World world = runFor(30 * SECOND, failing(Kind.FULL, "completeUpload"), store);
+    long request = world.askToCancel(JOB);
+    mended = true;
+    world.answerTo(request);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"createUpload,false", "completeUpload,false", "put,true"})
+  void keysThatTheStoreDoesNotKnowOnlyCostTime(String refused, boolean table) {
+    ObjectStore leaders =
+        FaultyStore.of(
+            store,
+            (method, url, real) -> {
+              if (!mended && method.equals(refused) && url.startsWith(root + "/out")) {
+                throw new StoreException(Kind.REFUSED, "403. " + JobException.BAD_KEYS);
+              }
+              return real.get();
+            });
+    var world = new World(leaders, store, root.resolve("state"));
+    var append = new TableWrite(TableWrite.Mode.APPEND, List.of());
+    world.submit(
+        JOB,
+        table
+            ? World.job(IcebergUrl.of(root + "/out")).writing(append)
+            : World.job(root.resolve("out/result.csv")),
+        null);
+    world.runUntil(() -> world.isSettled() || world.micros() > 100 * SECOND);
+    assertThat(world.status(JOB).state().ended()).isFalse();
+    assertThat(world.status(JOB).reason()).contains(JobException.BAD_KEYS);
+    mended = true;
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aNameThatCannotBeMadeDurableIsNoSuccessYet() {
+    ObjectStore unsynced =
+        FaultyStore.of(
+            failing(Kind.DOUBTFUL, "syncFolder"),
+            (method, _, real) -> {
+              Object result = real.get();
+              if (method.equals("completeUpload") && !mended) {
+                throw new StoreException(Kind.DOUBTFUL, "The folder cannot be synced.");
+              }
+              return result;
+            });
+    World world = runFor(30 * SECOND, unsynced, store);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.COMMITTING);
+    mended = true;
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test

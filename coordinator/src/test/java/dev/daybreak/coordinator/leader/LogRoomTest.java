@@ -88,7 +88,7 @@ class LogRoomTest {
     assertThat(world.propose(job("c", 1000))).isEqualTo(Verdict.ACCEPTED);
     world.crash(true);
     assertThat(acceptedJobs("a")).isZero();
-    world.askToCancel("j0");
+    world.answerTo(world.askToCancel("j0"));
     assertThat(acceptedJobs("a")).isOne();
   }
 

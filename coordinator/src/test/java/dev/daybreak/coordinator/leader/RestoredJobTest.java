@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
+import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.log.Snapshot;
@@ -11,11 +12,14 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A pool is restored from a backup in which a job had yet to publish what it then did. */
 class RestoredJobTest {
@@ -56,6 +60,65 @@ class RestoredJobTest {
     world.settle();
     assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(store.hasParts(output, world.logged(JOB).upload().id())).isFalse();
+  }
+
+  private Submission job(String name, boolean table, String... after) {
+    String path = root.resolve(name).toString();
+    Submission job =
+        World.job(table ? IcebergUrl.of(path) : path + ".csv", false, null, List.of(after));
+    return table ? job.writing(new TableWrite(TableWrite.Mode.APPEND, List.of())) : job;
+  }
+
+  /** Its upstream job is cancelled, or it is itself, before it can do its work again. */
+  @ParameterizedTest
+  @CsvSource({
+    "false,first,true", "true,first,true", "false,job,true", "true,job,true",
+    "false,first,false", "true,first,false", "false,job,false", "true,job,false"
+  })
+  void whateverStopsAJobItFirstLooksForItsOutput(boolean table, String cancel, boolean published) {
+    var world = new World(store, store, root.resolve("state"));
+    world.workerIsUp(false);
+    world.submit("first", job("first", false), null);
+    world.submit(JOB, job(JOB, table, "first"), null);
+    Snapshot backup = world.backUp();
+    if (published) {
+      world.workerIsUp(true);
+      world.settle();
+      store.delete(root.resolve("first.csv").toString());
+      world.reported.clear();
+      world.workerIsUp(false);
+    }
+    world.restore(backup);
+    world.answerTo(world.askToCancel(cancel));
+    world.runUntil(() -> world.status(JOB).state().ended());
+    JobState otherwise = cancel.equals(JOB) ? JobState.CANCELLED : JobState.FAILED;
+    assertThat(world.status(JOB).state()).isEqualTo(published ? JobState.SUCCEEDED : otherwise);
+    world.askToCancel("first");
+    world.settle();
+    if (published && table) {
+      assertThat(FakeTable.jobsIn(store, world.logged(JOB).output())).containsExactly(JOB);
+    } else if (published) {
+      assertThat(root.resolve("job.csv")).exists();
+    }
+  }
+
+  @Test
+  void aStoreThatIsDownHoldsUpAFailureButNoCancellation() {
+    ObjectStore down =
+        FaultyStore.of(
+            store,
+            (_, _, _) -> {
+              throw new StoreException(StoreException.Kind.TRY_AGAIN, "The store is down.");
+            });
+    var world = new World(down, store, root.resolve("state"));
+    world.submit("first", job("first", false), null);
+    world.submit(JOB, job(JOB, false, "first"), null);
+    world.restore(world.backUp());
+    world.answerTo(world.askToCancel("first"));
+    world.runUntil(() -> world.micros() > 30_000_000);
+    assertThat(world.status(JOB).reason()).contains("The store is down.");
+    world.answerTo(world.askToCancel(JOB));
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
   }
 
   @Test

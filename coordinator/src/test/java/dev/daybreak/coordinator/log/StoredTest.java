@@ -259,6 +259,15 @@ class StoredTest {
   }
 
   @Test
+  void aSavedEndThatCameFromTheStoreStillMeansTheSame() throws IOException {
+    var ending =
+        new Ending(JobState.CANCELLED, null, null, Instant.EPOCH, 0, 0, SlotSeconds.NONE, null);
+    var batch = new Batch(7, List.of(new Change.Ended("j", ending, true)));
+    Path saved = SAMPLES.resolveSibling("stored-v2").resolve("batch-from-store");
+    assertThat(Stored.decode(Files.readAllBytes(saved), Batch.class)).isEqualTo(batch);
+  }
+
+  @Test
   void aSavedTimeRunStillMeansTheSame() throws IOException {
     var batch = new Batch(7, List.of(new Change.Entered(List.of(new Entry.Ran("j", 2.5)))));
     Path saved = SAMPLES.resolveSibling("stored-v2").resolve("batch-ran");

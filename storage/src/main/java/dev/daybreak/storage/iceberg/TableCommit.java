@@ -152,6 +152,34 @@ public final class TableCommit {
             "Other writers keep committing first to the table at %s.".formatted(root)));
   }
 
+  /**
+   * Only finds out whether a commit that has been forgotten was made, and fails if the table cannot
+   * be read. It is called once, in place of {@link #publish}.
+   *
+   * @param base a version from before any such commit
+   */
+  public Outcome recall(Supplier<TargetTable.@Nullable Version> base) {
+    earlier = Doubt.PAST;
+    try {
+      return io.briefly(
+          root,
+          () -> {
+            TableHome.Version current = home.current().orElse(null);
+            if (current != null && trace.isNamedIn(current.metadata())) {
+              return committed(current);
+            }
+            return hasCommittedUnseen(base.get(), current == null ? null : current.metadata())
+                ? new Committed()
+                : new Rejected(deleted());
+          });
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.OUTPUT_EXISTS) {
+        throw e;
+      }
+      return new Untraceable();
+    }
+  }
+
   /** For a cause that is not the environment's. */
   private Outcome stoppedBy(JobException cause) {
     if (uncommitted) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The local file system, with the guarantees of an object store. */
@@ -26,6 +27,9 @@ final class LocalStore implements ObjectStore {
   static final ScopedValue<Boolean> JUDGED = ScopedValue.newInstance();
 
   private final LocalFiles.Creator creator;
+
+  /** The uploads that have found no room. They do not fill the disk again until they can fit. */
+  private final Set<String> lackedRoom = ConcurrentHashMap.newKeySet();
 
   LocalStore(LocalFiles.Creator creator) {
     this.creator = creator;
@@ -310,10 +314,14 @@ final class LocalStore implements ObjectStore {
   public void completeUpload(
       String url, String uploadId, List<String> partEtags, Condition condition) {
     try (HeldFile folder = holdFolderOf(url)) {
-      new LocalUpload(folder, pathOf(url), uploadId).complete(creator, partEtags, condition);
+      new LocalUpload(folder, pathOf(url), uploadId)
+          .complete(creator, partEtags, condition, lackedRoom.contains(uploadId));
     } catch (NoSuchFileException e) {
       throw StoreException.uploadGone(url);
     } catch (IOException e) {
+      if (LocalFailures.isFull(e)) {
+        lackedRoom.add(uploadId);
+      }
       // A failure that may have come after the file was named is no IOException.
       throw LocalFailures.of(url, e, LocalFailures.isFull(e) ? Kind.FULL : Kind.DOUBTFUL);
     }
@@ -326,6 +334,7 @@ final class LocalStore implements ObjectStore {
 
   @Override
   public void abortUpload(String url, String uploadId) {
+    lackedRoom.remove(uploadId);
     try (HeldFile folder = holdFolderOf(url)) {
       new LocalUpload(folder, pathOf(url), uploadId).abort();
     } catch (NoSuchFileException _) {

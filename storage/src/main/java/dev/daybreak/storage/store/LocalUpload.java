@@ -186,7 +186,8 @@ final class LocalUpload {
     }
   }
 
-  void complete(LocalFiles.Creator creator, List<String> partEtags, Condition condition)
+  void complete(
+      LocalFiles.Creator creator, List<String> partEtags, Condition condition, boolean measuresRoom)
       throws IOException {
     try (HeldFile held = hold(folder)) {
       var completion = new LocalCompletion(held.path(), condition);
@@ -202,6 +203,9 @@ final class LocalUpload {
         }
         case UNPUBLISHED -> {
           try {
+            if (measuresRoom) {
+              requireRoom(held, partEtags);
+            }
             join(creator, held, partEtags, completion.file());
           } catch (IOException e) {
             completion.withdraw();
@@ -221,6 +225,16 @@ final class LocalUpload {
       end(PUBLISHED);
     } catch (IOException _) {
       // The output is published all the same, and the abort clears what is left.
+    }
+  }
+
+  private void requireRoom(HeldFile held, List<String> partEtags) throws IOException {
+    long bytes = 0;
+    for (int i = 0; i < partEtags.size(); i++) {
+      bytes += Files.size(part(held, i + 1, partEtags.get(i)));
+    }
+    if (held.path().toFile().getUsableSpace() < bytes) {
+      throw new FileSystemException(named.toString(), null, "No space left on device");
     }
   }
 

@@ -3,7 +3,7 @@ package dev.daybreak.storage.store;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that have had no answer from S3, not even an error, since the last that had one. */
+/** The requests since the last that S3 answered, other than by not knowing this node's keys. */
 public final class Outage {
   private volatile @Nullable Long firstNanos;
   private volatile long lastNanos;

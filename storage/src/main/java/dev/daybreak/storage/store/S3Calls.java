@@ -113,6 +113,10 @@ final class S3Calls {
             Kind.GIVEN_UP, "The store was busy, and may have acted. " + last.getMessage(), last);
   }
 
+  static boolean isAboutTheKeys(AwsServiceException failure) {
+    return ABOUT_THE_KEYS.contains(S3Replies.codeOf(failure));
+  }
+
   private static boolean isBusy(AwsServiceException failure) {
     String code = S3Replies.codeOf(failure);
     return failure.isThrottlingException()
@@ -179,7 +183,7 @@ final class S3Calls {
     String hint =
         status < 500 && status >= 300 && status != 429 && isNoAnswer(failure)
             ? " That is no answer of S3's. Check the endpoint, and any gateway before it."
-            : (ABOUT_THE_KEYS.contains(code) ? " " + JobException.BAD_KEYS : "") + hint(status);
+            : (isAboutTheKeys(failure) ? " " + JobException.BAD_KEYS : "") + hint(status);
     return new StoreException(
         kind, "The store answered %d %s for %s.%s".formatted(status, code, url, hint));
   }

@@ -147,7 +147,11 @@ final class S3Clients implements AutoCloseable {
       outage.forget();
       return reply;
     } catch (AwsServiceException e) {
-      outage.forget();
+      if (S3Calls.isAboutTheKeys(e)) {
+        outage.unanswered();
+      } else {
+        outage.forget();
+      }
       waiting.answered(url, System.nanoTime() - start);
       throw e;
     } catch (IOException | RuntimeException e) {

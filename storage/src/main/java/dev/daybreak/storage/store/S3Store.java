@@ -139,10 +139,14 @@ final class S3Store implements ObjectStore {
       required(head.contentLength(), "length");
       return head;
     } catch (S3Exception e) {
-      if (S3Replies.isStoresOwn(e) || (e.statusCode() != 403 && e.statusCode() != 404)) {
+      boolean unexplained =
+          e.statusCode() == 403
+              ? S3Replies.codeOf(e).isEmpty()
+              : e.statusCode() == 404 && !S3Replies.isStoresOwn(e);
+      if (!unexplained) {
         throw e;
       }
-      // The reply has no body, and so no code to show who sent it. That to a GET has.
+      // The reply has no body, and so no code to show who sent it, or why. That to a GET has.
       try {
         line.s3()
             .getObject(call -> call.bucket(at.bucket()).key(at.key()).versionId(version))

@@ -331,7 +331,7 @@ class S3FaultsTest {
   void aRefusalWithNoCodeFromAStoreOnTheSameClockIsBelieved() {
     play(reply(403, "", -1, ""));
     assertThat(failureOf(() -> store.head(URL))).isEqualTo(Kind.REFUSED);
-    assertThat(requests).hasValue(1);
+    assertThat(requests).as("the HEAD, and one GET for its reason").hasValue(2);
   }
 
   @Test
@@ -346,6 +346,15 @@ class S3FaultsTest {
     assertThat(requests).hasValue(2);
     play(bare);
     assertThat(failureOf(() -> store.head(URL))).isEqualTo(Kind.TRY_AGAIN);
+  }
+
+  @Test
+  void keysThatTheStoreDoesNotKnowAreNamedEvenByAHeadAndCountAsAnOutage() {
+    play(error(403, "InvalidAccessKeyId"));
+    for (int looks = 0; looks < 2; looks++) {
+      assertThatThrownBy(() -> store.head(URL)).hasMessageContaining(JobException.BAD_KEYS);
+    }
+    assertThat(store.outage().length()).isPositive();
   }
 
   @Test
