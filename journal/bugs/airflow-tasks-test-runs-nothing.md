@@ -14,4 +14,6 @@ The command borrows that run's task instance, and so its key.
 
 ## Fix
 
-Under `AIRFLOW_TEST_MODE`, which the command sets, the key is random.
+The command runs the task in its own process, so its arguments show it, and the key is then random.
+
+The first try looked for `AIRFLOW_TEST_MODE`. Its test passed, and the tester's script still failed: Airflow 3.1 sets that only beside `--env-vars`.

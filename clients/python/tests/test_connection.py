@@ -104,7 +104,7 @@ def test_a_token_that_ends_after_an_unanswered_try_leaves_the_outcome_open() -> 
 def test_a_submission_with_no_answer_tells_its_key(monkeypatch: pytest.MonkeyPatch) -> None:
     keys = []
 
-    def send(_connection, _method, _path, body):
+    def send(_connection: object, _method: str, _path: str, body: dict[str, str]) -> None:
         keys.append(body["key"])
         raise Unreachable("No leader answered.")
 

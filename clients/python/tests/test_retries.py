@@ -130,7 +130,7 @@ def test_a_task_that_is_tested_runs_a_job_of_its_own(pool: Pool, monkeypatch: py
     pool.state = State.RUNNING
     defer(1)
     pool.state = State.SUCCEEDED
-    monkeypatch.setenv("AIRFLOW_TEST_MODE", "True")
+    monkeypatch.setattr("sys.argv", ["airflow", "tasks", "test", "d", "t"])
     assert ([run(1), run(1)], pool.cancelled) == (["j2", "j3"], [])
 
 

@@ -1,7 +1,7 @@
 """Which job belongs to a try of an Airflow task."""
 
 import hashlib
-import os
+import sys
 import uuid
 from collections.abc import Iterator
 from typing import Any
@@ -28,7 +28,7 @@ class Tries:
         task = self._task
         run: Any = context["dag_run"]
         # `airflow tasks test` borrows a real task's identity, and must leave its jobs alone.
-        trial = uuid.uuid4().hex if os.environ.get("AIRFLOW_TEST_MODE") else ""
+        trial = uuid.uuid4().hex if sys.argv[1:3] == ["tasks", "test"] else ""
         self._any_try = _digest(task.dag_id, task.run_id, task.task_id, task.map_index, trial)
         self._since_clear = self._any_try + _digest(task.max_tries, run.clear_number)
         # A run that is made again has its old id and a new start. So has one that is only queued again.

@@ -130,6 +130,10 @@ class MisreadTextTest {
         "Oslo;1,200\\nLyon;4\\nTotal;1,204|",
         "Oslo;   2\\nLyon;  40\\nTotal;  42|",
         "Oslo;2\\nBern;\\N\\nLyon;4\\nTotal;6|",
+        "Oslo;5\\nTotal;5|",
+        "Oslo;3.33\\nLyon;3.33\\nRome;3.33\\nTotal;10.00|",
+        "Oslo;5\\nOslo;1\\nOslo Total;6\\nLyon;2\\nLyon Total;2\\nGrand Total;8|",
+        "Oslo;5\\nSubtotal;5\\nLyon;2\\nSubtotal;2\\nTotal;7|",
         "Oslo;2\\nBern;N/A\\nLyon;4\\nTotal;6|",
         "Oslo;2\\nLyon;4\\nTotal;6\\n;\\n;|"
       })
@@ -232,6 +236,66 @@ class MisreadTextTest {
     assertRefused(union.formatted("FROM t"), "\"refund\"");
     assertRefused(union.formatted("SELECT t.* FROM t"), "\"refund\"");
     assertThat(run(union.formatted("SELECT id FROM t"))).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(kg) FILTER (hub = 'Oslo')",
+        "count(DISTINCT kg) FILTER (hub = 'Oslo')",
+        "count(CASE WHEN hub = 'Oslo' THEN kg END)",
+        "count(if(hub = 'Oslo', kg, NULL)) OVER ()"
+      })
+  void aChoiceOnAnotherColumnCountsNoStandIn(String count) throws IOException {
+    write("a.csv", "hub,kg\nOslo,2.5\nOslo,N/A\nOslo,N/A\n");
+    assertRefused("SELECT " + count + " FROM t", "null_text");
+    assertThat(run("SELECT count(nullif(kg, 'N/A')), count(kg) FILTER (kg <> 'N/A') FROM t"))
+        .isEqualTo("1,1");
+  }
+
+  @Test
+  void aSampleOfOnlyStandInsIsNotCounted() throws IOException {
+    write("a.csv", "id,kg\n" + "1,NA\n".repeat(2_000_000) + "2,2.5\n");
+    assertRefused("SELECT count(kg) FROM t", "null_text=NA");
+    assertThat(run("SELECT count(*) FROM t WHERE kg <> 'NA'")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE n = 1200",
+        "WHERE n IN (1200, 2)",
+        "WHERE n = 1200::DOUBLE",
+        "JOIN (VALUES (1200), (2)) v(m) ON n = m",
+        "WHERE n IN (SELECT 1200)"
+      })
+  void aNumberOfTwoReadingsIsNotCompared(String test) throws IOException {
+    write("a.csv", "id;n\n1;1.200\n2;950\n3;2.000\n");
+    assertRefused("SELECT id FROM t " + test, "decimal_mark");
+    assertThat(run("SELECT max(n::DOUBLE), max(replace(n, '.', '')::INT) FROM t"))
+        .isEqualTo("950.0,2000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE sent = strftime(DATE '2026-01-02', '%Y-%m-%d')",
+        "WHERE sent = (DATE '2026-01-01' + id::INT)::VARCHAR",
+        "WHERE sent IN (SELECT '2026-01-02')",
+        ", (SELECT '2026-01-02' d) WHERE sent = d",
+        "JOIN (VALUES ('2026-01-02'), ('2026-01-03')) v(sent) USING (sent)"
+      })
+  void aDoubtfulDateMeetsNoDateThatTheQueryMakes(String test) throws IOException {
+    write("a.csv", "id,sent\n1,1/2/2026\n2,3/4/2026\n");
+    assertRefused("SELECT id FROM t " + test, "date_order");
+    assertThat(run("SELECT a.id FROM t a JOIN t b USING (sent) WHERE sent = '3/4/2026'"))
+        .isEqualTo("2");
+  }
+
+  @Test
+  void aFirmThatIsNamedTotalStaysBelowASingleRow() throws IOException {
+    write("a.csv", "firm,year,sales\nEni,2025,5\nTotal,2025,7\n");
+    assertThat(run("SELECT sum(sales) FROM t")).isEqualTo("12");
   }
 
   @Test

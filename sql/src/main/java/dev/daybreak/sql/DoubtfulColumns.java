@@ -1,12 +1,14 @@
 package dev.daybreak.sql;
 
 import static dev.daybreak.plan.table.Doubt.Extent.ORDER;
+import static dev.daybreak.plan.table.Doubt.Extent.READING;
 import static dev.daybreak.plan.table.Doubt.Extent.VALUES;
 
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
@@ -20,12 +22,14 @@ import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableSchema;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +43,15 @@ final class DoubtfulColumns {
 
   private static final Pattern NUMBER = Pattern.compile("-?[\\d.]*\\d");
 
+  private static final Set<Function> EQUALITIES =
+      Set.of(Function.EQUAL, Function.NOT_EQUAL, Function.NOT_DISTINCT, Function.IN);
+
   private final Map<String, TableSchema> tables;
   private final Map<Symbol, Doubt> doubts = new HashMap<>();
+
+  /** Text that the query itself makes, and that spells a date with its year first. */
+  private final Set<Symbol> dates = new HashSet<>();
+
   private final Set<Node> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private DoubtfulColumns(Map<String, TableSchema> tables) {
@@ -67,6 +78,7 @@ final class DoubtfulColumns {
         scan.columns().forEach(column -> give(column, known.get(column.name())));
         scan.filters().forEach(this::doubtOf);
       }
+      case Node.Values values -> values.rows().forEach(row -> flow(row, values.outputs()));
       case Node.Filter filter -> filter.conjuncts().forEach(this::doubtOf);
       case Node.Project project -> flow(project.exprs(), project.outputs());
       case Node.Expand expand -> expand.projections().forEach(row -> flow(row, expand.outputs()));
@@ -79,8 +91,10 @@ final class DoubtfulColumns {
       case Node.Shared shared -> flow(shared.input().outputs(), shared.outputs());
       case Node.Sort sort -> sortedBy(sort.order());
       case Node.Join join -> {
-        use(join.leftKeys(), VALUES);
-        use(join.rightKeys(), VALUES);
+        for (int i = 0; i < join.leftKeys().size(); i++) {
+          List<Expr> sides = List.of(join.leftKeys().get(i), join.rightKeys().get(i));
+          sides.forEach(side -> equality(sides, doubtOf(side)));
+        }
         join.residual().forEach(this::doubtOf);
       }
       case Node.Aggregate aggregate -> {
@@ -135,6 +149,13 @@ final class DoubtfulColumns {
     Doubt doubt = null;
     for (Expr arg : call.args()) {
       doubt = greater(doubt, doubtOf(arg));
+      if (EQUALITIES.contains(call.function())
+          && arg instanceof Call(var function, var args, var type)
+          && function == Function.CAST
+          && type.floating()
+          && args.getFirst() instanceof Symbol text) {
+        refuse(doubts.get(text), READING);
+      }
     }
     if (doubt == null) {
       return null;
@@ -142,20 +163,66 @@ final class DoubtfulColumns {
     switch (call.function()) {
       case LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, LEAST, GREATEST -> refuse(doubt, ORDER);
       case IS_NULL, IS_NOT_NULL, COALESCE -> refuse(doubt, VALUES);
-      case EQUAL, NOT_EQUAL, NOT_DISTINCT, IN -> equality(call.args(), doubt);
-      default -> {}
+      case CAST -> {
+        if (isOfAComparison(call)) {
+          refuse(doubt, READING);
+        }
+      }
+      case CASE -> {
+        if (call.type().equals(Type.VARCHAR) && !testsDoubtfulText(call)) {
+          return doubt;
+        }
+      }
+      default -> {
+        if (EQUALITIES.contains(call.function())) {
+          equality(call.args(), doubt);
+        }
+      }
     }
     return call.type().equals(Type.VARCHAR) ? new Doubt(ORDER, doubt.reason()) : null;
   }
 
+  /** Text that is compared with a number is cast to the widest type, which queries seldom write. */
+  private static boolean isOfAComparison(Call cast) {
+    return cast.type().kind() == Type.Kind.DECIMAL && cast.type().precision() == Type.MAX_PRECISION;
+  }
+
+  /** As {@code NULLIF(x, 'N/A')} does, which so says what the odd values mean. */
+  private boolean testsDoubtfulText(Call choice) {
+    return IntStream.range(0, choice.args().size() / 2)
+        .anyMatch(branch -> readsDoubtfulText(choice.args().get(2 * branch)));
+  }
+
+  private boolean readsDoubtfulText(Expr expr) {
+    return expr instanceof Call call
+        ? call.args().stream().anyMatch(this::readsDoubtfulText)
+        : expr instanceof Symbol symbol && doubts.containsKey(symbol);
+  }
+
+  private boolean isDate(Expr expr) {
+    return switch (expr) {
+      case Symbol symbol -> dates.contains(symbol);
+      case Literal.Text text -> ISO_DATE.matcher(text.value()).matches();
+      case Literal _ -> false;
+      case Call call when call.function() == Function.CAST ->
+          call.type().equals(Type.VARCHAR) && call.args().getFirst().type().moment();
+      case Call call ->
+          call.function() == Function.STRFTIME
+              && call.args().stream()
+                  .anyMatch(
+                      arg ->
+                          arg instanceof Literal.Text form && form.value().startsWith("%Y-%m-%d"));
+    };
+  }
+
   /** Looking for the file's own words, as in {@code x <> 'N/A'}, is a question about its text. */
-  private static void equality(List<Expr> sides, Doubt doubt) {
+  private void equality(List<? extends Expr> sides, @Nullable Doubt doubt) {
     int others = 0;
     for (Expr side : sides) {
-      if (!(side instanceof Literal.Text constant)) {
-        others++;
-      } else if (ISO_DATE.matcher(constant.value()).matches()) {
+      if (isDate(side) && !readsDoubtfulText(side)) {
         refuse(doubt, ORDER);
+      } else if (!(side instanceof Literal.Text constant)) {
+        others++;
       } else if (NUMBER.matcher(constant.value()).matches()) {
         refuse(doubt, VALUES);
       }
@@ -168,6 +235,9 @@ final class DoubtfulColumns {
   private void flow(List<? extends Expr> sources, List<Symbol> outputs) {
     for (int i = 0; i < outputs.size(); i++) {
       give(outputs.get(i), doubtOf(sources.get(i)));
+      if (isDate(sources.get(i)) && !readsDoubtfulText(sources.get(i))) {
+        dates.add(outputs.get(i));
+      }
     }
   }
 

@@ -15,7 +15,9 @@ public record Doubt(Extent extent, String reason) {
     /** Which of two values is the greater. */
     ORDER,
     /** Which values are null, or equal. */
-    VALUES
+    VALUES,
+    /** Which number a value is, although a cast would take it for one. */
+    READING
   }
 
   /** Whether it is about the column's type, and not its presence. */

@@ -51,7 +51,9 @@ final class ParquetTypes {
         marks.calendarOf(meaning.type, meaning.storage),
         meaning.storage == Storage.INT96 ? marks.hivesZone() : null,
         false,
-        marks.byFastparquet() && isTime && width == Long.BYTES,
+        marks.byFastparquet()
+            && isTime
+            && (width == Long.BYTES || meaning.storage == Storage.INT96),
         meaning.type.equals(Type.BIGINT) ? marks.unitOf(required(element.getName())) : null,
         element.isSetField_id() ? element.getField_id() : null);
   }

@@ -62,7 +62,7 @@ final class TextColumn {
         inferred
             && !request.schema().ofFirstVersion()
             && options.nullText().isEmpty()
-            && (doubt == null || doubt.extent() != Doubt.Extent.VALUES);
+            && (doubt == null || doubt.extent().compareTo(Doubt.Extent.VALUES) < 0);
     refusesVersions = !",".equals(decimalMark) && text.versionLike().contains(symbol.name());
     parser = type.bytes() ? null : new TextParser(type);
     nulls = new boolean[capacity];

@@ -240,9 +240,10 @@ public final class TextValues {
     Example standIn = dumpedNull != null ? dumpedNull : examples.get(Look.STAND_IN);
     boolean measures = areMeasures();
     boolean booleans = examples.containsKey(Look.BOOLEAN) && wordCount == 0;
-    if (standIn != null && (dumpedNull != null || measures || booleans)) {
+    boolean unknown = !whole && wordCount + quotedCount == 0;
+    if (standIn != null && (dumpedNull != null || measures || booleans || unknown)) {
       return doubt(
-          Doubt.Extent.VALUES,
+          extentOfValues(),
           column,
           standIn,
           "may stand for null. Declare the option null_text=%s if it does,"
@@ -274,7 +275,7 @@ public final class TextValues {
     if (measures) {
       return doubtOfMeasures(column);
     }
-    if (whole || wordCount + quotedCount > 0 || booleans) {
+    if (!unknown || booleans) {
       return null;
     }
     return new Doubt(
@@ -305,6 +306,10 @@ public final class TextValues {
         && !(values.haveOneSortableShape() && !values.examples.containsKey(Look.STAND_IN));
   }
 
+  private Doubt.Extent extentOfValues() {
+    return groupedByPoint == null || pointIsDecimal ? Doubt.Extent.VALUES : Doubt.Extent.READING;
+  }
+
   private boolean areMeasures() {
     return measureCount > 0
         && (measureCount + quotedCount >= wordCount || words.size() <= MAX_REMARKS);
@@ -321,7 +326,7 @@ public final class TextValues {
         examples.getOrDefault(Look.FORMATTED_NUMBER, pointIsDecimal ? null : groupedByPoint);
     if (formatted != null) {
       return doubt(
-          Doubt.Extent.VALUES,
+          extentOfValues(),
           column,
           formatted,
           """

@@ -4,12 +4,14 @@ import dev.daybreak.plan.table.TextOptions;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one column, to tell whether a spreadsheet's last row is the sum of those above. */
 final class TotalRow {
   private static final Pattern LABEL = Pattern.compile("(?i)(grand |sub)?(totals?|sum):?");
+  private static final Pattern SUBTOTAL = Pattern.compile("(?i).+ total|total .+|sub-?total.*");
   private static final Pattern ROW_COUNT =
       Pattern.compile(
           "(?i)\\(\\d+ (rows?|row\\(s\\))( affected)?\\)|\\d+ rows? (selected|in set).{0,30}");
@@ -23,12 +25,19 @@ final class TotalRow {
   /** What a spreadsheet's rounding may leave between its total and the exact one. */
   private static final BigDecimal TOLERANCE = new BigDecimal("1e-6");
 
+  /** Rounding of each amount explains no greater share of the total than this. */
+  private static final BigDecimal MAX_ROUNDING = new BigDecimal("0.01");
+
+  /** Each level of subtotals counts the rows once more. */
+  private static final int MAX_LEVELS = 3;
+
   /** One for each decimal mark that the amounts may have. */
   private final List<Sum> sums;
 
   private @Nullable String last;
   private @Nullable String lastGiven;
   private long labels;
+  private boolean subtotals;
 
   /** Of the values above the last. */
   private static final class Sum {
@@ -51,13 +60,19 @@ final class TotalRow {
       }
     }
 
-    boolean comesTo(String value) {
+    boolean comesTo(String value, int levels) {
       BigDecimal total = amountOf(value);
-      return !words
-          && amounts > 1
-          && total != null
-          && total.signum() != 0
-          && total.subtract(above).abs().compareTo(TOLERANCE) <= 0;
+      if (words || amounts == 0 || total == null || total.signum() == 0) {
+        return false;
+      }
+      BigDecimal rounding =
+          above.scale() > 0
+              ? BigDecimal.valueOf(5 * amounts, above.scale() + 1)
+                  .min(total.abs().multiply(MAX_ROUNDING))
+              : BigDecimal.ZERO;
+      return IntStream.rangeClosed(1, levels)
+          .mapToObj(times -> total.multiply(BigDecimal.valueOf(times)).subtract(above).abs())
+          .anyMatch(gap -> gap.compareTo(rounding.max(TOLERANCE)) <= 0);
     }
 
     private @Nullable BigDecimal amountOf(String value) {
@@ -75,9 +90,10 @@ final class TotalRow {
   void add(@Nullable String value) {
     if (last instanceof String above) {
       sums.forEach(sum -> sum.add(above));
+      subtotals = subtotals || SUBTOTAL.matcher(above.strip()).matches();
     }
     last = value;
-    labels += isLabel(value) ? 1 : 0;
+    labels += value != null && isLabel(value) && !SUBTOTAL.matcher(value.strip()).matches() ? 1 : 0;
     lastGiven = value == null ? lastGiven : value;
   }
 
@@ -97,8 +113,13 @@ final class TotalRow {
 
   /** Whether the last row both calls itself a total and is one. */
   static boolean ends(List<TotalRow> columns) {
+    int levels = columns.stream().anyMatch(column -> column.subtotals) ? MAX_LEVELS : 1;
+    // Below a single row, one equal column may be a year or a code that the two share.
+    boolean repeatsOnlyRow =
+        columns.stream().allMatch(column -> column.amounts() == 0 || column.addsUp(1));
     return columns.stream().anyMatch(column -> isLabel(column.last))
-        && columns.stream().anyMatch(TotalRow::addsUp);
+        && columns.stream()
+            .anyMatch(column -> column.addsUp(levels) && (column.amounts() > 1 || repeatsOnlyRow));
   }
 
   /** Whether the last row is the count that a database's shell prints below a result. */
@@ -109,7 +130,15 @@ final class TotalRow {
         && columns.stream().skip(1).allMatch(column -> column.last == null);
   }
 
-  private boolean addsUp() {
-    return last instanceof String total && sums.stream().anyMatch(sum -> sum.comesTo(total));
+  /** How many lie above the last row, if that has a value here. */
+  private long amounts() {
+    return last == null || isLabel(last)
+        ? 0
+        : sums.stream().mapToLong(sum -> sum.amounts).max().orElse(0);
+  }
+
+  private boolean addsUp(int levels) {
+    return last instanceof String total
+        && sums.stream().anyMatch(sum -> sum.comesTo(total, levels));
   }
 }

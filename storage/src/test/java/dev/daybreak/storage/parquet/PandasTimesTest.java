@@ -80,6 +80,13 @@ class PandasTimesTest {
     assertThatThrownBy(reading::csv).hasMessageContainingAll("NaT", "has_nulls=True");
   }
 
+  /** fastparquet 2025.12.0 wrote it, with times="int96" and has_nulls=False. */
+  @Test
+  void norIsItInAnInt96() {
+    Path file = Path.of("src/test/resources/fastparquet-int96-nat.parquet");
+    assertThatThrownBy(Reading.of(file)::csv).hasMessageContaining("NaT");
+  }
+
   @Test
   void itsLeastIntegerIsAValue() throws IOException {
     assertThat(written(FASTPARQUET, "INT_64", Long.MIN_VALUE).csv())

@@ -134,8 +134,12 @@ final class NumberDecoder implements PlainDecoder {
 
   private void refuseMissingTimes(byte[] bytes, int start, int @Nullable [] positions, int count) {
     for (int i = 0; i < count; i++) {
-      if (getLong(bytes, start + (positions == null ? i : positions[i]) * width)
-          == Long.MIN_VALUE) {
+      int at = start + (positions == null ? i : positions[i]) * width;
+      if (storage == Storage.INT96
+          ? int96Micros(bytes, at) * Nanos.PER_MICRO
+                  + Math.floorMod(getLong(bytes, at), Nanos.PER_MICRO)
+              == Long.MIN_VALUE
+          : getLong(bytes, at) == Long.MIN_VALUE) {
         throw new MalformedException(
             ErrorCode.NOT_SUPPORTED,
             "fastparquet stored a missing time, NaT, as a value. Write the file with has_nulls=True");
