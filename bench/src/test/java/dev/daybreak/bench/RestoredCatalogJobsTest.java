@@ -1,5 +1,8 @@
 package dev.daybreak.bench;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.iceberg.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
@@ -53,14 +56,14 @@ class RestoredCatalogJobsTest {
     cluster = new RealCluster(folder.resolve("cluster"), Map.of());
     up();
     OLD_TABLES.forEach(table -> succeed(writing("SELECT 1 AS n", table, Mode.APPEND)));
-    List.of("waited", "waited_rewritten", "waited_behind", "waited_long_ago", "failing")
+    List.of("waited", "waited_rewritten", "waited_behind", "waited_long_ago", "waited_rebuilt", "waited_replaced", "failing")
         .forEach(table -> succeed(writing("SELECT 1 AS n", table, Mode.APPEND)));
     writeAndExpire("FROM lake.waited_long_ago", "waited_long_ago", Mode.OVERWRITE);
     TableMetadata longAgo = table("waited_long_ago").operations().current();
     cluster.kill(cluster.nodes(Role.WORKER).getFirst());
     OLD_TABLES.forEach(table -> submit(table));
     List.of("created", "created_expired", "created_rewritten").forEach(table -> submit(table));
-    List.of("waited", "waited_rewritten", "waited_behind", "waited_long_ago")
+    List.of("waited", "waited_rewritten", "waited_behind", "waited_long_ago", "waited_rebuilt", "waited_replaced", "waited_new_rebuilt")
         .forEach(table -> submit(table, JOBS.get("untouched").id()));
     Path input = Files.writeString(folder.resolve("input.csv"), "n\n2\n");
     var reading =
@@ -90,6 +93,16 @@ class RestoredCatalogJobsTest {
   }
 
   private static void useTheTables() throws IOException {
+    for (String table : List.of("waited_rebuilt", "waited_new_rebuilt")) {
+      catalog.tables().dropTable(name(table), false);
+      succeed(writing("FROM (VALUES (1), (2)) v(n)", table, Mode.CREATE));
+    }
+    // REPLACE TABLE keeps the table's id, and gives its next snapshot no parent.
+    TableOperations replaced = table("waited_replaced").operations();
+    TableMetadata old = replaced.current();
+    List<Long> snapshots = old.snapshots().stream().map(Snapshot::snapshotId).toList();
+    replaced.commit(old, TableMetadata.buildFrom(old).removeRef("main").removeSnapshots(snapshots).build());
+    succeed(writing("FROM (VALUES (1), (2)) v(n)", "waited_replaced", Mode.APPEND));
     writeAndExpire("FROM lake.created_rewritten", "created_rewritten", Mode.OVERWRITE);
     deleteManifests("created_rewritten");
     rename("created_rewritten");
@@ -199,6 +212,13 @@ class RestoredCatalogJobsTest {
   void aGapFromBeforeTheJobLeavesNoDoubtWhateverTheClocksSay() throws IOException {
     assertThat(end("waited_long_ago").state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(rows("waited_long_ago")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"waited_rebuilt", "waited_replaced", "waited_new_rebuilt"})
+  void aTableThatWasRebuiltWithTheJobsRowsDoesNotGetThemAgain(String table) throws IOException {
+    assertThat(end(table).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(rows(table)).containsExactly("1", "2");
   }
 
   @Test

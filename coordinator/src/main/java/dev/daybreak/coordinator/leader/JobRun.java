@@ -248,7 +248,7 @@ final class JobRun implements Commit.Context {
     leader.exchanges().began(id, plan).forEach(leader::drive);
 
     if (uploadIsWitnessed) {
-      plan.aimAt(job.output(), job.upload());
+      plan.aimAt(job);
       if (plan.isSpoilt(job.upload())) {
         commit.gone(job.upload());
       }

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.leader;
 
+import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
@@ -295,7 +296,8 @@ final class Staging {
   }
 
   /** Makes the stage that writes to an open upload, once the output's layout is known. */
-  void aimAt(String url, Upload upload) {
+  void aimAt(LoggedJob job) {
+    Upload upload = job.upload();
     spoiltAttempt = Objects.requireNonNullElse(spoiltAttempt, upload.attempt());
     String id = upload.id();
     if (layout != null
@@ -305,8 +307,8 @@ final class Staging {
         && !isSpoilt(upload)) {
       toldAttempt = upload.attempt();
       int firstFile = outdatedLayout ? BlockingCall.LoggedStep.ENGINE * FILE_NUMBERS_PER_ENGINE : 0;
-      Stage stage =
-          layout.forUpload(layout.id() + toldAttempt, new Sink.Target(url, id, firstFile));
+      var target = new Sink.Target(job.output(), id, firstFile, !job.submission().after().isEmpty());
+      Stage stage = layout.forUpload(layout.id() + toldAttempt, target);
       untold.add(new Event.LoggedStage(stage, extend(id)));
     }
   }

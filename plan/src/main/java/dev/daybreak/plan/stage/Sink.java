@@ -187,10 +187,11 @@ public sealed interface Sink {
    * An open multipart upload.
    *
    * @param firstFile for a table, the number in the name of each split's first file
+   * @param mayPinAgain whether a restored pool could run the job over another input, as it waited
    */
-  record Target(String url, String uploadId, int firstFile) {
+  record Target(String url, String uploadId, int firstFile, boolean mayPinAgain) {
     public Target(String url, String uploadId) {
-      this(url, uploadId, 0);
+      this(url, uploadId, 0, false);
     }
   }
 }

@@ -23,8 +23,9 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
  * for the file's end, and unpacks each whole.
  *
  * @param mayGoOn whether a writer could have begun another block where the file ends
+ * @param parent the id that a list gives for its snapshot's parent, as text
  */
-record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolean mayGoOn) {
+record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolean mayGoOn, String parent) {
   /** Avro's libraries end a block at this size or a greater one, or after so many records. */
   private static final int FULL_BLOCK_BYTES = 16_000;
 
@@ -32,6 +33,8 @@ record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolea
 
   /** Only Iceberg's Java library gives a header this key. It ends a block at Avro's default. */
   private static final String JAVA_KEY = "iceberg.schema";
+
+  private static final String PARENT_KEY = "parent-snapshot-id";
 
   static {
     AvroSnappy.register();
@@ -45,14 +48,16 @@ record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolea
       in.skipFixed(DataFileConstants.MAGIC.length);
       String codec = DataFileConstants.NULL_CODEC;
       boolean byJava = false;
+      String parent = "";
       for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
         String key = new String(sized(in, rest), UTF_8);
         byte[] value = sized(in, rest);
         codec = key.equals(DataFileConstants.CODEC) ? new String(value, UTF_8) : codec;
+        parent = key.equals(PARENT_KEY) ? new String(value, UTF_8) : parent;
         byJava |= key.equals(JAVA_KEY);
       }
       byte[] marker = markerIn(in);
-      var file = new AvroFile(0, 0, 0, true);
+      var file = new AvroFile(0, 0, 0, true, parent);
       while (rest.available() > 0) {
         long records = in.readLong();
         byte[] block = sized(in, rest);
@@ -67,7 +72,7 @@ record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolea
                 Math.max(file.largestBlockBytes, size),
                 byJava
                     ? size >= DataFileConstants.DEFAULT_SYNC_INTERVAL
-                    : size >= FULL_BLOCK_BYTES || records == FULL_BLOCK_RECORDS);
+                    : size >= FULL_BLOCK_BYTES || records == FULL_BLOCK_RECORDS, parent);
         Room.OF_PROCESS.requireAtMost(file.unpackedBytes);
       }
       return file;

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
@@ -69,6 +70,16 @@ record JobTrace(StoreIo io, String root, String job) {
                 snapshot.summary(), SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP);
     return Stream.of(snapshot.parentId(), source)
         .anyMatch(id -> id != null && table.snapshot(id) == null);
+  }
+
+  /** Whether the job has left a try that was built on no snapshot of this table. */
+  boolean hasTriedOnAnotherThan(TableMetadata table) {
+    Set<String> ids = new HashSet<>();
+    table.snapshots().forEach(snapshot -> ids.add(Long.toString(snapshot.snapshotId())));
+    return io.metadataFiles(root).stream()
+        .map(ObjectInfo::url)
+        .filter(url -> isManifest(url) && url.substring(root.length()).contains("-snap-"))
+        .anyMatch(list -> !ids.contains(io.blocksOf(list).parent()));
   }
 
   /** Whether the table, of whatever name, lies in the folder that the job writes to. */

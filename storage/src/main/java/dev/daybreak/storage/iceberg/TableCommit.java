@@ -217,7 +217,7 @@ public final class TableCommit {
     if (hasCommittedUnseen(pinnedAgain ? atSubmission : base, table)) {
       return new Committed();
     }
-    if (isReplaced(base, table)) {
+    if (isReplaced(base, table) || mayFollowAnother(base, table)) {
       throw deleted();
     }
     unseen = false;
@@ -281,6 +281,19 @@ public final class TableCommit {
       throw deleted();
     }
     return false;
+  }
+
+  /**
+   * Whether a table that is younger than the job may have taken the place, and the rows, of one that
+   * it committed to. Each try on this one has a parent here.
+   */
+  private boolean mayFollowAnother(TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
+    return pinnedAgain
+        && atSubmission == null
+        && base != null
+        && base.snapshot() != null
+        && table != null
+        && trace.hasTriedOnAnotherThan(table);
   }
 
   private static boolean isReplaced(
