@@ -1,6 +1,5 @@
 package dev.daybreak.bench;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -286,7 +286,16 @@ class IcebergTablesTest {
     String first = finish(Submission.of("SELECT 1 AS n", Map.of(), "s3://out/first.csv")).id();
     var job =
         new Submission(
-            "SELECT range AS day, 1 AS n FROM range(8)", Map.of(), Map.of(), "iceberg:s3://out/waited", false, null, null, null, null, List.of(first));
+            "SELECT range AS day, 1 AS n FROM range(8)",
+            Map.of(),
+            Map.of(),
+            "iceberg:s3://out/waited",
+            false,
+            null,
+            null,
+            null,
+            null,
+            List.of(first));
     finish(job.writing(new TableWrite(TableWrite.Mode.CREATE, List.of("day"))));
     assertThat(conditional).hasSizeGreaterThanOrEqualTo(8).containsOnly(true);
   }

@@ -1,8 +1,5 @@
 package dev.daybreak.bench;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.iceberg.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
@@ -14,7 +11,10 @@ import dev.daybreak.bench.cluster.EmbeddedCatalog;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
-import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CatalogSettings;
+import dev.daybreak.storage.iceberg.TableSweep;
+import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A pool is backed up while some appends are unfinished. They succeed, their tables are used, and
@@ -56,14 +59,28 @@ class RestoredCatalogJobsTest {
     cluster = new RealCluster(folder.resolve("cluster"), Map.of());
     up();
     OLD_TABLES.forEach(table -> succeed(writing("SELECT 1 AS n", table, Mode.APPEND)));
-    List.of("waited", "waited_rewritten", "waited_behind", "waited_long_ago", "waited_rebuilt", "waited_replaced", "failing")
+    List.of(
+            "waited",
+            "waited_rewritten",
+            "waited_behind",
+            "waited_long_ago",
+            "waited_rebuilt",
+            "waited_replaced",
+            "failing")
         .forEach(table -> succeed(writing("SELECT 1 AS n", table, Mode.APPEND)));
     writeAndExpire("FROM lake.waited_long_ago", "waited_long_ago", Mode.OVERWRITE);
     TableMetadata longAgo = table("waited_long_ago").operations().current();
     cluster.kill(cluster.nodes(Role.WORKER).getFirst());
     OLD_TABLES.forEach(table -> submit(table));
     List.of("created", "created_expired", "created_rewritten").forEach(table -> submit(table));
-    List.of("waited", "waited_rewritten", "waited_behind", "waited_long_ago", "waited_rebuilt", "waited_replaced", "waited_new_rebuilt")
+    List.of(
+            "waited",
+            "waited_rewritten",
+            "waited_behind",
+            "waited_long_ago",
+            "waited_rebuilt",
+            "waited_replaced",
+            "waited_new_rebuilt")
         .forEach(table -> submit(table, JOBS.get("untouched").id()));
     Path input = Files.writeString(folder.resolve("input.csv"), "n\n2\n");
     var reading =
@@ -101,7 +118,8 @@ class RestoredCatalogJobsTest {
     TableOperations replaced = table("waited_replaced").operations();
     TableMetadata old = replaced.current();
     List<Long> snapshots = old.snapshots().stream().map(Snapshot::snapshotId).toList();
-    replaced.commit(old, TableMetadata.buildFrom(old).removeRef("main").removeSnapshots(snapshots).build());
+    replaced.commit(
+        old, TableMetadata.buildFrom(old).removeRef("main").removeSnapshots(snapshots).build());
     succeed(writing("FROM (VALUES (1), (2)) v(n)", "waited_replaced", Mode.APPEND));
     writeAndExpire("FROM lake.created_rewritten", "created_rewritten", Mode.OVERWRITE);
     deleteManifests("created_rewritten");
@@ -223,9 +241,14 @@ class RestoredCatalogJobsTest {
 
   @Test
   void aJobThatFailsBeforeItsCommitLeavesARenamedTablesFiles() throws Exception {
-    assertThat(end("failing").errorCode()).isEqualTo("INPUT_CHANGED");
-    // Nothing shows a sweep that deletes nothing. It begins once workers have stopped.
-    TimeUnit.MICROSECONDS.sleep(2 * ToWorker.PARTS_STOP_MICROS);
+    // Its input has changed, so it looks for its commit instead.
+    JobStatus job = end("failing");
+    assertThat(job.state()).isEqualTo(JobState.SUCCEEDED);
+    // Had that look been refused, the job would have failed, and been swept.
+    try (var store = ObjectStores.fromEnvironment()) {
+      var tables = new Catalog(CatalogSettings.of(catalog.uri().toString()));
+      new TableSweep(store, tables, job.output(), job.id(), _ -> {}).discard(true);
+    }
     assertThat(rows("failing_live")).containsExactly("1", "2");
   }
 

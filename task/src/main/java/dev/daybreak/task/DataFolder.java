@@ -73,7 +73,9 @@ record DataFolder(ObjectStore store, String url, boolean mayDiffer) {
       // S3 answers so for a free key that may not be listed, and also for one that is taken.
       return rivalOf(file, ifAbsent);
     }
-    return old.isPresent() ? old : rivalOf(file, mayDiffer ? ifAbsent : () -> RewriteGuard.put(store, file, content));
+    return old.isPresent()
+        ? old
+        : rivalOf(file, mayDiffer ? ifAbsent : () -> RewriteGuard.put(store, file, content));
   }
 
   private Optional<ObjectInfo> rivalOf(String file, Runnable put) {

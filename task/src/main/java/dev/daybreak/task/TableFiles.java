@@ -71,7 +71,9 @@ final class TableFiles {
     mostFiles = layout.files().mostPerSplit();
     bucket = layout.files().bucketOf(task.firstSplit());
     Sink.Target target = requireNonNull(sink.target(), "The upload is not open");
-    folder = new DataFolder(store, TableOutput.dataFolder(target.url(), target.uploadId()), target.mayPinAgain());
+    folder =
+        new DataFolder(
+            store, TableOutput.dataFolder(target.url(), target.uploadId()), target.mayPinAgain());
     firstFile = target.firstFile();
     encoder = OutputEncoder.of(table, requireNonNull(layout.version()));
     List<KeyBucket> buckets = layout.files().buckets();

@@ -1,8 +1,8 @@
 package dev.daybreak.coordinator.leader;
 
-import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.Nodes;
@@ -307,7 +307,8 @@ final class Staging {
         && !isSpoilt(upload)) {
       toldAttempt = upload.attempt();
       int firstFile = outdatedLayout ? BlockingCall.LoggedStep.ENGINE * FILE_NUMBERS_PER_ENGINE : 0;
-      var target = new Sink.Target(job.output(), id, firstFile, !job.submission().after().isEmpty());
+      var target =
+          new Sink.Target(job.output(), id, firstFile, !job.submission().after().isEmpty());
       Stage stage = layout.forUpload(layout.id() + toldAttempt, target);
       untold.add(new Event.LoggedStage(stage, extend(id)));
     }

@@ -25,7 +25,8 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
  * @param mayGoOn whether a writer could have begun another block where the file ends
  * @param parent the id that a list gives for its snapshot's parent, as text
  */
-record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolean mayGoOn, String parent) {
+record AvroFile(
+    long records, long unpackedBytes, long largestBlockBytes, boolean mayGoOn, String parent) {
   /** Avro's libraries end a block at this size or a greater one, or after so many records. */
   private static final int FULL_BLOCK_BYTES = 16_000;
 
@@ -72,7 +73,8 @@ record AvroFile(long records, long unpackedBytes, long largestBlockBytes, boolea
                 Math.max(file.largestBlockBytes, size),
                 byJava
                     ? size >= DataFileConstants.DEFAULT_SYNC_INTERVAL
-                    : size >= FULL_BLOCK_BYTES || records == FULL_BLOCK_RECORDS, parent);
+                    : size >= FULL_BLOCK_BYTES || records == FULL_BLOCK_RECORDS,
+                parent);
         Room.OF_PROCESS.requireAtMost(file.unpackedBytes);
       }
       return file;

@@ -1,9 +1,9 @@
 package dev.daybreak.storage.iceberg;
 
-import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.storage.store.ObjectInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

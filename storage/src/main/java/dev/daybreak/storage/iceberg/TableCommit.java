@@ -284,10 +284,11 @@ public final class TableCommit {
   }
 
   /**
-   * Whether a table that is younger than the job may have taken the place, and the rows, of one that
-   * it committed to. Each try on this one has a parent here.
+   * Whether a table that is younger than the job may have taken the place, and the rows, of one
+   * that it committed to. Each try on this one has a parent here.
    */
-  private boolean mayFollowAnother(TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
+  private boolean mayFollowAnother(
+      TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
     return pinnedAgain
         && atSubmission == null
         && base != null
