@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -47,7 +48,8 @@ final class Keys {
     this.sets = sets;
   }
 
-  static Keys of(List<Set<Key>> sets, Context context) {
+  static Keys of(List<Set<Key>> asWritten, Context context) {
+    List<Set<Key>> sets = withTwinsMatched(asWritten);
     // An alias and its expression are one key, unless a set has both.
     Set<Key> apart = new HashSet<>();
     for (Set<Key> set : sets) {
@@ -89,6 +91,24 @@ final class Keys {
           }
         });
     return keys;
+  }
+
+  /** An expression that several aliases have repeats the one that is a key, wherever that stands. */
+  private static List<Set<Key>> withTwinsMatched(List<Set<Key>> sets) {
+    Map<Integer, Key> firstNamed = new HashMap<>();
+    sets.stream()
+        .flatMap(Set::stream)
+        .filter(Key::isNamedByAlias)
+        .forEach(key -> firstNamed.merge(key.shape, key, (a, b) -> a.output <= b.output ? a : b));
+    UnaryOperator<Key> matched =
+        key ->
+            key.spelledOut && key.aliased && firstNamed.get(key.shape) instanceof Key named
+                ? new Key(key.shape, named.output, true, true, named.value)
+                : key;
+    return sets.stream()
+        .<Set<Key>>map(
+            set -> set.stream().map(matched).collect(Collectors.toCollection(LinkedHashSet::new)))
+        .toList();
   }
 
   /** In terms of what stands for the keys. */
