@@ -50,6 +50,7 @@ class DigitParametersTest {
         "least(month, $last, $m) = '08' | 8",
         "greatest(NULL, $m, $last, month) = '10' | 8 9 10",
         "coalesce(month, 'all') = $m | 9",
+        "month = coalesce($m, '01') | 9",
         "if(n = 8, 'all', month) IN ($m, 'all') | 8 9",
         "if(n = 8, 'all', month) <= $m | 9",
         "month = $m::VARCHAR OR n = 8 | 8",
@@ -128,6 +129,23 @@ class DigitParametersTest {
       })
   void otherTextIsComparedWhereBothReadingsAgree(String condition, String rows) throws IOException {
     assertThat(run("SELECT n FROM v WHERE " + condition)).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT count(*) FROM (SELECT month FROM t INTERSECT SELECT %s) | 1",
+        "SELECT count(*) FROM (SELECT month FROM t EXCEPT ALL SELECT %s) | 2",
+        "SELECT count(*) FROM (SELECT month FROM v UNION SELECT %s) WHERE month > '' | 3",
+        "SELECT count(*) FROM (SELECT month FROM t WHERE month >= $m UNION SELECT %s) | 2",
+        "SELECT n FROM t ASOF JOIN (SELECT %s AS m) p ON month >= m | 10",
+        "SELECT n FROM t WHERE month >= least(%s, $last) | 10"
+      })
+  void groupsAndOrdersDoNotTakeANumberForTextInSilence(String sql, String rows) throws IOException {
+    assertThatThrownBy(() -> run(sql.formatted("$m")))
+        .hasMessageContaining("would compare differently as a number");
+    assertThat(run(sql.formatted("$last"))).isEqualTo(rows);
   }
 
   @Test

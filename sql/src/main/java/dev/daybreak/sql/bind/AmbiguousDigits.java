@@ -59,25 +59,31 @@ final class AmbiguousDigits {
   /** The parameters are among the list's constants. */
   static Expr in(Call call, List<Expr> parameters) {
     List<Expr> padded =
-        parameters.stream()
-            .flatMap(parameter -> padded(((Literal.Text) parameter).value()).stream())
-            .filter(form -> !call.args().contains(form))
-            .toList();
-    if (padded.isEmpty()) {
-      return call;
-    }
-    Expr text = call.args().getFirst();
-    return Build.and(
-        new Call(Function.IN, Nodes.concat(call.args(), padded), Type.BOOLEAN),
-        checked(
-            new Call(Function.IN, Nodes.concat(List.of(text), padded), Type.BOOLEAN),
-            text,
-            Exprs.TRUE));
+        padded(parameters).stream().filter(form -> !call.args().contains(form)).toList();
+    return padded.isEmpty()
+        ? call
+        : Build.and(
+            new Call(Function.IN, Nodes.concat(call.args(), padded), Type.BOOLEAN),
+            isNoneOf(call.args().getFirst(), padded));
   }
 
-  /** LEAST or GREATEST, among whose arguments are the texts and the parameters. */
-  static Expr extreme(Call call, List<Expr> texts, List<Expr> parameters) {
-    Expr result = call;
+  /** True, unless the text is one of the constant parameters with zeros before it. */
+  static Expr isNotPadded(Expr text, List<Expr> parameters) {
+    return isNoneOf(text, padded(parameters));
+  }
+
+  private static Expr isNoneOf(Expr text, List<Expr> forms) {
+    return forms.isEmpty()
+        ? Exprs.TRUE
+        : checked(
+            new Call(Function.IN, Nodes.concat(List.of(text), forms), Type.BOOLEAN),
+            text,
+            Exprs.TRUE);
+  }
+
+  /** The value, unless one of the texts has another order beside a parameter as a number. */
+  static Expr ordered(Expr value, List<Expr> texts, List<Expr> parameters) {
+    Expr result = value;
     for (Expr text : parameters.isEmpty() ? List.<Expr>of() : texts) {
       List<Expr> doubts =
           parameters.stream()
@@ -103,9 +109,13 @@ final class AmbiguousDigits {
     return Functions.call("ltrim", List.of(text, ZERO));
   }
 
-  private static List<Expr> padded(String digits) {
-    return IntStream.rangeClosed(1, MAX_DIGITS - digits.length())
-        .<Expr>mapToObj(zeros -> Literal.of("0".repeat(zeros) + digits))
+  private static List<Expr> padded(List<Expr> parameters) {
+    return parameters.stream()
+        .map(parameter -> ((Literal.Text) parameter).value())
+        .flatMap(
+            digits ->
+                IntStream.rangeClosed(1, MAX_DIGITS - digits.length())
+                    .<Expr>mapToObj(zeros -> Literal.of("0".repeat(zeros) + digits)))
         .toList();
   }
 

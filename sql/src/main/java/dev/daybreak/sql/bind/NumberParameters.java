@@ -8,8 +8,11 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.SortKey;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.bind.TextOrigins.Origin;
 import dev.daybreak.sql.scalar.Build;
@@ -18,7 +21,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * A parameter arrives as text whatever it was given as, so no type error shows that 9 was meant as
@@ -31,10 +37,20 @@ final class NumberParameters {
       Set.of(Origin.FOLDER, Origin.PARAMETER, Origin.WORD);
 
   private final TextOrigins origins;
+
+  /** By a parameter's digits, where that one alone goes. */
+  private final Map<String, TextOrigins> ofEach = new TreeMap<>();
+
   private final IdentityHashMap<Node, Node> rewritten = new IdentityHashMap<>();
 
   private NumberParameters(Context context) {
-    this.origins = new TextOrigins(context);
+    Predicate<Expr> isParameter = context.numberParameters::contains;
+    this.origins = new TextOrigins(context, isParameter);
+    for (Expr parameter : context.numberParameters) {
+      ofEach.computeIfAbsent(
+          ((Literal.Text) parameter).value(),
+          _ -> new TextOrigins(context, isParameter.and(parameter::equals)));
+    }
   }
 
   static Node compareAsNumbers(Node root, Context context) {
@@ -46,10 +62,44 @@ final class NumberParameters {
     if (result == null) {
       Node overNewInputs = Nodes.mapInputs(node, this::rewrite);
       origins.follow(node);
-      result = Trees.mapExprs(overNewInputs, this::rewrite);
+      ofEach.values().forEach(each -> each.follow(node));
+      result = withKeysChecked(Trees.mapExprs(overNewInputs, this::rewrite));
       rewritten.put(node, result);
     }
     return result;
+  }
+
+  /** Set operations and ASOF joins compare by grouping or sorting a column that holds both. */
+  private Node withKeysChecked(Node node) {
+    List<Symbol> grouped =
+        switch (node) {
+          case Node.Aggregate n -> n.keys();
+          case Node.Window n -> n.partition();
+          default -> List.of();
+        };
+    List<SortKey> order =
+        switch (node) {
+          case Node.Window n -> n.order();
+          case Node.Sort n -> n.order();
+          default -> List.of();
+        };
+    List<Expr> checks = new ArrayList<>();
+    grouped.forEach(key -> checks.add(AmbiguousDigits.isNotPadded(key, parametersAmong(key))));
+    for (SortKey key : order) {
+      checks.add(
+          AmbiguousDigits.ordered(Exprs.TRUE, List.of(key.symbol()), parametersAmong(key.symbol())));
+    }
+    checks.removeIf(Exprs.TRUE::equals);
+    return checks.isEmpty() ? node : Nodes.mapInputs(node, input -> Nodes.filter(input, checks));
+  }
+
+  /** Those that are among its values, if other digits may be too. */
+  private List<Expr> parametersAmong(Symbol column) {
+    return ofEach.entrySet().stream()
+        .filter(
+            each -> mayHoldNumbers(column) && each.getValue().of(column).contains(Origin.PARAMETER))
+        .<Expr>map(each -> Literal.of(each.getKey()))
+        .toList();
   }
 
   private Expr rewrite(Expr expr) {
@@ -98,8 +148,9 @@ final class NumberParameters {
     List<Expr> args = call.args();
     if (!originsOf(args).equals(NUMBERS)) {
       List<Expr> parameters = args.stream().filter(this::isParameter).toList();
-      List<Expr> texts = args.stream().filter(this::mayHoldNumbers).toList();
-      return AmbiguousDigits.extreme(call, texts, parameters);
+      List<Expr> texts =
+          args.stream().filter(arg -> mayHoldNumbers(arg) || isParameter(arg)).toList();
+      return AmbiguousDigits.ordered(call, texts, parameters);
     }
     List<Expr> numbers = args.stream().map(AmbiguousDigits::number).toList();
     Expr chosen = new Call(call.function(), numbers, Type.BIGINT);

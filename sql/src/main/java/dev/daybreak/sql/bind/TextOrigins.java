@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +45,13 @@ final class TextOrigins {
           AggregateFunction.ARG_MAX);
 
   private final Context context;
+  private final Predicate<Expr> isParameter;
   private final Map<Symbol, Set<Origin>> origins = new HashMap<>();
 
-  TextOrigins(Context context) {
+  /** Only the constants that pass the test count as parameters. */
+  TextOrigins(Context context, Predicate<Expr> isParameter) {
     this.context = context;
+    this.isParameter = isParameter;
   }
 
   /** Call it for each operator, inputs first. */
@@ -110,7 +114,7 @@ final class TextOrigins {
       case Symbol symbol -> origins.getOrDefault(symbol, Set.of(Origin.UNKNOWN));
       case Literal.Null _ -> Set.of();
       case Call call when call.function() == Function.ERROR -> Set.of();
-      case Literal _ when context.numberParameters.contains(value) -> Set.of(Origin.PARAMETER);
+      case Literal _ when isParameter.test(value) -> Set.of(Origin.PARAMETER);
       case Literal.Text text when DIGIT.matchesNoneOf(text.value()) -> Set.of(Origin.WORD);
       case Literal _ -> Set.of(Origin.STATED);
       // A literal's cast to VARCHAR is bound as a COALESCE of it twice, and asks for text.
