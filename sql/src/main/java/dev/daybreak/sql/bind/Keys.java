@@ -93,7 +93,9 @@ final class Keys {
     return keys;
   }
 
-  /** An expression that several aliases have repeats the one that is a key, wherever that stands. */
+  /**
+   * An expression that several aliases have repeats the one that is a key, wherever that stands.
+   */
   private static List<Set<Key>> withTwinsMatched(List<Set<Key>> sets) {
     Map<Integer, Key> firstNamed = new HashMap<>();
     sets.stream()

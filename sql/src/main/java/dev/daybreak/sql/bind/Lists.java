@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunctionCategory;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +63,21 @@ final class Lists {
 
   /** The items of a list that is written out, or null for any other node. */
   static @Nullable List<SqlNode> written(SqlNode node) {
-    return node instanceof SqlCall call && WRITERS.contains(Invocation.of(call).name())
+    return node instanceof SqlCall call && isWritten(Invocation.of(call))
         ? Invocation.of(call).args()
         : null;
+  }
+
+  /** In DuckDB {@code ARRAY(query)} has the query's rows, and in Spark its one value. */
+  private static boolean isWritten(Invocation list) {
+    if (list.name().equals("array")
+        && list.args().size() == 1
+        && list.args().getFirst().isA(SqlKind.QUERY)) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "ARRAY of a subquery is not supported. Aggregate in the subquery, or use it with IN or in FROM.");
+    }
+    return WRITERS.contains(list.name());
   }
 
   /** The call's value, if it uses a list in one of the ways that work. */
@@ -76,7 +89,7 @@ final class Lists {
       return Optional.empty();
     }
     Invocation list = Invocation.of(maker);
-    if (WRITERS.contains(list.name()) && use != Use.JOIN) {
+    if (isWritten(list) && use != Use.JOIN) {
       return Optional.of(ofWritten(use, call.requirePlain(), list.requirePlain()));
     }
     if (SPLITTERS.contains(list.name()) && use != Use.JOIN) {

@@ -87,7 +87,8 @@ final class NumberParameters {
     grouped.forEach(key -> checks.add(AmbiguousDigits.isNotPadded(key, parametersAmong(key))));
     for (SortKey key : order) {
       checks.add(
-          AmbiguousDigits.ordered(Exprs.TRUE, List.of(key.symbol()), parametersAmong(key.symbol())));
+          AmbiguousDigits.ordered(
+              Exprs.TRUE, List.of(key.symbol()), parametersAmong(key.symbol())));
     }
     checks.removeIf(Exprs.TRUE::equals);
     return checks.isEmpty() ? node : Nodes.mapInputs(node, input -> Nodes.filter(input, checks));
