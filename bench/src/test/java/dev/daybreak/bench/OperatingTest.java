@@ -1,5 +1,10 @@
 package dev.daybreak.bench;
 
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import java.io.BufferedReader;
+import dev.daybreak.cli.io.ClusterFile;
+import dev.daybreak.wire.NodeCredentials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.NodeStatus.Role;
@@ -157,6 +162,43 @@ class OperatingTest {
       assertThat(old).allMatch(node -> node.process().isEmpty());
     } finally {
       old.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+    }
+  }
+
+  @Test
+  void aTokensCertificateReplacesNoOther() throws Exception {
+    Path other = Files.createDirectories(root.resolve("other"));
+    NodeCredentials.create(other, List.of("localhost"));
+    Files.writeString(
+        other.resolve("cluster.json"),
+        """
+        {"version": 1, "coordinators": ["https://127.0.0.1:1"], "token": "t", "authority": "ca.pem"}""");
+    Path kept = Files.writeString(root.resolve("a.json.pem"), "another pool's");
+    Result result = in(other).run("token", "create", "a", "--output", root.resolve("a.json"));
+    assertThat(result.err()).contains("is another certificate");
+    assertThat(kept).hasContent("another pool's");
+  }
+
+  /** On a terminal it also asks for the job's stages, which only its own team may see. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anotherTeamsJobCanBeWaitedForOnATerminal() throws Exception {
+    up();
+    cluster.kill(cluster.nodes(Role.WORKER).getFirst());
+    String job =
+        cluster.run("submit", sql, "--output", root.resolve("a.csv"), "--team", "a").orThrow();
+    Path token = root.resolve("b.json");
+    cluster.run("token", "create", "b", "--output", token).orThrow();
+    ProcessBuilder wait = cluster.command("wait", job);
+    wait.environment().put(ClusterFile.VARIABLE, token.toString());
+    wait.environment().put("TERM", "xterm");
+    String words = "'" + String.join("' '", wait.command()) + "'";
+    Process waiting = wait.command("script", "-qec", words, "/dev/null").start();
+    try (BufferedReader screen = waiting.inputReader()) {
+      assertThat(screen.readLine()).contains("\033[", "0%");
+    } finally {
+      cluster.run("cancel", job);
+      waiting.destroy();
     }
   }
 

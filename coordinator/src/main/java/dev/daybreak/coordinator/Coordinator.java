@@ -84,7 +84,7 @@ public final class Coordinator implements AutoCloseable {
     requireNonNull(started).attend(inFile);
   }
 
-  private Leadership leadership() {
+  Leadership leadership() {
     return requireNonNull(started).leadership();
   }
 

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator;
 
+import dev.daybreak.coordinator.host.NotLeading;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -306,6 +307,19 @@ class FailoverTest {
     assertThatThrownBy(() -> cluster.start(leader)).hasMessageContaining("its folder");
     assertThat(cluster.generation().number()).isOne();
     assertAllSucceed(ids);
+  }
+
+  @Test
+  void aLeaderWhoseLoopStandsStillHandsOver() {
+    int first = cluster.leader();
+    var stall = new CompletableFuture<Boolean>();
+    try {
+      assertThatThrownBy(() -> cluster.leadership(first).ask(_ -> stall.join()))
+          .isInstanceOf(NotLeading.class);
+      assertThat(cluster.leader()).isNotEqualTo(first);
+    } finally {
+      stall.complete(true);
+    }
   }
 
   @Test

@@ -1,5 +1,10 @@
 package dev.daybreak.coordinator;
 
+import java.util.concurrent.locks.LockSupport;
+import dev.daybreak.api.Watch;
+import dev.daybreak.api.Explanation;
+import dev.daybreak.coordinator.leader.Planning;
+import java.lang.reflect.Proxy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +58,7 @@ class RequestsTest {
   @TempDir private static Path root;
   private static final Member MEMBER = TestCluster.newMember("only");
   private static volatile Consumer<String> afterStoreCall = _ -> {};
+  private static volatile Runnable beforePlanning = () -> {};
   private static Coordinator coordinator;
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static Client operator;
@@ -84,7 +90,17 @@ class RequestsTest {
               afterStoreCall.accept(url);
               return result;
             });
-    coordinator = Coordinator.start(config, store, new FakePlanning());
+    var fake = new FakePlanning();
+    var planning =
+        (Planning)
+            Proxy.newProxyInstance(
+                Planning.class.getClassLoader(),
+                new Class<?>[] {Planning.class},
+                (_, method, arguments) -> {
+                  beforePlanning.run();
+                  return method.invoke(fake, arguments);
+                });
+    coordinator = Coordinator.start(config, store, planning);
     operator = client(TestCluster.TOKEN);
     operator.pool();
   }
@@ -200,6 +216,41 @@ class RequestsTest {
   }
 
   @Test
+  void anExplanationIsNotGivenToATokenThatWasRevokedMeanwhile() throws Exception {
+    Token token = operator.createToken(team);
+    var planning = new CountDownLatch(1);
+    var go = new CompletableFuture<Boolean>();
+    beforePlanning =
+        () -> {
+          planning.countDown();
+          go.join();
+        };
+    var request = new Explanation.Request("SELECT 1", Map.of(), Map.of(), null);
+    var reply = begin("POST", Api.EXPLAIN, token.secret(), team, json(request));
+    try {
+      TestCluster.await(() -> planning.getCount() == 0);
+      operator.revokeToken(token.id());
+    } finally {
+      go.complete(true);
+    }
+    assertThat(reply.join().statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void aLongPollIsNotAnsweredToATokenThatWasRevokedMeanwhile() {
+    Token token = operator.createToken(team);
+    operator.grant(team, grants);
+    String id = client(token.secret()).submit(job()).id();
+    var watch = new Watch(List.of(id), Api.MAX_WAIT_MS);
+    var reply = begin("POST", Api.WATCH, token.secret(), team, json(watch));
+    // Nothing shows that the poll has begun to wait. One that has not is refused all the same.
+    LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+    operator.revokeToken(token.id());
+    operator.cancel(id);
+    assertThat(reply.join().statusCode()).isEqualTo(401);
+  }
+
+  @Test
   void aChangeOfOneLimitLeavesTheOthers() {
     operator.amendLimits(team, new JobLimits(1.0, 2.0, null));
     operator.amendLimits(team, new JobLimits(null, 3.0, 4L));
@@ -278,6 +329,13 @@ class RequestsTest {
   @Test
   void aTeamsWaitingBodiesHaveABudgetAndEndWithItsToken() throws IOException {
     Token token = operator.createToken(team);
+    // Their list is larger than any room that the bodies leave.
+    for (String name : List.of("a", "b", "c")) {
+      var wide = Map.of(name.repeat(Api.MAX_REQUEST_BYTES / 2), "INT");
+      operator.declareTable(team, name, new TableDefinition(folder + "/t", null, wide, Map.of()));
+    }
+    String tables = "/v1/teams/" + team + "/tables";
+    assertThat(statusOf(MEMBER, tables, token.secret())).isEqualTo(200);
     byte[] body = new byte[Api.MAX_REQUEST_BYTES];
     Arrays.fill(body, (byte) ' ');
     byte[] watch = "{\"ids\": []}".getBytes(UTF_8);
@@ -295,6 +353,7 @@ class RequestsTest {
               .join()
               .body()
               .contains("LIMIT_EXCEEDED"));
+      assertThat(statusOf(MEMBER, tables, token.secret())).isEqualTo(503);
       operator.revokeToken(token.id());
       List<String> replies = new ArrayList<>();
       for (Socket socket : waiting) {

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator;
 
+import dev.daybreak.coordinator.host.Leadership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
@@ -169,6 +170,10 @@ final class TestCluster implements AutoCloseable {
               return real.get();
             });
     running.put(node, Coordinator.start(config, reachable, new FakePlanning()));
+  }
+
+  Leadership leadership(int node) {
+    return running.get(node).leadership();
   }
 
   void startAll() {

@@ -36,9 +36,6 @@ public final class Supervisor implements AutoCloseable {
   private static final long RETRY_MILLIS = 1000;
   private static final int CHECKS_BETWEEN_LOOKS = 10;
 
-  /** Counted and not timed, so that a process which was paused is not taken for wedged. */
-  private static final int MOST_SECONDS_CLOSING = 20;
-
   private final Member self;
   private final RaftDisk disk;
   private final NodeCredentials credentials;
@@ -50,13 +47,13 @@ public final class Supervisor implements AutoCloseable {
 
   private final OutageHandOver outageHandOver;
   private final Joining joining;
+  private final CloseWatch closing = new CloseWatch();
   private final ElectionWatch elections = new ElectionWatch();
   private long lastEpochLed;
 
   /** The last of the workers' epochs that has been looked up in the witness. */
   private long lastOutranking;
 
-  private volatile @Nullable RaftNode closing;
   private volatile @Nullable RaftNode raft;
   private volatile @Nullable Leadership leadership;
 
@@ -116,16 +113,8 @@ public final class Supervisor implements AutoCloseable {
    * @param inFile the list of coordinators, as the node's file has it at that moment
    */
   public void attend(Supplier<List<Member>> inFile) throws InterruptedException {
-    RaftNode stuck = null;
-    for (int seconds = 0; !closed; Thread.sleep(Duration.ofSeconds(1))) {
-      RaftNode node = closing;
-      seconds = node != null && node.equals(stuck) ? seconds + 1 : 0;
-      stuck = node;
-      if (node != null) {
-        // Closing may only be waiting for the disk. Then so does this count.
-        disk.awaitWrite();
-      }
-      if (((seconds > MOST_SECONDS_CLOSING && closing != null) || !thread.isAlive()) && !closed) {
+    for (; !closed; Thread.sleep(Duration.ofSeconds(1))) {
+      if ((closing.isStuck(disk::awaitWrite) || !thread.isAlive()) && !closed) {
         throw new JobException(
             ErrorCode.NODE_FAILED,
             "This coordinator is stuck, as it can be after running out of threads. Start it again.");
@@ -266,9 +255,7 @@ public final class Supervisor implements AutoCloseable {
     RaftNode node = raft;
     raft = null;
     if (node != null) {
-      closing = node;
-      node.close();
-      closing = null;
+      closing.run(node::close);
     }
   }
 
