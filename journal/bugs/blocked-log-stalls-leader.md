@@ -2,7 +2,7 @@
 
 - **Harm:** pool down
 - **Found by:** an independent tester (a model), leads
-- **Test:** `LogStreamTest.aReaderThatStopsHoldsUpNoWriterAndIsToldWhatItMissed`
+- **Test:** `LogStreamTest.aReaderThatStopsHoldsUpNoWriterAndIsToldWhatItMissed`, `FailoverTest.aLeaderWhoseLoopStandsStillHandsOver`
 
 ## How it showed
 
@@ -14,4 +14,4 @@ The loop logged straight to the pipe, and nothing watched it.
 
 ## Fix
 
-Every node logs through `LogStream`, which waits for a tenth of the time at most, queues 1 MiB, and then drops lines and says so. A leader whose step takes over 20 s hands over; that has no test of its own.
+Every node logs through `LogStream`, which waits for a tenth of the time at most, queues 1 MiB, and then drops lines and says so. A leader whose step takes over 20 s hands over.

@@ -2,7 +2,7 @@
 
 - **Harm:** pool down
 - **Found by:** an independent tester (a model), try-core
-- **Test:** none in the project; the tester's script, which freezes a file system, passes
+- **Test:** `CloseWatchTest.aCloseThatEndsOnceTheDiskAnswersIsNot`, of the count alone; the tester's script freezes a file system
 
 ## How it showed
 The disks froze for 40 s as the leader died. A follower exited, so there was no majority afterwards.

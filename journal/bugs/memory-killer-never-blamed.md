@@ -13,5 +13,6 @@ Only a crash that a worker reports counts against a split, and a killed process 
 ## Fix
 A busy worker reads its anonymous memory every 10 ms, and tells the leader while it is a twentieth over its setting. The kernel kills it at
 a ninth over, at the earliest. A death in that state counts as a reported crash, so three alone fail the job. A warning that comes too late costs one more try.
+With the old reader of zstd, that case's job then failed with the reason after three kills, in one run.
 
 The cgroup's count of kills was not used: a service manager makes a new cgroup at each restart. Protocol 5 gains `OverMemory`. The cost of the reads was not measured.

@@ -13,4 +13,4 @@ A voter syncs before it answers, and a candidate waited at most a second.
 ## Fix
 After four terms without a leader a coordinator starts Raft again, with elections that may take four times as long, and then
 sixteen. Only the upper end of the wait grows, so heartbeats keep their pace, and members with different waits work together.
-The longer wait ends with that election (`election-wait-stays-long`).
+The longer wait ends soon after that election (`election-wait-stays-long`).

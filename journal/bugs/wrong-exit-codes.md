@@ -12,4 +12,4 @@
 
 ## Fix
 Every command checks the stream at its end, and `submit` then gives the job's id on standard error. A reader that closes a pipe
-early now also gives 1. `wait` leaves out the stages if they are refused; that has no test of its own, since it needs a terminal.
+early now also gives 1. `wait` leaves out the stages if they are refused (`OperatingTest.anotherTeamsJobCanBeWaitedForOnATerminal`).

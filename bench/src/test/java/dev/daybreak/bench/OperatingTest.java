@@ -1,16 +1,14 @@
 package dev.daybreak.bench;
 
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
-import java.io.BufferedReader;
-import dev.daybreak.cli.io.ClusterFile;
-import dev.daybreak.wire.NodeCredentials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.cluster.RealCluster.Result;
+import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.ClusterFile.Node;
+import dev.daybreak.wire.NodeCredentials;
+import java.io.BufferedReader;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What operators do with a pool's folders and files, on real processes. */

@@ -84,8 +84,12 @@ public final class Coordinator implements AutoCloseable {
     requireNonNull(started).attend(inFile);
   }
 
-  Leadership leadership() {
-    return requireNonNull(started).leadership();
+  private Leadership leadership() {
+    return supervisor().leadership();
+  }
+
+  Supervisor supervisor() {
+    return requireNonNull(started);
   }
 
   private Coordinator launch(

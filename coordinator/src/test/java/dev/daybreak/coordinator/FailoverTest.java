@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator;
 
-import dev.daybreak.coordinator.host.NotLeading;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.coordinator.host.NotLeading;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import java.io.IOException;
@@ -314,7 +314,7 @@ class FailoverTest {
     int first = cluster.leader();
     var stall = new CompletableFuture<Boolean>();
     try {
-      assertThatThrownBy(() -> cluster.leadership(first).ask(_ -> stall.join()))
+      assertThatThrownBy(() -> cluster.supervisor(first).leadership().ask(_ -> stall.join()))
           .isInstanceOf(NotLeading.class);
       assertThat(cluster.leader()).isNotEqualTo(first);
     } finally {

@@ -329,6 +329,15 @@ class JoiningTest {
     } finally {
       CodeInjectionForTesting.remove(hook);
     }
+    for (int survivor : List.of((leader + 1) % 3, (leader + 2) % 3)) {
+      TestCluster.await(
+          () ->
+              cluster
+                  .supervisor(survivor)
+                  .raft()
+                  .filter(raft -> raft.electionWait().toSeconds() == 1)
+                  .isPresent());
+    }
   }
 
   @Test

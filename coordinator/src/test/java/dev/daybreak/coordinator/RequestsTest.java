@@ -1,14 +1,10 @@
 package dev.daybreak.coordinator;
 
-import java.util.concurrent.locks.LockSupport;
-import dev.daybreak.api.Watch;
-import dev.daybreak.api.Explanation;
-import dev.daybreak.coordinator.leader.Planning;
-import java.lang.reflect.Proxy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.Api;
+import dev.daybreak.api.Explanation;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.JobState;
@@ -17,7 +13,9 @@ import dev.daybreak.api.Rates;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.Token;
+import dev.daybreak.api.Watch;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -27,6 +25,7 @@ import dev.daybreak.wire.Link;
 import dev.daybreak.wire.NodeCredentials;
 import dev.daybreak.wire.Transport;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -43,6 +42,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -330,9 +330,10 @@ class RequestsTest {
   void aTeamsWaitingBodiesHaveABudgetAndEndWithItsToken() throws IOException {
     Token token = operator.createToken(team);
     // Their list is larger than any room that the bodies leave.
-    for (String name : List.of("a", "b", "c")) {
-      var wide = Map.of(name.repeat(Api.MAX_REQUEST_BYTES / 2), "INT");
-      operator.declareTable(team, name, new TableDefinition(folder + "/t", null, wide, Map.of()));
+    Map<String, String> wide = Map.of("x".repeat(40_000), "INT");
+    for (int i = 0; i * 40_000 < 3 * Api.MAX_REQUEST_BYTES; i++) {
+      operator.declareTable(
+          team, "t" + i, new TableDefinition(folder + "/t", null, wide, Map.of()));
     }
     String tables = "/v1/teams/" + team + "/tables";
     assertThat(statusOf(MEMBER, tables, token.secret())).isEqualTo(200);

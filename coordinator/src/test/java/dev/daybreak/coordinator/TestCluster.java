@@ -1,6 +1,5 @@
 package dev.daybreak.coordinator;
 
-import dev.daybreak.coordinator.host.Leadership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
@@ -8,6 +7,7 @@ import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Rates;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.raft.DiskNote;
 import dev.daybreak.coordinator.witness.Generation;
@@ -172,8 +172,8 @@ final class TestCluster implements AutoCloseable {
     running.put(node, Coordinator.start(config, reachable, new FakePlanning()));
   }
 
-  Leadership leadership(int node) {
-    return running.get(node).leadership();
+  Supervisor supervisor(int node) {
+    return running.get(node).supervisor();
   }
 
   void startAll() {

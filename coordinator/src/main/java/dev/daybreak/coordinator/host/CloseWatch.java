@@ -17,7 +17,9 @@ final class CloseWatch {
     underWay = null;
   }
 
-  /** Call it once a second. Closing may only be waiting for the disk, and then so does this count. */
+  /**
+   * Call it once a second. Closing may only be waiting for the disk, and then so does this count.
+   */
   boolean isStuck(Runnable awaitDisk) {
     Runnable close = underWay;
     looks = close != null && close.equals(seen) ? looks + 1 : 0;

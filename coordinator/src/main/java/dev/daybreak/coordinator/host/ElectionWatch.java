@@ -13,17 +13,22 @@ final class ElectionWatch {
   private static final int SLOWER_BY = 4;
   private static final int MOST_SLOWNESS = 16;
 
+  /** Ten seconds. As a term begins, its members sync again, and must not give its leader up. */
+  private static final int CHECKS_UNTIL_SETTLED = 100;
+
+  private long checksLed;
   private int checksAsCandidate;
   private long lastTermWithLeader;
   private int slowness = 1;
 
-  /** How many times longer than usual an election may take, until there is a leader. */
+  /** How many times longer than usual an election may take, until a leader has settled in. */
   int slowness() {
     return slowness;
   }
 
   /** Raft has been started, at this term. */
   void started(long term) {
+    checksLed = 0;
     checksAsCandidate = 0;
     lastTermWithLeader = term;
   }
@@ -31,9 +36,14 @@ final class ElectionWatch {
   /** Call it ten times a second. */
   boolean isStuck(RaftNode node) {
     long term = node.term();
-    if (node.leader().isPresent()) {
+    boolean led = node.leader().isPresent();
+    checksLed = led && term == lastTermWithLeader ? checksLed + 1 : 0;
+    if (led) {
       lastTermWithLeader = term;
+    }
+    if (slowness > 1 && checksLed > CHECKS_UNTIL_SETTLED) {
       slowness = 1;
+      node.endSlowness();
     }
     checksAsCandidate = node.isCandidate() ? checksAsCandidate + 1 : 0;
     boolean tooLong = checksAsCandidate > MOST_CHECKS_AS_CANDIDATE * slowness;

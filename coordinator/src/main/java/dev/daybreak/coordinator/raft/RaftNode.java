@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -128,6 +129,16 @@ public final class RaftNode implements AutoCloseable {
   /** Whether this member stands for election. */
   public boolean isCandidate() {
     return division.getInfo().isCandidate();
+  }
+
+  /** The longest that it waits for a leader, or for votes. */
+  public Duration electionWait() {
+    return Duration.ofMillis(division.properties().maxRpcTimeoutMs());
+  }
+
+  /** From now on it waits for a leader, and for votes, no longer than usual. */
+  public void endSlowness() {
+    RatisSettings.quicken(division);
   }
 
   public long term() {

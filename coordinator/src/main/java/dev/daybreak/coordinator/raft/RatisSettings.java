@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.raft;
 
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.wire.TlsFiles;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +10,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** How Ratis is set up. */
 final class RatisSettings {
   static final SizeInBytes SEGMENT_SIZE = SizeInBytes.valueOf("8MB");
+  private static final long ELECTION_MILLIS = 1000;
   private static final long SNAPSHOT_EVERY_ENTRIES = 1024;
   private static final String PEER_SERVICE = "ratis.grpc.RaftServerProtocolService";
 
@@ -33,10 +36,7 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  /**
-   * An election's longest wait is multiplied by {@code slowness}, until the member hears of a
-   * leader. Ratis then goes from the first election's settings to the usual ones.
-   */
+  /** An election's longest wait is multiplied by {@code slowness}. Heartbeats keep their pace. */
   static RaftProperties properties(Member self, Path folder, int slowness) {
     var p = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
@@ -44,10 +44,9 @@ final class RatisSettings {
     GrpcConfigKeys.Server.setPort(p, self.raftPort());
 
     RaftServerConfigKeys.Rpc.setTimeoutMin(p, millis(500));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(p, millis(1000));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(p, millis(ELECTION_MILLIS * slowness));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(p, millis(200));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
-        p, millis(slowness == 1 ? 600 : 1000L * slowness));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(p, millis(600L * slowness));
     RaftServerConfigKeys.Rpc.setRequestTimeout(p, millis(Math.max(3000, 1000L * slowness)));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, millis(1500));
     // By default a member that was away is tried only every five seconds.
@@ -67,6 +66,20 @@ final class RatisSettings {
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(p, true);
     RaftServerConfigKeys.Log.setSegmentSizeMax(p, SEGMENT_SIZE);
     return p;
+  }
+
+  /**
+   * Takes back the slowness of a running member. Ratis has no call for that, and to start it again
+   * would cost a leader its term, or the pool its majority.
+   */
+  static void quicken(RaftServer.Division member) {
+    try {
+      Field longest = member.properties().getClass().getDeclaredField("rpcTimeoutMax");
+      longest.setAccessible(true);
+      longest.set(member.properties(), millis(ELECTION_MILLIS));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("This version of Ratis keeps its timeout elsewhere", e);
+    }
   }
 
   static Parameters parameters(@Nullable TlsFiles tls) {

@@ -37,7 +37,8 @@ class RecorderTest {
     assertThat(changes.stream().map(Footprint::of)).allMatch(bytes -> bytes <= Outbox.BATCH_BYTES);
     assertThat(
             changes.stream()
-                .mapToInt(change -> change instanceof Change.Entered piece ? piece.entries().size() : 0)
+                .mapToInt(
+                    change -> change instanceof Change.Entered piece ? piece.entries().size() : 0)
                 .sum())
         .isEqualTo(Ledger.MAX_EVENTS);
   }

@@ -69,7 +69,7 @@ class RatisSettingsTest {
   }
 
   @Test
-  void aLongWaitForVotesEndsOnceALeaderIsHeard(@TempDir Path folder) throws Exception {
+  void aLongWaitForVotesLastsUntilItIsEnded(@TempDir Path folder) throws Exception {
     try (RaftServer server =
         RaftServer.newBuilder()
             .setServerId(FOLLOWER.getId())
@@ -80,8 +80,9 @@ class RatisSettingsTest {
                 RatisSettings.properties(new Member("follower", "127.0.0.1", 0, 0, 0), folder, 16))
             .build()) {
       server.start();
-      assertThat(longestElectionMillis(server.getDivision(GROUP))).isBetween(12_000L, 16_000L);
       server.appendEntries(firstEntry());
+      assertThat(longestElectionMillis(server.getDivision(GROUP))).isBetween(12_000L, 16_000L);
+      RatisSettings.quicken(server.getDivision(GROUP));
       assertThat(longestElectionMillis(server.getDivision(GROUP))).isLessThanOrEqualTo(1000);
     }
   }
