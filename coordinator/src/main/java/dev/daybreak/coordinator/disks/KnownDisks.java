@@ -4,6 +4,7 @@ import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
@@ -157,16 +158,23 @@ public final class KnownDisks {
     }
   }
 
+  private List<Sighting> decode(ObjectContent content) {
+    try {
+      return Stored.decode(content.bytes(), Sightings.class).all();
+    } catch (RuntimeException e) {
+      throw new StoreException(
+          StoreException.Kind.TRY_AGAIN,
+          "'disks' in the pool's state is damaged. An operator can delete it.",
+          e);
+    }
+  }
+
   private List<Sighting> sightings() {
     long now = System.nanoTime();
     if (copy instanceof Copy kept && now - kept.readNanos() < KEPT_FOR.toNanos()) {
       return kept.sightings();
     }
-    List<Sighting> read =
-        state
-            .call(() -> store.get(url))
-            .map(content -> Stored.decode(content.bytes(), Sightings.class).all())
-            .orElse(List.of());
+    List<Sighting> read = state.call(() -> store.get(url)).map(this::decode).orElse(List.of());
     copy = new Copy(read, now);
     return read;
   }

@@ -123,6 +123,18 @@ class KnownDisksTest {
   }
 
   @Test
+  void aDamagedRecordStopsNoCoordinatorAndFailsNoJob() throws IOException {
+    Files.write(Files.createDirectory(root.resolve("state")).resolve("disks"), new byte[] {2, 0});
+    KnownDisks disks = node();
+    disks.lookAround();
+    assertThatThrownBy(() -> disks.requireMounted(shared.toString()))
+        .hasMessageContaining("damaged")
+        .isInstanceOfSatisfying(
+            StoreException.class,
+            e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.TRY_AGAIN));
+  }
+
+  @Test
   void savedSightingsStillMeanTheSame() throws IOException {
     var all = new KnownDisks.Sightings(List.of(new Sighting("/mnt", 2, 1, Instant.EPOCH)));
     assertThat(Stored.decode(Files.readAllBytes(SAMPLE), KnownDisks.Sightings.class))
