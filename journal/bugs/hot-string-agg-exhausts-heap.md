@@ -1,9 +1,8 @@
-# A hot `string_agg` beside another aggregate kills a small worker
+# A hot `string_agg` beside another aggregate killed a small worker
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), answers
-- **Test:** `bench/known_issues/cases/hot-string-agg-exhausts-heap.py`
-- **Open:** the suggested fix did not mend it
+- **Test:** `SpillTest.aLongBlockIsReservedWhileItIsRead`, `GreedyQueriesTest.aHotStringAggRunsOrIsRefused`
 
 ## How it showed
 
@@ -11,9 +10,13 @@
 
 ## Cause
 
-Not confirmed. Probably the copies of the hot group's state that spilling makes, which nothing reserves.
+The hot group is spilled again at each depth. A heap dump showed that every depth kept its closed reader's buffer, of 16 MiB and
+unreserved, while the next copied the state again.
 
 ## Fix
 
-None. Sorting a group's values as plain numbers, with no boxes, made no difference. Foreseeing the growth of
-its text made it worse: `string_agg` alone then killed the worker in two runs of three. Both were dropped.
+A reader reserves a long block, and lets go of it when it is closed. A group's values are sorted as plain numbers, and its arrays
+[ask the heap](long-values-aggregate-exhausts-heap.md) before they grow.
+
+Two guesses had failed before the dump. Sorting without boxes made no difference alone. Foreseeing the growth of the text made it worse,
+probably since it spilled at more depths.

@@ -1,9 +1,8 @@
-# A job beside a throttled upload kills a small worker
+# A job beside a throttled upload killed a small worker
 
 - **Harm:** never ends
 - **Found by:** the promise check
-- **Test:** `bench/known_issues/cases/throttled-heap.py`
-- **Open:** two fixes that might have mended it did not
+- **Test:** `HeapTest.arraysThatNobodyCountsFailTheTaskAndNotTheProcess`
 
 ## How it showed
 
@@ -11,8 +10,9 @@ The store throttled one job's parts. A large aggregation then killed their worke
 
 ## Cause
 
-Not confirmed. Waiting uploads keep their parts, and whole chunks are copied with nothing reserved.
+Not confirmed. Waiting uploads keep their parts, whole chunks are copied with nothing reserved, and a full pool leaves such a worker's old generation no room for the JVM's own 15 MiB.
 
 ## Fix
 
-None. It still showed with spilled parts read in small blocks, and with the growth of text foreseen.
+Those copies and all reservations [ask the heap](long-values-aggregate-exhausts-heap.md), so the aggregation spills when it is short.
+Reading spilled parts in small blocks, and foreseeing the growth of text, had not been enough.

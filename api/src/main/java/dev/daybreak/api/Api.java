@@ -4,6 +4,11 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -119,6 +124,20 @@ public final class Api {
           .build();
 
   private Api() {}
+
+  /**
+   * Reads a request, which may have no unknown or repeated name. The table in which Jackson keeps
+   * names is the request's own, since a shared one would keep thousands of any length.
+   */
+  public static <T> @Nullable T readRequest(byte[] body, Class<T> type) {
+    JsonFactory own =
+        JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+    try (JsonParser parser = own.createParser(ObjectReadContext.empty(), body)) {
+      return JSON.readerFor(type)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(parser);
+    }
+  }
 
   private static JsonSetter.Value emptyIfAbsent() {
     return JsonSetter.Value.construct(Nulls.AS_EMPTY, Nulls.FAIL);

@@ -11,6 +11,8 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,9 +22,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -133,25 +137,67 @@ class GreedyQueriesTest {
       db.execute(
           "COPY (SELECT %s FROM range(3000) r(i)) TO %s (ROW_GROUP_SIZE 2048)"
               .formatted(repeated(COLUMNS, value + " AS c#", ", "), DuckDb.quote(table)));
-      ProcessHandle worker = worker();
-      JobStatus job =
-          submit(
-              "SELECT DISTINCT * FROM t",
-              Map.of("t", TableDefinition.of(table.toString())),
-              "out.parquet");
-      while (!job.state().ended()) {
-        assertThat(worker.isAlive()).as("the worker lives").isTrue();
-        job = client.watch(List.of(job.id()), Duration.ofSeconds(1)).getFirst();
-      }
-      if (job.state() == JobState.SUCCEEDED) {
-        assertThat(db.rows("SELECT count(*) FROM " + DuckDb.quote(folder.resolve("out.parquet"))))
-            .isEqualTo(
-                db.rows(
-                    "SELECT count(*) FROM (SELECT DISTINCT * FROM " + DuckDb.quote(table) + ")"));
-      } else {
-        assertThat(job.reason()).contains("--memory");
-      }
+      runsOrIsRefused(db, "SELECT DISTINCT * FROM t", table);
+    }
+  }
+
+  @Test
+  void aggregatesOfLongValuesRunOrAreRefused() throws Exception {
+    Path table = folder.resolve("long.parquet");
+    try (DuckDb db = DuckDb.open(1)) {
+      db.execute(
+          "COPY (SELECT i AS id, repeat(md5(i::VARCHAR), 100000) AS v FROM range(24) r(i)) TO %s (COMPRESSION zstd, DICTIONARY_SIZE_LIMIT 0)"
+              .formatted(DuckDb.quote(table)));
+      runsOrIsRefused(
+          db,
+          "SELECT id % 50, md5(min(v)), md5(max(v)), count(DISTINCT v), md5(arg_max(v, id)) FROM t GROUP BY 1",
+          table);
+    }
+  }
+
+  @Test
+  void aHotStringAggRunsOrIsRefused() throws Exception {
+    Path table = folder.resolve("hot.parquet");
+    try (DuckDb db = DuckDb.open(1)) {
+      db.execute(
+          "COPY (SELECT i %% 2 * (hash(i) %% 300000)::INT AS k, i / 64 AS x, 'label' AS label FROM range(2000000) r(i)) TO %s"
+              .formatted(DuckDb.quote(table)));
+      runsOrIsRefused(db, "SELECT k, avg(x), md5(string_agg(label, '|')) FROM t GROUP BY k", table);
+    }
+  }
+
+  @Test
+  void theLeastWorkerWritesFullRowGroups() throws Exception {
+    String sql = "SELECT repeat('segment/', 40) || md5(i::VARCHAR) AS path FROM range(60000) r(i)";
+    JobStatus job = end(submit(sql, Map.of(), "paths.parquet"));
+    assertThat(job.state()).as(job.reason()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  private void runsOrIsRefused(DuckDb db, String sql, Path table) throws Exception {
+    ProcessHandle worker = worker();
+    JobStatus job = submit(sql, Map.of("t", TableDefinition.of(table.toString())), "out.parquet");
+    while (!job.state().ended()) {
       assertThat(worker.isAlive()).as("the worker lives").isTrue();
+      job = client.watch(List.of(job.id()), Duration.ofSeconds(1)).getFirst();
+    }
+    if (job.state() == JobState.SUCCEEDED) {
+      assertThat(db.rows("SELECT count(*) FROM " + DuckDb.quote(folder.resolve("out.parquet"))))
+          .isEqualTo(
+              db.rows(
+                  "WITH t AS (FROM %s) SELECT count(*) FROM (%s)"
+                      .formatted(DuckDb.quote(table), sql)));
+    } else {
+      assertThat(job.reason()).contains("--memory");
+    }
+    assertThat(worker.isAlive()).as("the worker lives").isTrue();
+  }
+
+  @AfterEach
+  void theWorkerIsWithinItsMemory() throws IOException {
+    if (OS.LINUX.isCurrentOs()) {
+      String status = Files.readString(Path.of("/proc/%d/status".formatted(worker().pid())));
+      long kibibytes = Long.parseLong(status.replaceFirst("(?s).*RssAnon:\\s+(\\d+).*", "$1"));
+      assertThat(kibibytes >> 10).as("MiB that the kernel cannot drop").isLessThan(256);
     }
   }
 

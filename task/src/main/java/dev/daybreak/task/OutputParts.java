@@ -7,6 +7,7 @@ import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.memory.Billing;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Use;
@@ -127,7 +128,7 @@ final class OutputParts {
     try (BlockSource source = inputs.open(slice)) {
       for (ByteBuffer block; portion.wantsMore() && (block = source.next()) != null; ) {
         int from = portion.skip(block.remaining());
-        byte[] bytes = new byte[portion.take(block.remaining() - from)];
+        byte[] bytes = Heap.newBytes(portion.take(block.remaining() - from));
         block.get(block.position() + from, bytes);
         blocks.accept(bytes);
       }

@@ -1,6 +1,7 @@
 package dev.daybreak.worker;
 
 import dev.daybreak.engine.memory.Billing;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
@@ -76,6 +77,11 @@ public final class Worker implements AutoCloseable {
     store = new FileStore(config.dir(), cluster, config.blockBytes(), config.cacheBytes(), budget);
     closers.push(store::close);
     NativeCode.load(config.dir());
+    Heap.guard(
+        () -> {
+          memory.dropCaches();
+          store.dropIndexes();
+        });
     List<Event.Recovered> recovered = store.recover();
 
     int servingThreads = Math.ceilDiv(config.slots(), SLOTS_PER_SERVING_THREAD);

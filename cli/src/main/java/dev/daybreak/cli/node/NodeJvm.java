@@ -3,6 +3,7 @@ package dev.daybreak.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.cli.io.Terminal;
+import dev.daybreak.storage.text.ZstdWindows;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +70,7 @@ public final class NodeJvm {
    * A worker whose resident memory stays within the settings' {@code memory}.
    *
    * @param preTouch whether it takes its memory from the system before it joins, which can take
-   *     seconds, rather than page by page in its first tasks
+   *     seconds, rather than page by page in its first tasks. A small one never does
    */
   public static List<String> worker(
       Path config,
@@ -90,10 +91,13 @@ public final class NodeJvm {
             "-Xmn" + (memory.youngBytes() >> 20) + "m",
             "-XX:MaxDirectMemorySize=" + memory.directBytes(),
             "-XX:+UseTransparentHugePages",
-            preTouch ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
+            preTouch && memory.affordsPreTouch() ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
+            // Moving the cache of classes would make a private copy of all of it.
+            "-XX:ArchiveRelocationMode=0",
+            "-D" + ZstdWindows.PROPERTY + "=" + memory.zstdBytes(),
             "-XX:MetaspaceSize=128m",
             "-Dio.netty.leakDetection.level=disabled",
-            "-XX:TrimNativeHeapInterval=5000");
+            "-XX:TrimNativeHeapInterval=1000");
     return command(
         Stream.of(COMPILER_OPTIONS, options, CrashMain.hooks(config, name))
             .flatMap(List::stream)

@@ -6,8 +6,16 @@ import dev.daybreak.cli.io.UserFiles;
 record WorkerMemory(Size total) {
   private static final Size LEAST = new Size(256);
 
-  /** Classes, compiled code, thread stacks and the JVM's own heap. */
-  private static final long JVM_BYTES = 140L << 20;
+  /** Classes, compiled code, thread stacks, sockets' buffers and the JVM's own heap. */
+  private static final long LEAST_JVM_BYTES = 140L << 20;
+
+  /**
+   * The same, for a JVM that touches its memory first, and so copies its whole cache of classes.
+   */
+  private static final long AMPLE_JVM_BYTES = 200L << 20;
+
+  /** The window of {@code zstd --long}, and a few of the usual size. */
+  private static final long LONG_WINDOW_BYTES = 136L << 20;
 
   /** Direct buffers of sockets and files. */
   private static final long IO_BYTES = 32L << 20;
@@ -36,14 +44,28 @@ record WorkerMemory(Size total) {
     return asked.mebibytes() <= share.mebibytes() ? asked : share;
   }
 
+  /** Whether the JVM's share has room for what touching its memory first makes it copy. */
+  boolean affordsPreTouch() {
+    return jvmBytes() == AMPLE_JVM_BYTES;
+  }
+
+  private long jvmBytes() {
+    return Math.clamp(total.bytes() / 5, LEAST_JVM_BYTES, AMPLE_JVM_BYTES);
+  }
+
   /** What is left once the JVM, and the collector's tables of about 4%, are paid for. */
   private long usableBytes() {
-    return (total.bytes() - JVM_BYTES) / 100 * 96;
+    return (total.bytes() - jvmBytes()) / 100 * 96;
   }
 
   /** What the heap leaves, for runs and fetched blocks. Each byte of it spares the disk several. */
   long blockBytes() {
-    return usableBytes() - heapBytes() - usableBytes() / 50;
+    return usableBytes() - heapBytes() - zstdBytes() - usableBytes() / 50;
+  }
+
+  /** For the windows of zstd text, which are outside the heap. */
+  long zstdBytes() {
+    return Math.min(usableBytes() / 12, Math.max(LONG_WINDOW_BYTES, usableBytes() / 50));
   }
 
   /** Of the page cache, for runs. The other half is for the JVM's code, logs and spills. */

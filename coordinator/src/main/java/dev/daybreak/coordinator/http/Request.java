@@ -25,8 +25,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.databind.DeserializationFeature;
 
 /** One call of a route. */
 final class Request {
@@ -93,12 +91,7 @@ final class Request {
             ErrorCode.LIMIT_EXCEEDED,
             "A request can have at most %d bytes.".formatted(Api.MAX_REQUEST_BYTES));
       }
-      T body =
-          Api.JSON
-              .readerFor(type)
-              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .readValue(bytes);
+      T body = Api.readRequest(bytes, type);
       if (body == null) {
         throw new JobException(ErrorCode.INVALID_ARGUMENT, "The body must be a JSON object.");
       }

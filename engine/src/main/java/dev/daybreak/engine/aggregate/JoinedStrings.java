@@ -5,12 +5,11 @@ import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.StringHeap;
 import dev.daybreak.engine.memory.Effort;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +25,7 @@ final class JoinedStrings implements Accumulator {
   private static final long MAX_COMBINED_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 24, 256 << 20);
 
+  private static final int[] NO_POSITIONS = {};
   private static final int OVERHEAD_PER_VALUE = 3 * Integer.BYTES;
 
   private final @Nullable KeyedValues keyed;
@@ -100,7 +100,7 @@ final class JoinedStrings implements Accumulator {
     groupBytes[group] += length + 1;
     groupsInUse += heads[group] == 0 ? 1 : 0;
     int position = values.add(bytes, start, length);
-    links = position < links.length ? links : Arrays.copyOf(links, 2 * position + 16);
+    links = position < links.length ? links : Heap.copyOf(links, 2 * position + 16);
     links[position] = heads[group];
     heads[group] = position + 1;
   }
@@ -161,32 +161,62 @@ final class JoinedStrings implements Accumulator {
   public Column results(int fromGroup, int count) {
     StringColumn separator = separators.results(fromGroup, count);
     StringColumn held = values.view(null);
-    Comparator<Integer> ascending =
-        (a, b) -> values.compareTo(a, held.bytes(), held.starts()[b], held.lengths()[b]);
     boolean[] nulls = scratch.nulls(count);
-    List<Integer> positions = new ArrayList<>();
     writer.begin(count);
     for (int i = 0; i < count; i++) {
-      positions.clear();
-      for (int link = heads[fromGroup + i]; link != 0; link = links[link - 1]) {
-        positions.add(link - 1);
-      }
-      effort.spend(positions.size());
-      positions.sort(reversed ? ascending.reversed() : ascending);
-      for (int k = 0; k < positions.size(); k++) {
+      int[] positions = sorted(fromGroup + i, held);
+      for (int k = 0; k < positions.length; k++) {
+        int position = positions[reversed ? positions.length - 1 - k : k];
         if (k > 0) {
           writer.put(separator, i);
         }
         if (keyed == null) {
-          writer.put(held, positions.get(k));
+          writer.put(held, position);
         } else {
-          keyed.putStringValue(held, positions.get(k), writer);
+          keyed.putStringValue(held, position, writer);
         }
       }
-      nulls[i] = positions.isEmpty();
+      nulls[i] = positions.length == 0;
       writer.endRow();
     }
     return writer.column(nulls);
+  }
+
+  /**
+   * The positions of a group's values, in ascending order. Boxes would take three times as much.
+   */
+  private int[] sorted(int group, StringColumn held) {
+    int count = 0;
+    for (int link = heads[group]; link != 0; link = links[link - 1]) {
+      count++;
+    }
+    int[] positions = Heap.copyOf(NO_POSITIONS, count);
+    for (int link = heads[group]; link != 0; link = links[link - 1]) {
+      positions[--count] = link - 1;
+    }
+    sort(Heap.copyOf(positions, positions.length), positions, 0, positions.length, held);
+    return positions;
+  }
+
+  /** Sorts a stretch of {@code target}, which {@code spare} holds too. */
+  private void sort(int[] spare, int[] target, int from, int to, StringColumn held) {
+    if (to - from < 2) {
+      return;
+    }
+    int middle = (from + to) >>> 1;
+    sort(target, spare, from, middle, held);
+    sort(target, spare, middle, to, held);
+    effort.spend(to - from);
+    for (int at = from, left = from, right = middle; at < to; at++) {
+      boolean takesLeft =
+          right == to || (left < middle && !isAfter(spare[left], spare[right], held));
+      target[at] = spare[takesLeft ? left++ : right++];
+    }
+  }
+
+  private boolean isAfter(int position, int other, StringColumn held) {
+    return values.compareTo(position, held.bytes(), held.starts()[other], held.lengths()[other])
+        > 0;
   }
 
   @Override

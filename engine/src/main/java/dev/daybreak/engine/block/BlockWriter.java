@@ -63,7 +63,7 @@ public final class BlockWriter implements AutoCloseable {
   private final BatchGatherer slicer;
   private final PackingChooser chooser;
   private final BlockOutput shape = new BlockOutput();
-  private final BlockOutput out = new BlockOutput();
+  private BlockOutput out = new BlockOutput();
   private WaitingRows waiting;
   private long[][] words = {};
   private long[][] wordsOfBlock = {};
@@ -153,6 +153,9 @@ public final class BlockWriter implements AutoCloseable {
         flush(bucketOfRow[to - 1]);
       }
       from = to;
+    }
+    for (WaitingStrings column : strings) {
+      column.forgetSource();
     }
     flushLongText(bucketOfRow, rows);
     if (!tryHold(retainedBytes())) {
@@ -319,6 +322,7 @@ public final class BlockWriter implements AutoCloseable {
     for (WaitingStrings column : strings) {
       column.trim();
     }
+    out = new BlockOutput();
     maxBlockRows = Math.max(MIN_BLOCK_ROWS, waiting.blockRows / 2);
     waiting = new WaitingRows(waiting.packing, buckets, maxBlockRows);
     memory.resize(retainedBytes());

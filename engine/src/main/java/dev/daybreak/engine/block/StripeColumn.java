@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.RowBuffer;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.Type;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -19,7 +20,7 @@ final class StripeColumn {
 
   /** The array into which its bytes are to be put. */
   byte[] room(int length) {
-    bytes = bytes.length < length ? new byte[length + length / 8] : bytes;
+    bytes = bytes.length < length ? Heap.newBytes(length + length / 8) : bytes;
     return bytes;
   }
 

@@ -80,6 +80,11 @@ final class WaitingStrings {
     }
   }
 
+  /** Lets go of the accepted column, whose arrays may be far larger than its rows. */
+  void forgetSource() {
+    source = null;
+  }
+
   /**
    * Whether a block of this many rows needs their values: lengths to compress its text, or codes so
    * that it carries only the entries that it uses.

@@ -1,11 +1,11 @@
 package dev.daybreak.engine.column;
 
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /** Word-at-a-time operations on short runs of bytes. Words are little-endian. */
 public final class Bytes {
@@ -99,7 +99,9 @@ public final class Bytes {
           ErrorCode.LIMIT_EXCEEDED,
           "An operator must hold more than 2 GiB of one column's text at once. Shorten the values.");
     }
-    return Arrays.copyOf(array, Math.clamp(2L * array.length, (int) needed, most));
+    // A long value is often followed by a few bytes, which should not double its array.
+    long length = Math.max(2L * array.length, needed + (needed >> 16 << 10));
+    return Heap.copyOf(array, (int) Math.min(length, most));
   }
 
   private static long fold(long word) {

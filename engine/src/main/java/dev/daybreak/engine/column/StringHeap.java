@@ -1,5 +1,6 @@
 package dev.daybreak.engine.column;
 
+import dev.daybreak.engine.memory.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,8 @@ public final class StringHeap {
     bytes = Bytes.withRoom(bytes, usedBytes + moreBytes);
     if (size + moreStrings > starts.length) {
       int capacity = Math.max(size + moreStrings, 2 * starts.length);
-      starts = Arrays.copyOf(starts, capacity);
-      lengths = Arrays.copyOf(lengths, capacity);
+      starts = Heap.copyOf(starts, capacity);
+      lengths = Heap.copyOf(lengths, capacity);
     }
   }
 

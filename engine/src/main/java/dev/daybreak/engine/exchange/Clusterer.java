@@ -12,6 +12,7 @@ import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.engine.hash.Clusters;
 import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Type;
@@ -106,7 +107,7 @@ final class Clusterer implements BlockSink, AutoCloseable {
   @Override
   public void append(int bucket, int count, byte[] bytes, int offset, int length) {
     Held held = buckets.computeIfAbsent(bucket, _ -> new Held());
-    held.blocks.add(Arrays.copyOfRange(bytes, offset, offset + length));
+    held.blocks.add(Heap.copyOfRange(bytes, offset, offset + length));
     held.rows += count;
     held.bytes += length;
     held.sharedTextBytes += sharedTextBytes(held.blocks.getLast());

@@ -1,6 +1,7 @@
 package dev.daybreak.engine.exchange;
 
 import dev.daybreak.engine.block.BlockSource;
+import dev.daybreak.engine.memory.Heap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -65,7 +66,7 @@ final class PagedBlocks implements BlockSource {
     }
     read(header.array(), Integer.BYTES);
     int length = header.getInt(0);
-    block = block.length < length ? new byte[length + length / 4] : block;
+    block = block.length < length ? Heap.newBytes(length + length / 4) : block;
     read(block, length);
     return ByteBuffer.wrap(block, 0, length);
   }

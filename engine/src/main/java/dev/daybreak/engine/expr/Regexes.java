@@ -5,6 +5,7 @@ import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import java.util.function.Supplier;
 import java.util.regex.PatternSyntaxException;
 import org.safere.Pattern;
 import org.safere.PatternAnalysis;
@@ -82,7 +83,7 @@ final class Regexes {
   private static Pattern compile(String source, int flags) {
     return source.length() <= SHORT_PATTERN_BYTES
         ? Pattern.compile(source, flags)
-        : LongCalls.await(() -> Pattern.compile(source, flags));
+        : LongCalls.await(source.length(), () -> Pattern.compile(source, flags));
   }
 
   static Kernel kernel(Call call) {
@@ -123,19 +124,23 @@ final class Regexes {
   private boolean occursIn(Row row) {
     Utf8Input input = input(row);
     Pattern pattern = patternFor(row);
-    return isLong(row) ? LongCalls.await(() -> pattern.find(input)) : pattern.find(input);
+    return isLong(row) ? await(row, () -> pattern.find(input)) : pattern.find(input);
   }
 
   private boolean matchesWhole(Row row) {
     Utf8Matcher matcher = over(row);
-    return isLong(row) ? LongCalls.await(matcher::matches) : matcher.matches();
+    return isLong(row) ? await(row, matcher::matches) : matcher.matches();
   }
 
   /** The library finds the groups only when it is first asked for one. */
   private boolean findNext(Row row, Utf8Matcher matcher) {
     return isLong(row)
-        ? LongCalls.await(() -> matcher.find() && matcher.start(matcher.groupCount()) >= -1)
+        ? await(row, () -> matcher.find() && matcher.start(matcher.groupCount()) >= -1)
         : matcher.find();
+  }
+
+  private static boolean await(Row row, Supplier<Boolean> search) {
+    return LongCalls.await(row.text(0).bytes().length, search);
   }
 
   /** Whether one search, which cannot be interrupted, could take most of a second. */

@@ -1,6 +1,7 @@
 package dev.daybreak.engine.memory;
 
 import dev.daybreak.plan.Interrupts;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +24,11 @@ public final class Effort {
 
   public static void in(TaskContext task, Runnable work) {
     ScopedValue.where(TASK, task).run(work);
+  }
+
+  /** The task that this thread works for. */
+  public static Optional<TaskContext> task() {
+    return TASK.isBound() ? Optional.of(TASK.get()) : Optional.empty();
   }
 
   /** A step is about a byte compared, or a row moved. */

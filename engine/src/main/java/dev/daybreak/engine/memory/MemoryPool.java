@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +39,7 @@ public final class MemoryPool {
   private final long sharedBytes;
   private final long alwaysGrantedBytes;
   private final Semaphore guarantees;
+  private final Semaphore longCalls;
   private final Set<TaskContext> tasks = ConcurrentHashMap.newKeySet();
   private final AtomicLong reservedBytes = new AtomicLong();
   private final AtomicLong cachedBytes = new AtomicLong();
@@ -58,6 +60,7 @@ public final class MemoryPool {
     this.spares = new Spares(this, capacityBytes / 8);
     this.slabs = new Spares(this, capacityBytes / 16);
     this.guarantees = new Semaphore(slots);
+    this.longCalls = new Semaphore(slots);
     this.slotGuaranteeBytes = capacityBytes / 4 / slots;
     this.sharedBytes = capacityBytes - slotGuaranteeBytes * slots;
     this.alwaysGrantedBytes = Math.min(ALWAYS_GRANTED_BYTES, slotGuaranteeBytes);
@@ -88,9 +91,14 @@ public final class MemoryPool {
     slabs.clear();
   }
 
+  /** Evicts all that is cached. */
+  public void dropCaches() {
+    evictUntilFree(capacityBytes);
+  }
+
   /** An array of {@link #SLAB_BYTES} with any contents. The caller reserves its memory. */
   public byte[] takeSlab() {
-    return slabs.take(this, byte[].class) instanceof byte[] slab ? slab : new byte[SLAB_BYTES];
+    return slabs.take(this, byte[].class) instanceof byte[] slab ? slab : Heap.newBytes(SLAB_BYTES);
   }
 
   /** Keeps a slab that nothing refers to any more, until the pool wants the memory. */
@@ -101,6 +109,17 @@ public final class MemoryPool {
   /** A reservation that belongs to no task, and so has no guarantee. */
   public Reservation newReservation() {
     return new Reservation(this, null, false);
+  }
+
+  /** A permit for each slot, for calls that may outlast the task that made them. */
+  public Semaphore longCalls() {
+    return longCalls;
+  }
+
+  /** Counts bytes that a task leaves behind, and that nothing can free before some work ends. */
+  public void holdUntil(CompletionStage<?> work, long bytes) {
+    change(bytes);
+    var _ = work.whenComplete((_, _) -> change(-bytes));
   }
 
   /**
@@ -178,6 +197,10 @@ public final class MemoryPool {
   boolean isAmongLargest(TaskContext task, long growth) {
     return tasks.stream()
         .allMatch(other -> other.reservedBytes() <= 2 * (task.reservedBytes() + growth));
+  }
+
+  boolean hasOneTask() {
+    return tasks.size() == 1;
   }
 
   void closed(TaskContext task) {

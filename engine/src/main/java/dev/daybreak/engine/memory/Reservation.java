@@ -16,6 +16,9 @@ public final class Reservation implements AutoCloseable {
   /** A pool that is small beside its heap may overrun up to this. */
   private static final long HARMLESS_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
+  /** A task that has its worker to itself may go further, since the {@link Heap} is asked too. */
+  private static final long LONE_BYTES = Runtime.getRuntime().maxMemory() / 4 * 3;
+
   /** No holder of arrays that can spill gets more, which keeps them within reach of an int. */
   private static final long MAX_GRANTED_BYTES = 1L << 30;
 
@@ -46,7 +49,9 @@ public final class Reservation implements AutoCloseable {
     if (overruns(wantedBytes - bytes) && wantedBytes <= MemoryPool.ALWAYS_GRANTED_BYTES) {
       throw exhausted(wantedBytes);
     }
-    if ((wantedBytes > MAX_GRANTED_BYTES && !shared) || !pool.tryChange(bytes, wantedBytes, task)) {
+    if ((wantedBytes > MAX_GRANTED_BYTES && !shared)
+        || (wantedBytes > Math.max(bytes, MemoryPool.ALWAYS_GRANTED_BYTES) && Heap.isFull())
+        || !pool.tryChange(bytes, wantedBytes, task)) {
       return false;
     }
     record(wantedBytes);
@@ -78,16 +83,21 @@ public final class Reservation implements AutoCloseable {
   }
 
   /**
-   * Whether the pool would be clearly over, and this task holds at least half as much as any. Many
-   * holders that are each within the rules can add up to that. A task that fails so is tried again,
-   * at last with the worker to itself, so its job does not fail for what others hold.
+   * Whether the pool would be clearly over or the heap is full, and this task holds at least half
+   * as much as any. Many holders that are each within the rules can add up to that. A task that
+   * fails so is tried again, at last with the worker to itself, so its job does not fail for what
+   * others hold.
    */
   private boolean overruns(long growth) {
     return growth > 0
         && task != null
-        && pool.reservedBytes() + growth
-            > Math.max(pool.capacityBytes() + pool.capacityBytes() / 8, HARMLESS_BYTES)
+        && (pool.reservedBytes() + growth > mostBytes() || Heap.isFull())
         && pool.isAmongLargest(task, growth);
+  }
+
+  private long mostBytes() {
+    long harmless = pool.hasOneTask() ? LONE_BYTES : HARMLESS_BYTES;
+    return Math.max(pool.capacityBytes() + pool.capacityBytes() / 8, harmless);
   }
 
   private JobException exhausted(long wantedBytes) {

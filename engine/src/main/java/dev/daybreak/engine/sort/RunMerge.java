@@ -62,15 +62,22 @@ final class RunMerge implements BatchStream {
   RunMerge(
       List<SpillFile> runs, List<Type> types, RowOrder order, int wantedRows, TaskContext task) {
     this.wantedRows = wantedRows;
-    runs.forEach(run -> cursors.add(new Cursor(run.read())));
     this.order = order;
-    // A reader holds a block, its words and its columns.
-    bytesPerCursor =
-        runs.stream().mapToLong(SpillFile::bytesPerBatch).max().orElse(0)
-            + 2L * Long.BYTES * Batch.rowsFor(types.size()) * types.size();
+    bytesPerCursor = bytesPerCursor(runs);
+    memory = task.newReservation();
+    memory.resize(runs.size() * bytesPerCursor);
+    runs.forEach(run -> cursors.add(new Cursor(run.read())));
     stretch = RowBuffer.keepingDictionaries(types);
     slicer = new BatchGatherer(types.size());
-    memory = task.newReservation();
+  }
+
+  /** About the most that a merge of some of these runs takes for each: a reader, and its copy. */
+  static long bytesPerRun(List<SpillFile> runs) {
+    return 2 * bytesPerCursor(runs);
+  }
+
+  private static long bytesPerCursor(List<SpillFile> runs) {
+    return runs.stream().mapToLong(SpillFile::readerBytes).max().orElse(0);
   }
 
   @Override

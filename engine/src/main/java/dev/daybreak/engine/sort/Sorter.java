@@ -79,8 +79,8 @@ public final class Sorter implements AutoCloseable {
       return new SortedRows.InMemory(columns, sorted);
     }
     spill();
-    while (runs.size() > fanIn) {
-      mergeShortestRuns(Math.min(fanIn, runs.size() - fanIn + 1));
+    for (int most = grantedFanIn(); runs.size() > most; most = grantedFanIn()) {
+      mergeShortestRuns(Math.min(most, runs.size() - most + 1));
     }
     merge = new RunMerge(runs, types, order, batchRows, task);
     return new SortedRows.Merged(merge, rowCount, batchRows);
@@ -102,7 +102,7 @@ public final class Sorter implements AutoCloseable {
   private void makeRoom() {
     spill();
     if (runs.size() >= MAX_RUNS) {
-      mergeShortestRuns(fanIn);
+      mergeShortestRuns(grantedFanIn());
     }
   }
 
@@ -175,6 +175,17 @@ public final class Sorter implements AutoCloseable {
     }
     space = new SortSpace(types);
     memory.resize(0);
+  }
+
+  /** How many runs the pool has room to merge at once. Two must be, whatever it has. */
+  private int grantedFanIn() {
+    long bytesPerRun = RunMerge.bytesPerRun(runs);
+    int count = Math.min(fanIn, runs.size());
+    while (count > 2 && !memory.tryResize(count * bytesPerRun)) {
+      count = count * 3 / 4;
+    }
+    memory.resize(0);
+    return count;
   }
 
   private void mergeShortestRuns(int count) {

@@ -3,7 +3,10 @@ package dev.daybreak.engine.spill;
 import dev.daybreak.engine.block.BlockSink;
 import dev.daybreak.engine.block.BlockSource;
 import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.memory.Billing;
+import dev.daybreak.engine.memory.Heap;
+import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -41,6 +44,7 @@ public final class BlockFile implements BlockSink, Closeable {
   private final long[] rows;
   private @Nullable FileChannel channel;
   private long size;
+  private int longestBlock;
   private long takenBytes;
   private long unwrittenBytes;
 
@@ -58,6 +62,10 @@ public final class BlockFile implements BlockSink, Closeable {
 
   long bytes() {
     return size;
+  }
+
+  int longestBlock() {
+    return longestBlock;
   }
 
   @Override
@@ -82,6 +90,7 @@ public final class BlockFile implements BlockSink, Closeable {
     extents.get(bucket).add(new Extent(size, length, checksum(bytes, offset, length)));
     rows[bucket] += count;
     size += length;
+    longestBlock = Math.max(longestBlock, length);
     task.addSpilledBytes(length);
     Billing.charge(Use.diskWrite(length));
   }
@@ -89,6 +98,7 @@ public final class BlockFile implements BlockSink, Closeable {
   /** A bucket's blocks. Any number of sources may be open at once. */
   public BlockSource read(int bucket) {
     return new BlockSource() {
+      private final Reservation memory = task.newReservation();
       private byte[] buffer = {};
       private int next;
 
@@ -98,13 +108,22 @@ public final class BlockFile implements BlockSink, Closeable {
           return null;
         }
         Extent extent = extents.get(bucket).get(next++);
-        buffer = Bytes.withRoom(buffer, extent.length());
+        if (buffer.length < extent.length() + Bytes.COPY_SLACK) {
+          int length = Math.addExact(extent.length(), extent.length() / 8 + Bytes.COPY_SLACK);
+          close();
+          // Callers allow for blocks of the usual size.
+          memory.resize(length > 2 * LongTextSplitter.MAX_BATCH_BYTES ? length : 0);
+          buffer = Heap.newBytes(length);
+        }
         readInto(buffer, extent);
         return ByteBuffer.wrap(buffer, 0, extent.length());
       }
 
       @Override
-      public void close() {}
+      public void close() {
+        buffer = new byte[0];
+        memory.close();
+      }
     };
   }
 

@@ -2,7 +2,6 @@ package dev.daybreak.engine.spill;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
-import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Type;
 import java.util.List;
@@ -11,12 +10,15 @@ import java.util.List;
 public final class SpillFile implements AutoCloseable {
   private static final int[] ONLY_PARTITION = new int[Batch.MAX_ROWS];
 
+  /** The objects that decode a column, and that join short blocks of it. */
+  private static final long READER_BYTES_PER_COLUMN = 1536;
+
   private final SpillPartitions rows;
-  private final int batchRows;
+  private final int columns;
 
   public SpillFile(TaskContext task, List<Type> types) {
     rows = new SpillPartitions(task, types, 1);
-    batchRows = Batch.rowsFor(types.size());
+    columns = types.size();
   }
 
   public void write(Batch batch) {
@@ -32,10 +34,10 @@ public final class SpillFile implements AutoCloseable {
     return rows.rows(0);
   }
 
-  /** About the most that a reader holds of the file at once. */
-  public long bytesPerBatch() {
-    long fullBatches = Math.max(1, rowCount() / batchRows);
-    return Math.min(rows.bytes() / fullBatches, 2L * LongTextSplitter.MAX_BATCH_BYTES);
+  /** About the most that a reader holds at once: a block, its words and its columns. */
+  public long readerBytes() {
+    return rows.longestBlock()
+        + columns * (READER_BYTES_PER_COLUMN + 2L * Long.BYTES * Batch.rowsFor(columns));
   }
 
   /** The rows, not in the batches that were written. Several streams may be open at once. */

@@ -53,6 +53,11 @@ public final class SpillPartitions implements AutoCloseable {
     return file.bytes();
   }
 
+  int longestBlock() {
+    finish();
+    return file.longestBlock();
+  }
+
   /** A partition's rows. It may be read many times, and by several streams at once. */
   public BatchStream read(int partition) {
     finish();

@@ -9,10 +9,10 @@ import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /** A growing buffer of UTF-8 that prints values as DuckDB does. */
@@ -181,7 +181,7 @@ public final class TextWriter {
     }
     int length = Math.clamp(2L * bytes.length, (int) (size + more), maxBytes);
     beforeGrowth.accept((long) length - bytes.length);
-    bytes = Arrays.copyOf(bytes, length);
+    bytes = Heap.copyOf(bytes, length);
   }
 
   /** A decimal has a digit before its point, unless its type has none there. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.LongTextSplitter;
@@ -40,6 +41,40 @@ class SorterTest {
       SortedRows.Merged merged = assertInstanceOf(SortedRows.Merged.class, sorter.sort());
       assertEquals(200 * rows, merged.rowCount());
       assertTrue(merged.batchRows() * textBytes <= LongTextSplitter.MAX_BATCH_BYTES);
+    }
+  }
+
+  @Test
+  void aMergeOfWideRowsOpensNoMoreRunsThanThePoolHasRoomFor(@TempDir Path folder) {
+    int width = 2000;
+    int rows = Batch.rowsFor(width);
+    int batches = 60;
+    List<Type> types = Collections.nCopies(width, Type.BIGINT);
+    List<Symbol> layout = new RandomRows(0).symbols(types);
+    RowOrder order = RowOrder.of(List.of(new SortKey(layout.getFirst(), false, false)), layout);
+    MemoryPool pool = new MemoryPool(16 << 20, 1);
+    try (TaskContext task = pool.openTask(folder);
+        Sorter sorter = new Sorter(this, types, order, 0, task)) {
+      for (int batch = 0; batch < batches; batch++) {
+        long first = batch;
+        long[] ids = LongStream.range(0, rows).map(row -> row * batches + first).toArray();
+        sorter.add(
+            new Batch(
+                rows,
+                Collections.nCopies(width, new LongColumn(ids, null)).toArray(Column[]::new)));
+      }
+      BatchStream sorted = sorter.sort().stream();
+      long openBytes = pool.reservedBytes();
+      assertTrue(
+          openBytes > 2 * width * 1024 && openBytes < pool.capacityBytes() * 3 / 4,
+          openBytes + " bytes");
+      long next = 0;
+      for (Batch batch = sorted.next(); batch != null; batch = sorted.next()) {
+        for (int row = 0; row < batch.rows(); row++) {
+          assertEquals(next++, ((LongColumn) batch.column(width - 1)).values()[row]);
+        }
+      }
+      assertEquals(batches * rows, next);
     }
   }
 }

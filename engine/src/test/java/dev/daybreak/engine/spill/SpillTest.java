@@ -3,6 +3,7 @@ package dev.daybreak.engine.spill;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.daybreak.engine.block.BlockSource;
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.BatchStream;
 import dev.daybreak.engine.column.RandomRows;
@@ -69,6 +70,18 @@ class SpillTest {
       JobException error =
           assertThrows(JobException.class, () -> file.append(0, 1, new byte[1], 0, 1));
       assertEquals(ErrorCode.DISK_FAILED, error.code());
+    }
+  }
+
+  @Test
+  void aLongBlockIsReservedWhileItIsRead() {
+    TaskContext task = taskIn(folder);
+    try (BlockFile file = new BlockFile(task, 1)) {
+      file.append(0, 1, new byte[5 << 20], 0, 5 << 20);
+      try (BlockSource blocks = file.read(0)) {
+        assertEquals(blocks.next().array().length, task.reservedBytes());
+      }
+      assertEquals(0, task.reservedBytes());
     }
   }
 }

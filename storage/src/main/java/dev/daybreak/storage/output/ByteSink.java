@@ -1,5 +1,6 @@
 package dev.daybreak.storage.output;
 
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.storage.source.LittleEndian;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -22,14 +23,14 @@ final class ByteSink extends OutputStream {
   }
 
   byte[] toArray() {
-    return Arrays.copyOf(bytes, size);
+    return Heap.copyOf(bytes, size);
   }
 
   /** Makes room for so many more bytes, and a word beyond them. */
   void reserve(int more) {
     int needed = Math.addExact(size + Long.BYTES, more);
     if (needed > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length * 2));
+      bytes = Heap.copyOf(bytes, Math.max(needed, bytes.length * 2));
     }
   }
 

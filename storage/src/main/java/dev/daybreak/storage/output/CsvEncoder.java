@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.text.BlobText;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Field;
@@ -107,7 +108,7 @@ final class CsvEncoder implements OutputEncoder {
 
     @Override
     public Chunk build(int rows) {
-      Chunk chunk = new Chunk(Arrays.copyOf(text.bytes(), text.size()), new byte[0]);
+      Chunk chunk = new Chunk(Heap.copyOf(text.bytes(), text.size()), new byte[0]);
       text.clear();
       return chunk;
     }

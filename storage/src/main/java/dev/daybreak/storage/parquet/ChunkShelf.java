@@ -1,6 +1,7 @@
 package dev.daybreak.storage.parquet;
 
 import dev.daybreak.engine.memory.CacheEntry;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.table.PinnedFile;
@@ -120,7 +121,7 @@ public final class ChunkShelf {
     BackgroundReads.EXECUTOR.execute(
         () -> {
           try {
-            byte[] bytes = new byte[length + Buffer.PADDING];
+            byte[] bytes = Heap.newBytes(length + Buffer.PADDING);
             store.read(first.file.url(), first.file.etag(), first.offset, bytes, 0, length);
             for (Slot slot : run) {
               int start = (int) (slot.key.offset - first.offset);

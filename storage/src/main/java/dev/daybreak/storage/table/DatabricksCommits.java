@@ -32,7 +32,6 @@ final class DatabricksCommits {
   private static final Pattern MARKER = Pattern.compile("_(started|committed)_\\d+");
   private static final Pattern WRITE = Pattern.compile("-tid-(\\d+)-");
   private static final String COMMITTED = "_committed_";
-  private static final JsonFactory JSON = new JsonFactory();
 
   private DatabricksCommits() {}
 
@@ -85,7 +84,7 @@ final class DatabricksCommits {
   private static void requireNoneRemoved(ObjectStore store, String marker, Set<String> files) {
     // VACUUM deletes a commit after the files that it lists.
     byte[] text = store.get(marker).map(ObjectContent::bytes).orElse(new byte[0]);
-    try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), text)) {
+    try (JsonParser json = new JsonFactory().createParser(ObjectReadContext.empty(), text)) {
       String list = "";
       for (JsonToken token; (token = json.nextToken()) != null; ) {
         if (token == JsonToken.PROPERTY_NAME) {

@@ -12,6 +12,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -23,11 +24,13 @@ import tools.jackson.core.json.JsonReadFeature;
 final class JsonRecords implements Records {
   private static final int MAX_RECORD_BYTES = 16 << 20;
   private static final int MAX_REMEMBERED_NAMES = 20_000;
+  private static final int MAX_REMEMBERED_CHARS = 1 << 19;
   private static final String ONE_A_LINE = "each line must hold one whole JSON object";
   private static final String AN_ARRAY =
       "it begins an array, but " + ONE_A_LINE + ". Convert the file with: jq -c '.[]'";
-  private static final JsonFactory JSON =
-      JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+
+  /** A factory keeps the names that its parsers have met, so each reads about this much text. */
+  private static final int BYTES_PER_FACTORY = 1 << 20;
 
   private final TextFile file;
   private final long end;
@@ -36,6 +39,9 @@ final class JsonRecords implements Records {
   private final Map<String, Integer> columnByName = new HashMap<>();
   private final TextWriter values = new TextWriter();
   private final Utf8 utf8 = new Utf8();
+  private int rememberedChars;
+  private @Nullable JsonFactory factory;
+  private long factoryOffset;
 
   /** The columns that the current object has named. */
   private final BitSet given = new BitSet();
@@ -105,7 +111,7 @@ final class JsonRecords implements Records {
     int rows = 0;
     require(base + 1 >= text.limit() || (bytes[base] != 0 && bytes[base + 1] != 0), ONE_A_LINE);
     try (JsonParser parser =
-        JSON.createParser(ObjectReadContext.empty(), bytes, base, text.limit() - base)) {
+        factory().createParser(ObjectReadContext.empty(), bytes, base, text.limit() - base)) {
       for (int after = lineEnd();
           after > text.position() && rows < cells.capacity && text.offset() < end;
           after = lineEnd()) {
@@ -126,6 +132,14 @@ final class JsonRecords implements Records {
       }
     }
     return rows;
+  }
+
+  private JsonFactory factory() {
+    if (factory == null || text.offset() - factoryOffset > BYTES_PER_FACTORY) {
+      factory = JsonFactory.builder().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+      factoryOffset = text.offset();
+    }
+    return factory;
   }
 
   private boolean isBlank(int from, int to) {
@@ -176,7 +190,8 @@ final class JsonRecords implements Records {
     Integer known = columnByName.get(name);
     if (known == null) {
       known = columns.columnOf(Records.nameOf(name));
-      if (columnByName.size() < MAX_REMEMBERED_NAMES) {
+      if (columnByName.size() < MAX_REMEMBERED_NAMES && rememberedChars < MAX_REMEMBERED_CHARS) {
+        rememberedChars += name.length();
         columnByName.put(name, known);
       }
     }

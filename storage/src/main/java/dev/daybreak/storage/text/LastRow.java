@@ -20,14 +20,16 @@ final class LastRow {
 
   /** Reads the file again from its start, for a scan that has found a likely last row. */
   static void judge(TextFile file) {
+    try (TextWindow text = file.open(0, file.file().size(), TextFile.USUAL_BLOCK_BYTES)) {
+      judge(file, text);
+    }
+  }
+
+  private static void judge(TextFile file, TextWindow text) {
     long size = file.file().size();
     var cells = new Cells(0, ScanRequest.MAX_COLUMNS);
     Records records =
-        Records.open(
-            file,
-            new FilePiece(file.file(), 0, size),
-            file.open(0, size, TextFile.USUAL_BLOCK_BYTES),
-            new EveryField(cells));
+        Records.open(file, new FilePiece(file.file(), 0, size), text, new EveryField(cells));
     var last = new LastRow(file);
     for (int rows; (rows = records.read(cells)) > 0; ) {
       last.add(cells, rows);

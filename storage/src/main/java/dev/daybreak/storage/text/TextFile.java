@@ -1,6 +1,7 @@
 package dev.daybreak.storage.text;
 
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TextOptions;
@@ -30,20 +31,29 @@ record TextFile(
   /** A window on the text from {@code start}, which for a compressed file must be 0. */
   TextWindow open(long start, long expectedEnd, int blockBytes) {
     return new TextWindow(
-        new BlockStream(this, start, expectedEnd, blockBytes), kind.compression(), start);
+        new BlockStream(this, start, expectedEnd, blockBytes), kind.compression(), start, task);
   }
 
   /** The error for a problem in the record at this offset; {@code detail} may name a column. */
   JobException located(MalformedException problem, long offset, String detail) {
-    String where = offset > MAX_COUNTED_BYTES ? "byte " + offset : "line " + lineAt(offset);
-    return problem.at(file.url() + ", " + where + detail);
+    return problem.at(file.url() + ", " + placeOf(offset) + detail);
+  }
+
+  private String placeOf(long offset) {
+    try {
+      return offset > MAX_COUNTED_BYTES ? "byte " + offset : "line " + lineAt(offset);
+    } catch (JobException e) {
+      if (e.code() != ErrorCode.OUT_OF_MEMORY) {
+        throw e;
+      }
+      return "byte " + offset; // There is no room for a second window on the file.
+    }
   }
 
   private long lineAt(long offset) {
-    TextWindow text = open(0, offset, USUAL_BLOCK_BYTES);
     long line = 1;
     byte previous = 0;
-    try {
+    try (TextWindow text = open(0, offset, USUAL_BLOCK_BYTES)) {
       while (text.offset() < offset && text.fill(USUAL_BLOCK_BYTES)) {
         int end = (int) Math.min(text.limit(), text.position() + offset - text.offset());
         for (int at = text.position(); at < end; at++) {

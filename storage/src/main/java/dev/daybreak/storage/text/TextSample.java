@@ -77,9 +77,14 @@ public record TextSample(
   }
 
   private static TextSample take(TextFile file, int bytes) {
+    try (TextWindow text =
+        file.open(0, bytes, Math.min(2 * bytes, MAX_BLOCK_BYTES) + TextFile.USUAL_BLOCK_BYTES)) {
+      return take(file, text, bytes);
+    }
+  }
+
+  private static TextSample take(TextFile file, TextWindow text, int bytes) {
     PinnedFile pinned = file.file();
-    TextWindow text =
-        file.open(0, bytes, Math.min(2 * bytes, MAX_BLOCK_BYTES) + TextFile.USUAL_BLOCK_BYTES);
     Sampled sampled = new Sampled(file, bytes);
     Records records = Records.open(file, new FilePiece(pinned, 0, pinned.size()), text, sampled);
     long rows = 0;

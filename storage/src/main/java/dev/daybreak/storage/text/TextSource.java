@@ -53,6 +53,7 @@ public final class TextSource implements RowSource {
 
   private long bytesAhead;
   private @Nullable TextFile file;
+  private @Nullable TextWindow window;
   private @Nullable Records records;
 
   public TextSource(
@@ -87,7 +88,9 @@ public final class TextSource implements RowSource {
     startAhead();
     cells.clear();
     folders.clear();
+    closeWindow();
     file = next.file;
+    window = next.window;
     records = Records.open(next.file, piece, next.window, new Wanted(piece.file().url()));
   }
 
@@ -181,6 +184,13 @@ public final class TextSource implements RowSource {
 
   @Override
   public void close() {
+    closeWindow();
     memory.close();
+  }
+
+  private void closeWindow() {
+    if (window != null) {
+      window.close();
+    }
   }
 }

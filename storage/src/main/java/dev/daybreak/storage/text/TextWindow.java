@@ -2,25 +2,28 @@ package dev.daybreak.storage.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.luben.zstd.ZstdInputStream;
+import dev.daybreak.engine.memory.Heap;
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.storage.source.FileKind.Compression;
 import dev.daybreak.storage.source.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a text that is in memory: from a position, which only moves on, to a limit. */
-final class TextWindow {
+final class TextWindow implements AutoCloseable {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final int FIRST_BYTES = 16 << 10;
   private static final int USUAL_BYTES = 256 << 10;
 
   private final BlockStream stored;
   private final Compression compression;
+  private final @Nullable TaskContext task;
   private @Nullable InputStream text;
   private byte[] bytes = {};
   private long firstOffset;
@@ -28,7 +31,8 @@ final class TextWindow {
   private int limit;
   private boolean ended;
 
-  TextWindow(BlockStream stored, Compression compression, long offset) {
+  TextWindow(BlockStream stored, Compression compression, long offset, @Nullable TaskContext task) {
+    this.task = task;
     this.stored = stored;
     this.compression = compression;
     this.firstOffset = offset;
@@ -80,7 +84,8 @@ final class TextWindow {
     requireWithin(kept - 1, maxRecordBytes);
     byte[] target = bytes;
     if (bytes.length < USUAL_BYTES || kept > bytes.length / 2) {
-      target = new byte[Math.max(FIRST_BYTES, bytes.length * (bytes.length < USUAL_BYTES ? 4 : 2))];
+      target =
+          Heap.newBytes(Math.max(FIRST_BYTES, bytes.length * (bytes.length < USUAL_BYTES ? 4 : 2)));
     }
     System.arraycopy(bytes, position, target, 0, kept);
     bytes = target;
@@ -104,12 +109,24 @@ final class TextWindow {
     return limit > 0;
   }
 
+  /** Frees what a decoder holds outside the heap. Reading to the end does that too. */
+  @Override
+  public void close() {
+    try {
+      if (text != null) {
+        text.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Each of these reads every member of a file, and fails on other bytes after the last. */
   private InputStream decompressed() throws IOException {
     return switch (compression) {
       case NONE -> stored;
       case GZIP -> new WholeGzip(stored, FIRST_BYTES);
-      case ZSTD -> new ZstdInputStream(stored);
+      case ZSTD -> new ZstdText(stored, ZstdWindows.OF_PROCESS, task);
       case BZIP2 -> new BZip2CompressorInputStream(stored, true);
     };
   }

@@ -3,6 +3,7 @@ package dev.daybreak.task.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.engine.block.BlockSource;
+import dev.daybreak.engine.memory.Heap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -125,7 +126,7 @@ public final class RunBlocks implements BlockSource {
     if (length > buffer.length) {
       close();
       byte[] spare = length <= BUFFER_BYTES ? SPARE_BUFFERS.poll() : null;
-      buffer = spare != null ? spare : new byte[Math.max(length, BUFFER_BYTES)];
+      buffer = spare != null ? spare : Heap.newBytes(Math.max(length, BUFFER_BYTES));
     }
     return readAlone(buffer);
   }

@@ -15,7 +15,7 @@ final class DiskBacking extends Backing {
   final Path path;
   final long bytes;
   private final Consumer<Path> delete;
-  private Reference<FileContents> kept;
+  private volatile Reference<FileContents> kept;
 
   DiskBacking(Path path, FileContents contents, Consumer<Path> delete) {
     this.path = path;
@@ -40,7 +40,7 @@ final class DiskBacking extends Backing {
   }
 
   /** Does what the collector may. */
-  synchronized void forgetContents() {
+  void forgetContents() {
     kept.clear();
   }
 

@@ -269,6 +269,15 @@ public final class FileStore implements AutoCloseable {
     return found;
   }
 
+  /** Frees the heap that indexes of files on disk take. They are read again when needed. */
+  public void dropIndexes() {
+    for (StoredFile stored : files.values()) {
+      if (stored.backing() instanceof DiskBacking disk) {
+        disk.forgetContents();
+      }
+    }
+  }
+
   /** How many stretches of files a merge can read ahead. */
   int mergeWindows() {
     return Math.clamp(memoryBytes / 8 / ReadWindows.WINDOW_BYTES, 8, 1024);

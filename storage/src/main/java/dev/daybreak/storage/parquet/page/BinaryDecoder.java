@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** PLAIN values that are strings of bytes. Text is never copied: its column points at the page. */
 final class BinaryDecoder implements PlainDecoder {
-  private static final int UUID_CHARACTERS = 36;
+  static final int UUID_CHARACTERS = 36;
   private static final String TOO_LARGE = "a decimal has more digits than its type";
 
   private final FileColumn source;

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.parquet.page;
 
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.storage.source.MalformedException;
@@ -16,6 +17,7 @@ public final class Buffer {
   private final Reservation memory;
   private final boolean reused;
   private byte[] bytes;
+  private long decodedBytes;
 
   public Buffer(Reservation memory) {
     this(memory, true);
@@ -32,6 +34,12 @@ public final class Buffer {
     return new Buffer(memory, false);
   }
 
+  /** Counts what is about to be decoded from a page, in place of what was from the last. */
+  void countDecoded(long size) {
+    memory.resize(memory.bytes() + size - decodedBytes);
+    decodedBytes = size;
+  }
+
   /** An array for {@code size} bytes. What the last one held may be overwritten. */
   byte[] ensure(long size) {
     MalformedException.require(size >= 0, "a page has a negative size");
@@ -45,11 +53,11 @@ public final class Buffer {
       // Rows that were read from the last array keep it alive until the next ones come.
       memory.resize(memory.bytes() + size + PADDING);
       int lastBytes = bytes.length;
-      bytes = new byte[(int) size + PADDING];
+      bytes = Heap.newBytes((int) size + PADDING);
       memory.resize(memory.bytes() - lastBytes);
     } else if (size + PADDING > bytes.length) {
       memory.resize(memory.bytes() + size + PADDING - bytes.length);
-      bytes = new byte[(int) size + PADDING];
+      bytes = Heap.newBytes((int) size + PADDING);
     }
     return bytes;
   }

@@ -99,7 +99,7 @@ public final class PageReader extends Pages {
           column.type().bytes()
               ? keptBody()
               : decompress(body(), header.getUncompressed_page_size());
-      dictionary = PageDictionary.decode(column, plain, size);
+      dictionary = PageDictionary.decode(column, plain, size, dictionaryText);
     }
   }
 
