@@ -43,6 +43,7 @@ public final class MemoryPool {
   private final Set<TaskContext> tasks = ConcurrentHashMap.newKeySet();
   private final AtomicLong reservedBytes = new AtomicLong();
   private final AtomicLong cachedBytes = new AtomicLong();
+  private final AtomicLong readingBytes = new AtomicLong();
   private final AtomicLong peakBytes = new AtomicLong();
   private final SequencedSet<CacheEntry> oldestFirst = new LinkedHashSet<>();
 
@@ -139,6 +140,21 @@ public final class MemoryPool {
       cachedBytes.addAndGet(bytes);
     }
     return entry;
+  }
+
+  /**
+   * Runs a read into a cache, unless it does not fit. Evicting frees no array that is still being
+   * filled, so such reads take a quarter of the pool at most.
+   */
+  public void ifRoomToRead(long bytes, Runnable read) {
+    try {
+      long room = Math.min(capacityBytes / 4, capacityBytes - reservedBytes.get());
+      if (readingBytes.addAndGet(bytes) <= room) {
+        read.run();
+      }
+    } finally {
+      readingBytes.addAndGet(-bytes);
+    }
   }
 
   public long capacityBytes() {

@@ -4,6 +4,8 @@ import dev.daybreak.engine.memory.CacheEntry;
 import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.MemoryPool;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.parquet.page.Buffer;
 import dev.daybreak.storage.parquet.page.Bytes;
@@ -24,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The column chunks of one table that a worker has at hand: those fetched ahead of need, and, while
  * several running jobs read the table, those that one of them has decompressed.
  *
- * <p>Invariant: everything here is in memory that the pool can take back, and is keyed by ETag. A
- * chunk that is missing is simply read again, so the shelf never decides an answer.
+ * <p>Invariant: everything here is in memory that the pool can take back, or has granted to a read
+ * that is under way, and is keyed by ETag. A chunk that is missing is simply read again, so the
+ * shelf never decides an answer.
  */
 public final class ChunkShelf {
   /** Chunks this close are fetched together: the gap costs less than another request. */
@@ -44,6 +47,9 @@ public final class ChunkShelf {
     record Stored(Bytes bytes) implements Held {}
 
     record Loaded(LoadedChunk chunk) implements Held {}
+
+    /** It was not asked for, or there was no room for it. */
+    record Missing() implements Held {}
   }
 
   private static final class Slot {
@@ -94,7 +100,7 @@ public final class ChunkShelf {
       if (chunk.length() > MAX_FETCH_BYTES || slots.putIfAbsent(slot.key, slot) != null) {
         continue;
       }
-      // Another scan may already be waiting for the slot, so it is filled even if it is dropped.
+      // Another scan may already be waiting for the slot, so it is answered even if it is dropped.
       account(slot, chunk.length());
       if (!run.isEmpty() && !continues(run, slot.key)) {
         fetch(List.copyOf(run));
@@ -121,36 +127,51 @@ public final class ChunkShelf {
     BackgroundReads.EXECUTOR.execute(
         () -> {
           try {
-            byte[] bytes = Heap.newBytes(length + Buffer.PADDING);
-            store.read(first.file.url(), first.file.etag(), first.offset, bytes, 0, length);
-            for (Slot slot : run) {
-              int start = (int) (slot.key.offset - first.offset);
-              slot.content.complete(
-                  new Held.Stored(new Bytes(bytes, start, start + (int) slot.key.length)));
+            if (run.stream().anyMatch(slot -> slots.get(slot.key) == slot)) {
+              pool.ifRoomToRead(length, () -> read(run, length));
             }
           } catch (RuntimeException | Error e) {
-            for (Slot slot : run) {
+            if (!(e instanceof JobException known && known.code() == ErrorCode.OUT_OF_MEMORY)) {
+              for (Slot slot : run) {
+                drop(slot);
+                slot.content.completeExceptionally(e);
+              }
+            }
+          }
+          for (Slot slot : run) {
+            if (!slot.content.isDone()) {
               drop(slot);
-              slot.content.completeExceptionally(e);
+              slot.content.complete(new Held.Missing());
             }
           }
         });
   }
 
+  private void read(List<Slot> run, int length) {
+    Key first = run.getFirst().key;
+    byte[] bytes = Heap.newBytes(length + Buffer.PADDING);
+    store.read(first.file.url(), first.file.etag(), first.offset, bytes, 0, length);
+    for (Slot slot : run) {
+      int start = (int) (slot.key.offset - first.offset);
+      slot.content.complete(
+          new Held.Stored(new Bytes(bytes, start, start + (int) slot.key.length)));
+    }
+  }
+
   /**
-   * Waits for a chunk that was requested; null if it is not here.
+   * Waits for a chunk that was requested.
    *
    * @param loader decompresses the chunk, if it is worth keeping for other jobs; null if it must
    *     not be kept
    */
-  @Nullable Held take(
+  Held take(
       PinnedFile file,
       Footer.Chunk chunk,
       @Nullable Function<Bytes, LoadedChunk> loader,
       TaskContext task) {
     Slot slot = slots.get(new Key(file, chunk.offset(), chunk.length()));
     if (slot == null) {
-      return null;
+      return new Held.Missing();
     }
     BackgroundReads.await(slot.content, task);
     synchronized (slot) {

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,6 +43,9 @@ class ScannerTest {
   private static final int GROUPS = 4;
   private static final long ROWS = GROUPS * 51_200;
   private static final long SUM = ROWS * (ROWS - 1) / 2;
+
+  /** Both columns of a row group, which take over two bytes a value. */
+  private static final long SMALLEST_READ_BYTES = 4 * ROWS / GROUPS;
 
   @TempDir static Path folder;
   static byte[] first;
@@ -97,6 +101,34 @@ class ScannerTest {
     assertThat(store.reads).hasValue(1 + GROUPS);
     assertThat(store.bytesRead.get()).isLessThan(first.length / 3);
     assertThat(pool.cachedBytes() + pool.reservedBytes()).isZero();
+  }
+
+  @Test
+  void readsAheadStayWithinThePoolHoweverManyTasksWait() throws InterruptedException {
+    MemoryPool small = new MemoryPool(4 << 20, 1);
+    Scanner scanner = new Scanner(store, small, false);
+    assertThat(sum(scanner, "footer")).isEqualTo(SUM);
+    List<String> jobs = IntStream.range(0, 30).mapToObj(i -> "job" + i).toList();
+    var end = new CompletableFuture<Boolean>();
+    var begun = new AtomicInteger();
+    store.beforeRead =
+        () -> {
+          begun.incrementAndGet();
+          end.join();
+        };
+    try {
+      jobs.forEach(
+          job -> scanner.prefetch(job, reading.scan(), reading.table().schema(), reading.pieces()));
+      while (begun.get() == 0) {
+        Thread.sleep(1);
+      }
+      // Reads begin in order, so this one ends only after the others have begun.
+      CompletableFuture.runAsync(() -> {}, BackgroundReads.EXECUTOR).join();
+      assertThat(begun.get() * SMALLEST_READ_BYTES).isLessThanOrEqualTo(small.capacityBytes() / 4);
+    } finally {
+      end.complete(true);
+    }
+    assertThat(jobs.stream().map(job -> sum(scanner, job))).containsOnly(SUM);
   }
 
   @Test
