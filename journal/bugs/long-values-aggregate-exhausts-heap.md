@@ -17,6 +17,6 @@ alive (60 MiB), and readers of spill files had 40. A few bytes after a long valu
 
 The writer lets go of its input, long blocks are reserved while they are read, and an array that jumps gets some slack.
 
-Estimates between batches cannot foresee every copy, so `Heap` now asks the collector's real state before each large array of text or
+Estimates between batches cannot foresee every copy, so `Heap` now asks the collector's real state before each large array of rows, groups or
 blocks, and as reservations grow. It collects, drops caches, and then fails the task. This job now fails as `OUT_OF_MEMORY` on such workers.
-It costs full collections when a heap is nearly full. Arrays of numbers are covered only by their reservations.
+It costs full collections when a heap is nearly full.

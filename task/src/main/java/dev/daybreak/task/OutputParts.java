@@ -116,7 +116,7 @@ final class OutputParts {
         int count = portion.take(batch.rows() - from);
         if (count > 0) {
           writer.append(gatherer.slice(Columns.pick(batch.columns(), positions), from, count));
-          buffers.resize(writer.retainedBytes());
+          writer.reserveIn(buffers);
         }
       }
       portion.requireComplete();

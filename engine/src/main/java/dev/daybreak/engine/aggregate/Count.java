@@ -3,6 +3,7 @@ package dev.daybreak.engine.aggregate;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.hash.KeyRuns;
+import dev.daybreak.engine.memory.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ final class Count implements Accumulator {
 
   @Override
   public void ensureCapacity(int groups) {
-    counts = counts.length < groups ? Arrays.copyOf(counts, groups) : counts;
+    counts = counts.length < groups ? Heap.copyOf(counts, groups) : counts;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.daybreak.engine.aggregate;
 
 import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.memory.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ final class ExactSums {
 
   void ensureCapacity(int sums) {
     if (terms.length < (long) sums * TERMS) {
-      terms = Arrays.copyOf(terms, Math.multiplyExact(sums, TERMS));
+      terms = Heap.copyOf(terms, Math.multiplyExact(sums, TERMS));
     }
   }
 

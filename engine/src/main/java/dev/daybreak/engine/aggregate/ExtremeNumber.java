@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.WideColumn;
 import dev.daybreak.engine.hash.KeyRuns;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class ExtremeNumber extends WordAccumulator {
   public void ensureCapacity(int groups) {
     super.ensureCapacity(groups);
     if (highRanks != null && highRanks.length < groups) {
-      highRanks = Arrays.copyOf(highRanks, groups);
+      highRanks = Heap.copyOf(highRanks, groups);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.StringHeap;
+import dev.daybreak.engine.memory.Heap;
 import java.util.Arrays;
 
 /** MIN or MAX of strings. Winners are appended to a heap, which is compacted when it doubles. */
@@ -34,7 +35,7 @@ final class ExtremeString implements Accumulator {
 
   @Override
   public void ensureCapacity(int groups) {
-    positions = positions.length < groups ? Arrays.copyOf(positions, groups) : positions;
+    positions = positions.length < groups ? Heap.copyOf(positions, groups) : positions;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.WideColumn;
 import dev.daybreak.engine.hash.KeyRuns;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
@@ -43,9 +44,9 @@ final class IntegerSum implements Accumulator {
   @Override
   public void ensureCapacity(int groups) {
     if (low.length < groups) {
-      low = Arrays.copyOf(low, groups);
+      low = Heap.copyOf(low, groups);
       seen = Arrays.copyOf(seen, groups);
-      upper = upper == null ? null : Arrays.copyOf(upper, 2 * groups);
+      upper = upper == null ? null : Heap.copyOf(upper, 2 * groups);
     }
   }
 

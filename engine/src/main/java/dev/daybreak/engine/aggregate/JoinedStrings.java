@@ -9,7 +9,6 @@ import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,6 @@ final class JoinedStrings implements Accumulator {
   private static final long MAX_COMBINED_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 24, 256 << 20);
 
-  private static final int[] NO_POSITIONS = {};
   private static final int OVERHEAD_PER_VALUE = 3 * Integer.BYTES;
 
   private final @Nullable KeyedValues keyed;
@@ -56,8 +54,8 @@ final class JoinedStrings implements Accumulator {
   public void ensureCapacity(int groups) {
     separators.ensureCapacity(groups);
     if (heads.length < groups) {
-      heads = Arrays.copyOf(heads, groups);
-      groupBytes = Arrays.copyOf(groupBytes, groups);
+      heads = Heap.copyOf(heads, groups);
+      groupBytes = Heap.copyOf(groupBytes, groups);
     }
   }
 
@@ -190,7 +188,7 @@ final class JoinedStrings implements Accumulator {
     for (int link = heads[group]; link != 0; link = links[link - 1]) {
       count++;
     }
-    int[] positions = Heap.copyOf(NO_POSITIONS, count);
+    int[] positions = Heap.newInts(count);
     for (int link = heads[group]; link != 0; link = links[link - 1]) {
       positions[--count] = link - 1;
     }

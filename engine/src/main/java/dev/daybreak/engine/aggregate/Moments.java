@@ -6,6 +6,7 @@ import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.math.BigInteger;
@@ -63,7 +64,7 @@ final class Moments implements Accumulator {
   @Override
   public void ensureCapacity(int groups) {
     sums.ensureCapacity(sumsPerGroup * groups);
-    counts = counts.length < groups ? Arrays.copyOf(counts, groups) : counts;
+    counts = counts.length < groups ? Heap.copyOf(counts, groups) : counts;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.daybreak.engine.aggregate;
 
 import dev.daybreak.engine.column.BatchGatherer;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.sort.Abbreviator;
 import dev.daybreak.engine.sort.RowOrder;
 import dev.daybreak.plan.SortKey;
@@ -37,7 +38,7 @@ final class ValueAtExtreme implements Accumulator {
     extremes.ensureCapacity(groups);
     int old = bars.length;
     if (old < groups) {
-      bars = Arrays.copyOf(bars, groups);
+      bars = Heap.copyOf(bars, groups);
       Arrays.fill(bars, old, groups, Long.MAX_VALUE);
     }
   }

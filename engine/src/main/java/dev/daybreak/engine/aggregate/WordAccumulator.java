@@ -1,6 +1,7 @@
 package dev.daybreak.engine.aggregate;
 
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.memory.Heap;
 import java.util.Arrays;
 
 /** An aggregate whose arguments, states and results are all alike, and held as a long a group. */
@@ -19,7 +20,7 @@ abstract class WordAccumulator implements Accumulator {
   public void ensureCapacity(int groups) {
     int old = words.length;
     if (old < groups) {
-      words = Arrays.copyOf(words, groups);
+      words = Heap.copyOf(words, groups);
       seen = Arrays.copyOf(seen, groups);
       clear(old, groups);
     }

@@ -1,5 +1,6 @@
 package dev.daybreak.engine.column;
 
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +63,9 @@ abstract sealed class ColumnBuffer {
 
     @Override
     void appendValues(Column source, int count, int size, int capacity) {
-      low = low.length < capacity ? Arrays.copyOf(low, capacity) : low;
+      low = low.length < capacity ? Heap.copyOf(low, capacity) : low;
       if (high != null && high.length < capacity) {
-        high = Arrays.copyOf(high, capacity);
+        high = Heap.copyOf(high, capacity);
       }
       if (source instanceof WideColumn wide) {
         if (high == null) {
@@ -132,7 +133,7 @@ abstract sealed class ColumnBuffer {
       if (coder != null
           && merged.fitsDictionary()
           && (source instanceof DictionaryColumn || merged.size() <= 64 + size / 4)) {
-        codes = codes.length < capacity ? Arrays.copyOf(codes, capacity) : codes;
+        codes = codes.length < capacity ? Heap.copyOf(codes, capacity) : codes;
         batchCodes = batchCodes.length < count ? new int[count] : batchCodes;
         coder.code(source, count, batchCodes);
         System.arraycopy(batchCodes, 0, codes, size, count);

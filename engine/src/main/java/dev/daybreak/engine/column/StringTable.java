@@ -1,5 +1,6 @@
 package dev.daybreak.engine.column;
 
+import dev.daybreak.engine.memory.Heap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -104,10 +105,10 @@ public final class StringTable {
       return;
     }
     int capacity = Math.max(wanted, starts.length * (starts.length < 1 << 14 ? 4 : 2));
-    starts = Arrays.copyOf(starts, capacity);
-    lengths = Arrays.copyOf(lengths, capacity);
+    starts = Heap.copyOf(starts, capacity);
+    lengths = Heap.copyOf(lengths, capacity);
     entries = Bytes.withRoom(entries, usedBytes + (long) (capacity - size) * ENTRY_BYTES);
-    slots = new int[Integer.highestOneBit(2 * capacity - 1) * (capacity > 1 << 13 ? 2 : 4)];
+    slots = Heap.newInts(Integer.highestOneBit(2 * capacity - 1) * (capacity > 1 << 13 ? 2 : 4));
     for (int id = 0; id < size; id++) {
       int entry = lengths[id] > StringWords.MAX_SHORT_BYTES ? starts[id] - ENTRY_BYTES : starts[id];
       int slot = firstSlot(StringWords.hash(word(entry, 0), word(entry, 1), word(entry, 2)));

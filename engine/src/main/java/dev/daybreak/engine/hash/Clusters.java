@@ -1,5 +1,7 @@
 package dev.daybreak.engine.hash;
 
+import dev.daybreak.engine.memory.Heap;
+
 /**
  * An order of some rows in which each key's lie together.
  *
@@ -17,7 +19,7 @@ public record Clusters(int[] order, int[] starts) {
     for (int key = 1; key <= keys; key++) {
       starts[key] += starts[key - 1];
     }
-    int[] order = new int[rows];
+    int[] order = Heap.newInts(rows);
     for (int row = rows - 1; row >= 0; row--) {
       order[--starts[keyOfRow[row]]] = row;
     }

@@ -1,6 +1,7 @@
 package dev.daybreak.engine.hash;
 
 import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.pack.Packing;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +147,7 @@ final class PackedKeyIndex {
     }
     capacity =
         Math.clamp(possibleKeys, wanted, Math.max(wanted, capacity * (capacity < 1 << 15 ? 4 : 2)));
-    keys = Arrays.copyOf(keys, (capacity + 1) * words);
+    keys = Heap.copyOf(keys, (capacity + 1) * words);
     if (direct) {
       return;
     }
@@ -156,7 +157,7 @@ final class PackedKeyIndex {
             || possibleKeys <= (long) capacity * MAX_DIRECT_SLOTS_PER_KEY;
     int halfFull = Math.max(MIN_SLOTS, Integer.highestOneBit(2 * capacity - 1) * 2);
     int sparse = Math.clamp(MAX_SPARSE_SLOTS, halfFull, (int) Math.min(1 << 30, 4L * halfFull));
-    slots = new int[direct ? (int) possibleKeys : sparse];
+    slots = Heap.newInts(direct ? (int) possibleKeys : sparse);
     placeBits = Integer.numberOfTrailingZeros(slots.length);
     place(0, placed);
   }

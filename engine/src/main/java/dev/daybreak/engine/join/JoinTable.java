@@ -9,6 +9,7 @@ import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.engine.hash.Clusters;
 import dev.daybreak.engine.hash.KeyTable;
 import dev.daybreak.engine.memory.Effort;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.plan.Node;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +129,7 @@ public final class JoinTable {
       keys.insert(slicer.slice(keyColumns, from, count).columns(), count, ids);
       if (keys.size() < from + count) {
         if (keyOfRow.length == 0) {
-          keyOfRow = new int[rowCount];
+          keyOfRow = Heap.newInts(rowCount);
           for (int row = 0; row < from; row++) {
             keyOfRow[row] = row;
           }

@@ -17,8 +17,16 @@ import org.jspecify.annotations.Nullable;
  * ends the process, so the task fails first.
  */
 public final class Heap {
-  /** What is kept free has room for smaller arrays. */
-  private static final int LARGE_BYTES = 1 << 20;
+  /** What is kept free has room for this much, so the heap is asked once for so many bytes. */
+  private static final int BYTES_PER_QUESTION = 1 << 20;
+
+  /** Smaller arrays are not counted. Those of a thousand columns may all grow in one batch. */
+  private static final int LARGE_BYTES = 4 << 10;
+
+  private static final AtomicLong TAKEN_BYTES = new AtomicLong();
+
+  private static final int[] NO_INTS = {};
+  private static final long[] NO_LONGS = {};
 
   /** Of the arrays that are being made. */
   private static final AtomicLong PENDING_BYTES = new AtomicLong();
@@ -71,6 +79,14 @@ public final class Heap {
     return length < LARGE_BYTES ? new byte[length] : take(length, () -> new byte[length]);
   }
 
+  public static int[] newInts(int length) {
+    return copyOf(NO_INTS, length);
+  }
+
+  public static long[] newLongs(int length) {
+    return copyOf(NO_LONGS, length);
+  }
+
   /** As {@link Arrays#copyOf(byte[], int)}. */
   public static byte[] copyOf(byte[] array, int length) {
     return copyOfRange(array, 0, length);
@@ -90,12 +106,29 @@ public final class Heap {
         : take((long) length * Integer.BYTES, () -> Arrays.copyOf(array, length));
   }
 
+  /** As {@link Arrays#copyOf(long[], int)}. */
+  public static long[] copyOf(long[] array, int length) {
+    return length < LARGE_BYTES / Long.BYTES
+        ? Arrays.copyOf(array, length)
+        : take((long) length * Long.BYTES, () -> Arrays.copyOf(array, length));
+  }
+
+  /** As {@link Arrays#copyOf(double[], int)}. */
+  public static double[] copyOf(double[] array, int length) {
+    return length < LARGE_BYTES / Double.BYTES
+        ? Arrays.copyOf(array, length)
+        : take((long) length * Double.BYTES, () -> Arrays.copyOf(array, length));
+  }
+
   /** Whether so little is left, with the garbage collected, that no holder should grow. */
   static boolean isFull() {
     return !hasRoom(0);
   }
 
   private static <T> T take(long bytes, Supplier<T> array) {
+    if (TAKEN_BYTES.addAndGet(bytes) % BYTES_PER_QUESTION >= bytes) {
+      return array.get();
+    }
     PENDING_BYTES.addAndGet(bytes);
     try {
       if (!hasRoom(bytes)) {
@@ -104,7 +137,7 @@ public final class Heap {
             """
             A task needs %d MiB more in one piece, and the worker's heap has no such room.
             Read fewer columns, shorten the largest values, or give the workers more --memory."""
-                .formatted(bytes >> 20));
+                .formatted(Math.ceilDiv(bytes, 1 << 20)));
       }
       return array.get();
     } finally {

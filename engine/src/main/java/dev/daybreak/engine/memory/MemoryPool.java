@@ -215,10 +215,6 @@ public final class MemoryPool {
         .allMatch(other -> other.reservedBytes() <= 2 * (task.reservedBytes() + growth));
   }
 
-  boolean hasOneTask() {
-    return tasks.size() == 1;
-  }
-
   void closed(TaskContext task) {
     tasks.remove(task);
   }

@@ -16,9 +16,6 @@ public final class Reservation implements AutoCloseable {
   /** A pool that is small beside its heap may overrun up to this. */
   private static final long HARMLESS_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
-  /** A task that has its worker to itself may go further, since the {@link Heap} is asked too. */
-  private static final long LONE_BYTES = Runtime.getRuntime().maxMemory() / 4 * 3;
-
   /** No holder of arrays that can spill gets more, which keeps them within reach of an int. */
   private static final long MAX_GRANTED_BYTES = 1L << 30;
 
@@ -91,13 +88,10 @@ public final class Reservation implements AutoCloseable {
   private boolean overruns(long growth) {
     return growth > 0
         && task != null
-        && (pool.reservedBytes() + growth > mostBytes() || Heap.isFull())
+        && (pool.reservedBytes() + growth
+                > Math.max(pool.capacityBytes() + pool.capacityBytes() / 8, HARMLESS_BYTES)
+            || Heap.isFull())
         && pool.isAmongLargest(task, growth);
-  }
-
-  private long mostBytes() {
-    long harmless = pool.hasOneTask() ? LONE_BYTES : HARMLESS_BYTES;
-    return Math.max(pool.capacityBytes() + pool.capacityBytes() / 8, harmless);
   }
 
   private JobException exhausted(long wantedBytes) {

@@ -2,6 +2,7 @@ package dev.daybreak.engine.sort;
 
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.memory.Effort;
+import dev.daybreak.engine.memory.Heap;
 import java.util.Arrays;
 
 /**
@@ -32,7 +33,7 @@ public final class RowSorter {
   private int nextWord;
 
   public RowSorter(RowOrder order, Column[] columns, int count) {
-    this(order, columns, count, new long[count], new long[count]);
+    this(order, columns, count, Heap.newLongs(count), Heap.newLongs(count));
   }
 
   /** Works in two arrays that are at least {@code count} long. */
@@ -41,7 +42,7 @@ public final class RowSorter {
     this.columns = columns;
     keys = new KeyWords[order.size()];
     Arrays.setAll(keys, i -> new KeyWords(order.key(i), columns[order.key(i).position()], count));
-    rows = new int[count];
+    rows = Heap.newInts(count);
     this.packed = packed;
     this.scratch = scratch;
     rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);

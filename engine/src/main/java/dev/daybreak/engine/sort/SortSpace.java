@@ -3,6 +3,7 @@ package dev.daybreak.engine.sort;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.RowBuffer;
 import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,8 @@ final class SortSpace {
   /** An array that is outgrown gets some room to spare, since buckets differ a little. */
   private long[] longEnough(long[] array) {
     int count = rows.rowCount();
-    return array.length >= count ? array : new long[count + (array.length == 0 ? 0 : count / 8)];
+    return array.length >= count
+        ? array
+        : Heap.newLongs(count + (array.length == 0 ? 0 : count / 8));
   }
 }

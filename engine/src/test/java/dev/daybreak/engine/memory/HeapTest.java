@@ -12,9 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapTest {
-  /** Small arrays are not asked about, and are noticed as their holder's reservation grows. */
+  /** The smallest arrays are not counted, and are noticed as their holder's reservation grows. */
   @ParameterizedTest
-  @ValueSource(ints = {64 << 10, 1 << 20, 9 << 20, 30 << 20, 200 << 20})
+  @ValueSource(ints = {2 << 10, 64 << 10, 1 << 20, 9 << 20, 30 << 20, 200 << 20})
   void arraysThatNobodyCountsFailTheTaskAndNotTheProcess(int length) throws Exception {
     Process process =
         new ProcessBuilder(
@@ -44,7 +44,7 @@ class HeapTest {
         Reservation memory = task.newReservation();
         while (true) {
           held.add(Bytes.withRoom(new byte[0], Integer.parseInt(args[0])));
-          memory.resize(held.size());
+          memory.resize(held.getLast().length < 4 << 10 ? held.size() : 0);
         }
       } catch (JobException e) {
         System.out.println(e.code() + ", with " + cache.size() + " cached");

@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
@@ -24,6 +25,9 @@ public final class ChunkWriter {
 
     /** Encodes the rows appended, and forgets them. */
     Chunk build(int rows);
+
+    /** What it holds beside the rows' values. */
+    long encodedBytes();
   }
 
   private final Builder builder;
@@ -36,6 +40,7 @@ public final class ChunkWriter {
   private int rows;
   private long bytes;
   private long mostBytes;
+  private int mostRows;
 
   ChunkWriter(List<Field> fields, Builder builder, Consumer<Chunk> sink) {
     this.builder = builder;
@@ -63,6 +68,7 @@ public final class ChunkWriter {
       mostBytes = Math.max(mostBytes, bytes);
       builder.append(flat, from, to);
       rows += to - from;
+      mostRows = Math.max(mostRows, rows);
       rowsToBoundary -= to - from;
       if (rowsToBoundary == 0 || bytes >= CHUNK_BYTES) {
         finish();
@@ -74,6 +80,19 @@ public final class ChunkWriter {
   /** An estimate of the writer's buffers, which keep the size of the largest chunk so far. */
   public long retainedBytes() {
     return COPIES_HELD * mostBytes;
+  }
+
+  /**
+   * Reserves the writer's buffers, which keep the size of the largest chunk so far. Where there is
+   * no room for the copies that a chunk may come to need, it counts those that it has needed.
+   */
+  public void reserveIn(Reservation memory) {
+    long foreseen = retainedBytes();
+    if (!memory.tryResize(foreseen)) {
+      // Only text is held at its own size.
+      long heldBytes = mostBytes + (COPIES_HELD - 1L) * Long.BYTES * flat.length * mostRows;
+      memory.resize(Math.min(foreseen, heldBytes + builder.encodedBytes()));
+    }
   }
 
   /** Emits the rows that are still held. */

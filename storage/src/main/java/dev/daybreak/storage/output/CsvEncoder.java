@@ -107,6 +107,11 @@ final class CsvEncoder implements OutputEncoder {
     }
 
     @Override
+    public long encodedBytes() {
+      return text.bytes().length;
+    }
+
+    @Override
     public Chunk build(int rows) {
       Chunk chunk = new Chunk(Heap.copyOf(text.bytes(), text.size()), new byte[0]);
       text.clear();

@@ -117,6 +117,11 @@ final class ParquetEncoder implements OutputEncoder {
     }
 
     @Override
+    public long encodedBytes() {
+      return (long) page.bytes().length + compressed.bytes().length + out.bytes().length;
+    }
+
+    @Override
     public Chunk build(int rows) {
       out.resize(0);
       List<ColumnChunk> chunks = new ArrayList<>();
