@@ -8,8 +8,11 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.StoreException.Kind;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,9 +29,13 @@ public final class StoreTrial {
   /** One is no proof: a reader, or a late call, may have deleted the object meanwhile. */
   private static final int ROUNDS = 3;
 
+  /** The pauses up to this one outlast the 15 minutes for which a call may be late. */
+  private static final int LAST_PAUSE_SECONDS = 512;
+
   private final ObjectStore store;
   private final String name;
   private final Map<String, Object> turns = new ConcurrentHashMap<>();
+  private final Set<String> untidy = ConcurrentHashMap.newKeySet();
 
   /** A process has one endpoint, so one trial speaks for all its buckets. */
   private volatile boolean passed;
@@ -68,9 +75,13 @@ public final class StoreTrial {
 
   /** Trials in one bucket take turns, since they use one key. A silent bucket holds up no other. */
   private void run(String url) {
-    synchronized (turns.computeIfAbsent(S3Location.parse(url).bucket(), _ -> new Object())) {
+    synchronized (turnOf(url)) {
       runRounds(url);
     }
+  }
+
+  private Object turnOf(String url) {
+    return turns.computeIfAbsent(S3Location.parse(url).bucket(), _ -> new Object());
   }
 
   private void runRounds(String url) {
@@ -101,13 +112,9 @@ public final class StoreTrial {
                   () -> tryUpload("If-None-Match", url, taken, Condition.IF_ABSENT), threads),
               supplyAsync(() -> tryUpload("If-Match", url, taken, ANOTHER_VERSION), threads));
     }
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      threads.execute(() -> tidy(() -> store.delete(url)));
-      tidy(
-          () ->
-              store
-                  .listUploads(url)
-                  .forEach(id -> threads.execute(() -> tidy(() -> store.abortUpload(url, id)))));
+    boolean failed = ignored.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
+    if ((!tidy(url) || failed) && untidy.add(url)) {
+      Thread.startVirtualThread(() -> tidyLater(url));
     }
     try {
       return ignored.stream().map(CompletableFuture::join).filter(not(String::isEmpty)).toList();
@@ -153,11 +160,33 @@ public final class StoreTrial {
     }
   }
 
-  private static void tidy(Runnable call) {
-    try {
-      call.run();
+  /** Whether every call was answered. */
+  private boolean tidy(String url) {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      calls.add(runAsync(() -> store.delete(url), threads));
+      for (String id : store.listUploads(url)) {
+        calls.add(runAsync(() -> store.abortUpload(url, id), threads));
+      }
     } catch (StoreException _) {
-      // The next trial has the same name, and clears what this one left.
+      return false;
+    }
+    return calls.stream().noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  /** A call that failed may still take effect, and no further trial may come to this key. */
+  private void tidyLater(String url) {
+    try {
+      for (long pause = 1; pause <= LAST_PAUSE_SECONDS; pause *= 2) {
+        Thread.sleep(Duration.ofSeconds(pause));
+        synchronized (turnOf(url)) {
+          var _ = tidy(url);
+        }
+      }
+    } catch (InterruptedException | IllegalStateException _) {
+      // The store has been closed. The next process's trial has the same name.
+    } finally {
+      untidy.remove(url);
     }
   }
 }
