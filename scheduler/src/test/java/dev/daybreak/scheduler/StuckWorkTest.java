@@ -5,6 +5,7 @@ import static dev.daybreak.scheduler.core.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.ToLeader;
@@ -55,6 +56,32 @@ class StuckWorkTest {
     rig.tell(new Event.Drain(rig.tasks.getFirst().worker(), true));
     rig.pass(MINUTE);
     assertThat(rig.tasks).extracting(Held::worker).containsExactlyInAnyOrder("w0", "w1");
+  }
+
+  /** The worker's disk hangs as it stores their input. */
+  @Test
+  void tasksThatAWorkerNeverStartsAreDoneElsewhere() {
+    Rig rig = new Rig(2, 1);
+    Stage scan = Rig.scan(0, 2);
+    rig.submit("job", scan);
+    rig.finishAll();
+    Stage large = Rig.stage(1, 16, i -> List.of(new Slice(0, 0, i, i + 1, 0, 2, false, 100 << 20)));
+    rig.tell(Rig.stages("job", large));
+    assertThat(rig.on("w0")).hasSizeGreaterThan(1);
+    rig.forEachTask(1800, _ -> rig.finishWhile(task -> task.worker().equals("w1")));
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(2);
+  }
+
+  @Test
+  void aSplitThatHangsAsItRunsAloneIsTriedAloneElsewhere() {
+    Rig rig = new Rig(2, 2);
+    isolate(rig, "job");
+    rig.begin(rig.tasks.getFirst());
+    rig.pass(50 * SECOND);
+    assertThat(rig.tasks).hasSize(1);
+    rig.pass(20 * SECOND);
+    assertThat(rig.tasks).extracting(Held::worker).containsExactlyInAnyOrder("w0", "w1");
+    assertThat(rig.tasks).allMatch(task -> task.order().alone());
   }
 
   /** Two workers of one name keep displacing each other. */

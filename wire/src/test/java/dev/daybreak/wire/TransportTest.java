@@ -90,11 +90,11 @@ class TransportTest {
     }
   }
 
-  /** Stands for a message whose encoding overflows the stack. */
+  /** Stands for a message whose encoding needs a class that cannot be loaded. */
   record Unwritable(int depth) {
     @Override
     public int depth() {
-      throw new StackOverflowError();
+      throw new NoClassDefFoundError();
     }
   }
 

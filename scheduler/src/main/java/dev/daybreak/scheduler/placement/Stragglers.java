@@ -33,7 +33,7 @@ public final class Stragglers {
     Map<StageState, Boolean> slowStore = new HashMap<>();
     for (Attempt attempt : attempts.all()) {
       boolean hasOther = state.pool.usable.size() > (attempt.worker.usable() ? 1 : 0);
-      if (!hasOther || attempt.writtenOff || attempt.alone || !late(attempt, spare > 0)) {
+      if (!hasOther || attempt.writtenOff || !late(attempt, spare > 0)) {
         continue;
       }
       boolean sourceIsSlow =
@@ -81,9 +81,15 @@ public final class Stragglers {
   private boolean late(Attempt attempt, boolean spare) {
     StageState stage = attempt.stage;
     Worker worker = attempt.worker;
-    // A task that has no slot though one is free is held up by a slow holder of its input.
-    boolean underWay = attempt.started || (attempt.queued() && worker.active <= worker.slots);
     long elapsed = state.now - attempt.sinceMicros;
+    // Whatever a task waits for, it may be a disk that hangs.
+    boolean mayHang = spare && elapsed >= Tuning.PATIENCE_MICROS;
+    if (attempt.alone && !(mayHang && (attempt.started || worker.running == 0))) {
+      return false;
+    }
+    // A task that has no slot though one is free is held up by a slow holder of its input.
+    boolean underWay =
+        attempt.started || (attempt.queued() && (worker.active <= worker.slots || mayHang));
     if (!underWay || elapsed < Tuning.STUCK_MICROS || !stage.inputsReady()) {
       return false;
     }
