@@ -26,31 +26,16 @@ record FolderView(Path real, long inode, int mountDepth, Instant changed) {
     }
     Path folder = nearest.toRealPath();
     Map<String, Object> status = statusOf(folder);
-    Object device = requireNonNull(status.get("dev"));
-    Path mountPoint = folder;
-    while (mountPoint.getParent() instanceof Path above
-        && device.equals(statusOf(above).get("dev"))) {
-      mountPoint = above;
-    }
     return new FolderView(
         folder.resolve(nearest.relativize(path)),
         nearest.equals(path) ? (Long) requireNonNull(status.get("ino")) : NO_FOLDER,
-        mountPoint.getNameCount(),
+        MountPoints.now().of(folder).getNameCount(),
         ((FileTime) requireNonNull(status.get("ctime"))).toInstant());
-  }
-
-  /** Of the folder's file system, or 0 if it cannot be looked at. */
-  static long deviceOf(Path folder) {
-    try {
-      return (Long) requireNonNull(statusOf(folder).get("dev"));
-    } catch (IOException _) {
-      return 0;
-    }
   }
 
   /** Only a look inside it makes an automounter mount a folder. */
   private static Map<String, Object> statusOf(Path folder) throws IOException {
-    return Files.readAttributes(folder.resolve("."), "unix:dev,ino,ctime");
+    return Files.readAttributes(folder.resolve("."), "unix:ino,ctime");
   }
 
   Path mountPoint() {

@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.disks;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectStore;
@@ -11,17 +12,19 @@ import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.table.Mounts;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,14 +81,38 @@ public final class KnownDisks {
   /** The same for a table that has been listed, whose files may show further disks. */
   public void requireMounted(String table, List<PinnedFile> files) {
     check(table, files.isEmpty());
-    Set<Long> devices = new HashSet<>();
+    for (String file : oneOnEachMount(files)) {
+      requireMounted(file);
+    }
+  }
+
+  private static Collection<String> oneOnEachMount(List<PinnedFile> files) {
+    Map<Path, String> byFolder = new HashMap<>();
     files.stream()
         .map(PinnedFile::url)
         .filter(ObjectStores::isLocal)
-        .map(file -> file.substring(0, file.lastIndexOf('/') + 1))
-        .distinct()
-        .filter(folder -> devices.add(FolderView.deviceOf(Path.of(folder))))
-        .forEach(this::requireMounted);
+        .forEach(file -> byFolder.putIfAbsent(Path.of(Partitions.folderOf(file)), file));
+    if (byFolder.isEmpty()) {
+      return List.of();
+    }
+    try {
+      MountPoints mounts = MountPoints.now();
+      Map<Path, String> byMount = new HashMap<>();
+      for (var folder : byFolder.entrySet()) {
+        // One that has just gone fails the job's own read, by name.
+        if (Files.isDirectory(folder.getKey())) {
+          byMount.putIfAbsent(mounts.of(folder.getKey().toRealPath()), folder.getValue());
+        }
+      }
+      return byMount.values();
+    } catch (IOException e) {
+      throw cannotLook("a table's folders", e);
+    }
+  }
+
+  private static StoreException cannotLook(String place, IOException e) {
+    return new StoreException(
+        StoreException.Kind.TRY_AGAIN, "Cannot look at %s: %s.".formatted(place, e), e);
   }
 
   private void check(String place, boolean foundEmpty) {
@@ -94,16 +121,19 @@ public final class KnownDisks {
       return;
     }
     try {
-      check(FolderView.of(Path.of(FROM_WILDCARD.matcher(path).replaceFirst(""))), foundEmpty);
+      String root = FROM_WILDCARD.matcher(path).replaceFirst("");
+      // A name such as "scans [2026]" stands for itself if there is such a file or folder.
+      root = Files.exists(Path.of(path)) ? path : root;
+      check(FolderView.of(Path.of(root)), path.substring(root.length()), foundEmpty);
     } catch (AccessDeniedException _) {
       // The job's own call is refused too, and names the file.
     } catch (IOException e) {
-      throw new StoreException(
-          StoreException.Kind.TRY_AGAIN, "Cannot look at %s: %s.".formatted(path, e), e);
+      throw cannotLook(path, e);
     }
   }
 
-  private void check(FolderView place, boolean foundEmpty) throws IOException {
+  /** Takes a glob below the place, or nothing for all that is there. */
+  private void check(FolderView place, String glob, boolean foundEmpty) throws IOException {
     Optional<Path> open =
         allowed.stream().filter(place.real()::startsWith).max(Comparator.naturalOrder());
     if (open.isEmpty()) {
@@ -112,20 +142,35 @@ public final class KnownDisks {
     // What lies above a mount point may be each machine's own.
     Path top = place.mountPoint().startsWith(open.get()) ? place.mountPoint() : open.get();
     List<Sighting> known = sightings();
+    List<Sighting> left = new ArrayList<>(known);
     for (Sighting sighting : known) {
       Path folder = Path.of(sighting.folder());
-      if (folder.startsWith(top)
-          && (place.real().startsWith(folder) || folder.startsWith(place.real()))) {
-        judge(sighting, FolderView.of(folder), foundEmpty);
+      if (folder.startsWith(top) && overlaps(folder, place.real(), glob)) {
+        FolderView view = FolderView.of(folder);
+        if (view.inode() == FolderView.NO_FOLDER && !allowed.contains(view.real())) {
+          // A mount point outlasts its disk, so one that has gone was removed on purpose.
+          left.remove(sighting);
+        } else {
+          judge(sighting, view, foundEmpty);
+        }
       }
     }
-    note(FolderView.of(top), known);
+    note(FolderView.of(top), left);
+    if (!left.equals(known)) {
+      var _ =
+          state.call(() -> store.put(url, Stored.encode(new Sightings(left)), Condition.ALWAYS));
+      copy = null;
+    }
+  }
+
+  private static boolean overlaps(Path folder, Path place, String glob) {
+    return place.startsWith(folder)
+        || (folder.startsWith(place)
+            && (glob.isEmpty() || Mounts.reaches(glob, place.relativize(folder) + "/")));
   }
 
   private void judge(Sighting sighting, FolderView view, boolean foundEmpty) {
-    if (view.inode() == sighting.inode()
-        || (view.inode() == FolderView.NO_FOLDER && !allowed.contains(view.real()))) {
-      // A mount point outlasts its disk, so one that has gone was removed on purpose.
+    if (view.inode() == sighting.inode()) {
       return;
     }
     // A new machine's mount point is new too, so only a file shows a disk for certain.
@@ -140,7 +185,7 @@ public final class KnownDisks {
     }
   }
 
-  private void note(FolderView view, List<Sighting> known) {
+  private static void note(FolderView view, List<Sighting> known) {
     String folder = view.real().toString();
     boolean isKnown =
         known.stream()
@@ -150,11 +195,8 @@ public final class KnownDisks {
                         && old.inode() == view.inode()
                         && old.mountDepth() >= view.mountDepth());
     if (!isKnown && view.real().getParent() != null && Mounts.hasFile(view.real())) {
-      var sighting = new Sighting(folder, view.inode(), view.mountDepth(), Instant.now());
-      Stream<Sighting> others = known.stream().filter(old -> !old.folder().equals(folder));
-      var all = new Sightings(Stream.concat(others, Stream.of(sighting)).toList());
-      var _ = state.call(() -> store.put(url, Stored.encode(all), Condition.ALWAYS));
-      copy = null;
+      known.removeIf(old -> old.folder().equals(folder));
+      known.add(new Sighting(folder, view.inode(), view.mountDepth(), Instant.now()));
     }
   }
 

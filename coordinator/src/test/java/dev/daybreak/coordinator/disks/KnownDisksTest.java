@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,6 +116,42 @@ class KnownDisksTest {
     disks.requireMounted(shared + "/scans/a.csv");
     Files.delete(year);
     disks.requireMounted(shared + "/scans");
+  }
+
+  @Test
+  void aMountPointThatWasRemovedCanBeMadeAgainAsAPlainFolder() throws IOException {
+    Path gone = shared.resolve("d1");
+    remember(new Sighting(gone.toString(), 1, gone.getNameCount(), Instant.EPOCH));
+    node().requireMounted(gone + "/out.csv");
+    Files.createDirectory(gone);
+    node().requireMounted(gone + "/out.csv");
+  }
+
+  @Test
+  void aDiskThatNoNameCanReachIsNotMissed() throws IOException {
+    Path archive = Files.createDirectory(shared.resolve("archive"));
+    remember(new Sighting(archive.toString(), 1, archive.getNameCount(), Instant.EPOCH));
+    var top = new PinnedFile(Files.writeString(shared.resolve("top.csv"), "n").toString(), 1, "");
+    KnownDisks disks = node();
+    for (String place : List.of("/top.csv", "/*.csv", "/sc*/a.csv")) {
+      disks.requireMounted(shared + place, List.of(top));
+    }
+    for (String place : List.of("", "/*", "/a*/x.csv", "/**/*.csv", "/{archive,scans}")) {
+      assertMissed(disks, () -> disks.requireMounted(shared + place));
+    }
+  }
+
+  @Test
+  void twoMountsOfOneDiskAreToldApart() {
+    MountPoints mounts =
+        MountPoints.parse(
+            """
+            21 1 7:0 /a /t/2025 rw - ext4 /dev/loop0 rw
+            22 1 7:0 /b /t/new\\040year rw - ext4 /dev/loop0 rw
+            """);
+    assertThat(Stream.of("/t/2025/x", "/t/new year", "/t/2024").map(Path::of).map(mounts::of))
+        .map(Path::toString)
+        .containsExactly("/t/2025", "/t/new year", "/");
   }
 
   @Test

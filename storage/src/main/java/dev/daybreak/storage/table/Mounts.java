@@ -40,6 +40,25 @@ public final class Mounts {
     }
   }
 
+  /** Whether a glob can name a file below a folder, whose path ends in a slash. */
+  public static boolean reaches(String glob, String folder) {
+    // A name such as "scans [2026]" may stand for itself, and the glob begin further down.
+    int name = folder.indexOf('/') + 1;
+    if (name > 0 && glob.startsWith(folder.substring(0, name))) {
+      if (name == folder.length()
+          || name == glob.length()
+          || reaches(glob.substring(name), folder.substring(name))) {
+        return true;
+      }
+    }
+    try {
+      Glob.Match match = new Glob(glob, Glob.MAX_STEPS).match(folder);
+      return match.named() || match.reached() == folder.length();
+    } catch (JobException _) {
+      return true;
+    }
+  }
+
   /** Folders and hidden files show nothing: a leader makes those below a bare mount point too. */
   public static boolean hasFile(Path folder) {
     try (var entries = Files.newDirectoryStream(folder, "[!.]*")) {
