@@ -98,7 +98,7 @@ final class TableFiles {
           }
           to = endOfPartition(columns, from, batch.rows());
           writer.append(gatherer.slice(columns, from, to - from));
-          buffers.resize(writer.retainedBytes());
+          writer.reserveIn(buffers);
         }
       }
       writer.finish();

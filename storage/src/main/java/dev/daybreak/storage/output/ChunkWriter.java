@@ -77,17 +77,12 @@ public final class ChunkWriter {
     }
   }
 
-  /** An estimate of the writer's buffers, which keep the size of the largest chunk so far. */
-  public long retainedBytes() {
-    return COPIES_HELD * mostBytes;
-  }
-
   /**
    * Reserves the writer's buffers, which keep the size of the largest chunk so far. Where there is
    * no room for the copies that a chunk may come to need, it counts those that it has needed.
    */
   public void reserveIn(Reservation memory) {
-    long foreseen = retainedBytes();
+    long foreseen = COPIES_HELD * mostBytes;
     if (!memory.tryResize(foreseen)) {
       // Only text is held at its own size.
       long heldBytes = mostBytes + (COPIES_HELD - 1L) * Long.BYTES * flat.length * mostRows;

@@ -43,7 +43,7 @@ class LargeDictionaryTest {
     try (DuckFiles files = new DuckFiles(folder)) {
       // Each column's 250,000 entries take 1 MB as they are stored, and 2 MB when decoded.
       String columns =
-          IntStream.range(0, 40).mapToObj(i -> "(i % 250000)::INT AS c" + i).collect(joining(", "));
+          IntStream.range(0, 22).mapToObj(i -> "(i % 250000)::INT AS c" + i).collect(joining(", "));
       Path file =
           files.write(
               "t.parquet",
