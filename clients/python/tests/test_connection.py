@@ -1,10 +1,12 @@
 """A client's patience, against a coordinator that takes longer than it."""
 
 import json
+import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from threading import Thread
 
 import pytest
@@ -59,7 +61,7 @@ def test_a_gateways_reply_is_not_the_leaders(status: int) -> None:
 
 
 @contextmanager
-def answering(*replies: tuple[int, object]) -> Iterator[connection.LeaderConnection]:
+def answering(*replies: tuple[int, object], begun: bool = False) -> Iterator[connection.LeaderConnection]:
     """A connection to a server that gives these replies, one to each request."""
     left = list(replies)
 
@@ -67,6 +69,8 @@ def answering(*replies: tuple[int, object]) -> Iterator[connection.LeaderConnect
         def do_POST(self) -> None:
             status, body = left.pop(0)
             self.send_response(status)
+            if begun:
+                self.send_header("Daybreak-Begun", "true")
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 
@@ -99,6 +103,32 @@ def test_a_token_that_ends_after_an_unanswered_try_leaves_the_outcome_open() -> 
         pytest.raises(Unreachable, match="may have taken effect"),
     ):
         leader.send("POST", "/v1/jobs")
+
+
+def error(status: int, code: str) -> tuple[int, object]:
+    return status, {"code": code, "message": "No."}
+
+
+@pytest.mark.parametrize("first", [(502, "Bad Gateway"), error(503, "SERVICE_UNAVAILABLE")])
+def test_a_code_that_is_not_the_pools_refuses_no_request_that_may_have_acted(first: tuple[int, object]) -> None:
+    with answering(first, error(404, "NOT_FOUND"), (200, {"id": "j1"})) as leader:
+        assert leader.send("POST", "/v1/jobs") == {"id": "j1"}
+    with answering(first, error(400, "SYNTAX_ERROR")) as leader, pytest.raises(Refused):
+        leader.send("POST", "/v1/jobs")
+
+
+@pytest.mark.parametrize(("begun", "raised"), [(True, Unreachable), (False, Refused)])
+def test_a_token_that_ends_after_a_leader_fell_leaves_the_outcome_open(begun: bool, raised: type[Exception]) -> None:
+    with (
+        answering(error(503, "NO_LEADER"), error(401, "UNAUTHENTICATED"), begun=begun) as leader,
+        pytest.raises(raised),
+    ):
+        leader.send("POST", "/v1/jobs")
+
+
+def test_the_client_knows_every_code_of_the_pool() -> None:
+    source = Path(__file__).parents[3] / "plan/src/main/java/dev/daybreak/plan/ErrorCode.java"
+    assert set(re.findall(r"(\w+)\(Fault\.", source.read_text())) == set(connection.KNOWN_CODES)
 
 
 def test_a_submission_with_no_answer_tells_its_key(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -22,6 +22,34 @@ PAUSE_BETWEEN_ROUNDS_S = 0.2
 CLUSTER_FILE_VERSION = 1
 ERROR_STATUSES = (400, 401, 403, 404, 405, 409, 503)
 INTERNAL_CODES = ("INTERNAL_ERROR", "OUT_OF_MEMORY")
+KNOWN_CODES = (
+    "SYNTAX_ERROR",
+    "UNKNOWN_NAME",
+    "TYPE_MISMATCH",
+    "NOT_SUPPORTED",
+    "LIMIT_EXCEEDED",
+    "INVALID_ARGUMENT",
+    "OVERFLOW",
+    "BAD_CAST",
+    "BAD_DATA",
+    "TABLE_NOT_FOUND",
+    "INPUT_CHANGED",
+    "OUTPUT_EXISTS",
+    "JOB_NOT_FOUND",
+    "UPSTREAM_FAILED",
+    "UNAUTHENTICATED",
+    "ACCESS_DENIED",
+    "CANCELLED",
+    "UPLOAD_GONE",
+    "OUTCOME_UNKNOWN",
+    "STORE_UNAVAILABLE",
+    "NO_LEADER",
+    "NODE_FAILED",
+    "DISK_FULL",
+    "DISK_FAILED",
+    "CORRUPT_RUN",
+    *INTERNAL_CODES,
+)
 
 
 def read_cluster_file(path: str | os.PathLike[str] | None = None) -> tuple[list[str], str, Path | None]:
@@ -76,19 +104,20 @@ class LeaderConnection:
         data = None if body is None else json.dumps(body).encode()
         # All tries of a change share one name, so that a copy that arrives late does nothing.
         headers = self._headers if method == "GET" else self._headers | {"Idempotency-Key": str(uuid.uuid4())}
+        acts = method != "GET" and not held_s
         may_have_acted = False
         while True:
             urls = list(self._coordinators)
             silent = []
             for url in urls:
                 try:
-                    status, reply = self._exchange(
+                    status, reply, begun = self._exchange(
                         Request(url + path, data, headers, method=method), timeout_s + held_s
                     )
                 except (OSError, HTTPException, json.JSONDecodeError) as error:
                     troubles[url] = str(error)
                     unsent = isinstance(getattr(error, "reason", None), ConnectionRefusedError)
-                    may_have_acted |= method != "GET" and not held_s and not unsent
+                    may_have_acted |= acts and not unsent
                     if isinstance(error, TimeoutError):
                         silent.append(url)
                     continue
@@ -97,8 +126,11 @@ class LeaderConnection:
                     return reply
                 if status == HTTPStatus.UNAUTHORIZED and may_have_acted:
                     raise Unreachable(f"{reply['message']} An earlier try got no answer, and may have taken effect.")
-                if status != HTTPStatus.SERVICE_UNAVAILABLE:
+                # A code that is not known may be a later version's, or a gateway's.
+                known = reply["code"] in KNOWN_CODES
+                if status != HTTPStatus.SERVICE_UNAVAILABLE and (known or not may_have_acted):
                     raise Refused(reply["code"], reply["message"])
+                may_have_acted |= acts and (begun or not known)
                 troubles[url] = reply["message"]
                 if reply.get("leader") and reply["leader"] not in urls:
                     urls.append(reply["leader"])
@@ -119,13 +151,14 @@ class LeaderConnection:
         except (OSError, HTTPException, json.JSONDecodeError):
             return False
 
-    def _exchange(self, request: Request, timeout_s: float) -> tuple[int, Any]:
+    def _exchange(self, request: Request, timeout_s: float) -> tuple[int, Any, bool]:
+        """The status, the body, and whether the request got past its token's check."""
         try:
             with self._opener.open(request, timeout=timeout_s) as reply:
-                return HTTPStatus.OK, json.load(reply)
+                return HTTPStatus.OK, json.load(reply), True
         except HTTPError as error:
             with error, suppress(ValueError):
                 failure = json.load(error)
                 if _is_own_error(error.code, failure):
-                    return error.code, failure
+                    return error.code, failure, "Daybreak-Begun" in error.headers
             raise HTTPException(f"it answered {error.code}, and not as a coordinator does") from error

@@ -9,4 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param code the name of an {@link dev.daybreak.plan.ErrorCode}
  * @param leader the leader's URL
  */
-public record ApiError(String code, String message, @Nullable String leader) {}
+public record ApiError(String code, String message, @Nullable String leader) {
+  /** The header of a reply to a request that got past its token's check, and so may have acted. */
+  public static final String BEGUN = "Daybreak-Begun";
+}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.Api;
+import dev.daybreak.api.ApiError;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.JobList;
@@ -199,6 +200,13 @@ class ApiTest {
           "own files",
           () -> operator.submit(Submission.of("SELECT 1", Map.of(), folder + "/out.csv")));
     }
+  }
+
+  @Test
+  void aReplyTellsWhetherItsRequestMayHaveActed() {
+    String token = operator.createToken("green").secret();
+    assertThat(http("POST", Api.JOBS, token, "{}").headers().firstValue(ApiError.BEGUN)).isPresent();
+    assertThat(http("POST", Api.JOBS, "other", "{}").headers().firstValue(ApiError.BEGUN)).isEmpty();
   }
 
   @Test

@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
@@ -53,7 +54,7 @@ final class LeaderConnection {
   private static final Set<Integer> ERROR_STATUSES = Set.of(400, 401, 403, 404, 405, 409, 503);
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
-  private record Reply(int status, byte[] body, @Nullable String location) {}
+  private record Reply(int status, byte[] body, @Nullable String location, boolean begun) {}
 
   private final List<String> coordinators;
   private final String token;
@@ -106,9 +107,12 @@ final class LeaderConnection {
           throw new UnreachableException(
               error.message() + " An earlier try got no answer, and may have taken effect.");
         }
-        if (reply.status() != HTTP_UNAVAILABLE) {
+        // A code that is not known may be a later version's, or a gateway's.
+        boolean known = codeNamed(error.code()).isPresent();
+        if (reply.status() != HTTP_UNAVAILABLE && (known || !mayHaveActed)) {
           throw new RefusedException(reply.status(), error);
         }
+        mayHaveActed |= acts && (reply.begun() || !known);
         troubles.put(target, error.message());
         hint = target.equals(error.leader()) ? null : error.leader();
       } catch (SocketTimeoutException e) {
@@ -190,9 +194,12 @@ final class LeaderConnection {
   /** A later version may have more codes. But gateways answer 500 too, after they have acted. */
   private static boolean isOwn(int status, String code) {
     return status == HTTP_INTERNAL_ERROR
-        ? Stream.of(ErrorCode.values())
-            .anyMatch(own -> own.fault() == ErrorCode.Fault.INTERNAL && own.name().equals(code))
+        ? codeNamed(code).filter(own -> own.fault() == ErrorCode.Fault.INTERNAL).isPresent()
         : ERROR_STATUSES.contains(status) && code.matches("[A-Z][A-Z0-9_]*");
+  }
+
+  private static Optional<ErrorCode> codeNamed(String name) {
+    return Stream.of(ErrorCode.values()).filter(code -> code.name().equals(name)).findAny();
   }
 
   private static IOException foreign(Reply reply, String detail) {
@@ -251,7 +258,7 @@ final class LeaderConnection {
       if (body.length < http.getContentLengthLong()) {
         throw new IOException("the reply was cut short");
       }
-      return new Reply(status, body, http.getHeaderField("Location"));
+      return new Reply(status, body, http.getHeaderField("Location"), http.getHeaderField(ApiError.BEGUN) != null);
     }
   }
 

@@ -147,6 +147,41 @@ class ClientTest {
   }
 
   @Test
+  void aCodeThatIsNotThePoolsRefusesNoRequestThatMayHaveActed() throws IOException {
+    String dying = serve(HttpExchange::close);
+    String gateway = serve(e -> reply(e, 404, error("NOT_FOUND")));
+    String leader = serve(exchange -> reply(exchange, 200, JOB));
+    assertThat(client(dying, gateway, leader).submit(SUBMISSION).id()).isEqualTo("j1");
+
+    String busy = serve(e -> reply(e, 503, error("SERVICE_UNAVAILABLE")));
+    assertThat(client(busy, gateway, leader).submit(SUBMISSION).id()).isEqualTo("j1");
+
+    String refusing = serve(e -> reply(e, 400, error("SYNTAX_ERROR")));
+    assertThatThrownBy(() -> client(dying, refusing, leader).submit(SUBMISSION))
+        .isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> client(gateway, leader).submit(SUBMISSION))
+        .as("it may be a later version's")
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void aTokenThatEndsAfterALeaderFellLeavesTheOutcomeOpen() throws IOException {
+    String deposed =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().set("Daybreak-Begun", "true");
+              reply(exchange, 503, error("NO_LEADER"));
+            });
+    String follower = serve(e -> reply(e, 503, error("NO_LEADER")));
+    String next = serve(e -> reply(e, 401, error("UNAUTHENTICATED")));
+    assertThatThrownBy(() -> client(deposed, next).submit(SUBMISSION))
+        .isInstanceOf(UnreachableException.class)
+        .hasMessageContaining("may have taken effect");
+    assertThatThrownBy(() -> client(follower, next).submit(SUBMISSION))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
   void aRedirectIsNoSuccess() throws IOException {
     String gateway =
         serve(
@@ -214,6 +249,10 @@ class ClientTest {
   void aFaultOfTheCoordinatorsIsFinal() throws IOException {
     String leader = serve(e -> reply(e, 500, "{\"code\": \"INTERNAL_ERROR\", \"message\": \"!\"}"));
     assertThatThrownBy(() -> client(leader).nodes()).isInstanceOf(RefusedException.class);
+  }
+
+  private static String error(String code) {
+    return Api.JSON.writeValueAsString(new ApiError(code, "No.", null));
   }
 
   private static Client client(String... coordinators) {

@@ -130,6 +130,7 @@ public final class ApiServer implements AutoCloseable {
       pathExists |= variables != null;
       if (variables != null && route.method().equals(method)) {
         Authentication.Pass pass = authentication.authorize(exchange, route);
+        exchange.getResponseHeaders().set(ApiError.BEGUN, "true");
         variables.putAll(queryOf(exchange, route));
         var request = new Request(exchange, authentication, pass, bodies, variables);
         String team = requireNonNullElse(pass.identity().team(), "");
