@@ -15,6 +15,7 @@ import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
+import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.PoolShape;
@@ -169,11 +170,7 @@ final class JobRun implements Commit.Context {
       windUp(job);
       return;
     }
-    Grants grants =
-        job.submitted().confined() ? leader.log().settings().grantsOf(job.team()) : null;
-    if (grants != null
-        && !job.upload().committing()
-        && !Grants.anyHolds(grants.write(), IcebergUrl.place(job.output()))) {
+    if (lostGrantToWrite(job)) {
       fail(
           ErrorCode.ACCESS_DENIED,
           "The team's grant to write %s has been revoked.".formatted(job.output()));
@@ -192,7 +189,7 @@ final class JobRun implements Commit.Context {
     if (query == null) {
       if (phase == Phase.WAITING) {
         phase = Phase.PINNING;
-        run(new BlockingCall.Pin(id, job.submission(), job.submitted().at(), grants));
+        run(new BlockingCall.Pin(id, job.submission(), job.submitted().at(), grantsOf(job)));
       }
       return;
     }
@@ -215,6 +212,16 @@ final class JobRun implements Commit.Context {
       // Otherwise nothing needs the upload yet, and the witness catches up in its own time.
       leader.awaitWitness(this);
     }
+  }
+
+  private @Nullable Grants grantsOf(LoggedJob job) {
+    return job.submitted().confined() ? leader.log().settings().grantsOf(job.team()) : null;
+  }
+
+  private boolean lostGrantToWrite(LoggedJob job) {
+    return grantsOf(job) instanceof Grants grants
+        && !job.upload().committing()
+        && !Grants.anyHolds(grants.write(), IcebergUrl.place(job.output()));
   }
 
   private void recall(LoggedJob job) {
@@ -551,7 +558,12 @@ final class JobRun implements Commit.Context {
 
   @Override
   public void log(Change change) {
-    leader.propose(change);
+    if (change instanceof Change.CommitDecided) {
+      // A revocation may be ahead of it, on the way to the log.
+      leader.propose(change, (_, _) -> lostGrantToWrite(logged()) ? Verdict.TOO_LATE : null);
+    } else {
+      leader.propose(change);
+    }
   }
 
   @Override

@@ -69,6 +69,8 @@ public final class LeaderCore {
   private final Forecasts forecasts;
   private final WitnessedFigures shown;
   private final Host host = new Host();
+  private final CallTurns sweeps = new CallTurns(this::start);
+  private final CallTurns recalls = new CallTurns(this::start);
 
   /** The jobs that are not cleaned yet. */
   private final Map<String, JobRun> runs = new LinkedHashMap<>();
@@ -233,6 +235,9 @@ public final class LeaderCore {
                   + Traces.forLog(failed.code(), failed.message()));
         } else if (result instanceof BlockingCall.Unsettled unsettled) {
           note(run, "cannot settle its upload: " + unsettled.cause().message());
+        }
+        if (turnsOf(call) instanceof CallTurns turns) {
+          turns.done(run.logged().team());
         }
         run.callDone(call, result);
         toDrive.add(run);
@@ -423,6 +428,23 @@ public final class LeaderCore {
   }
 
   private void dispatch(BlockingCall call) {
+    if (turnsOf(call) instanceof CallTurns turns) {
+      turns.add(log.get(call.job()).team(), call);
+    } else {
+      start(call);
+    }
+  }
+
+  /** Only jobs that have been admitted make the other calls, which bounds those. */
+  private @Nullable CallTurns turnsOf(BlockingCall call) {
+    return switch (call) {
+      case BlockingCall.Clean _ -> sweeps;
+      case BlockingCall.Recall _ -> recalls;
+      default -> null;
+    };
+  }
+
+  private void start(BlockingCall call) {
     // A sweep that hits a later job's upload before its id is logged only makes it open another.
     BlockingCall current =
         call instanceof BlockingCall.Clean clean && log.ownerOf(clean.url()) instanceof String later

@@ -14,6 +14,7 @@ import dev.daybreak.coordinator.log.Receipts;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import java.nio.file.Path;
@@ -156,6 +157,24 @@ class LogRoomTest {
                     && pin.grants().equals(write)));
     assertThat(world.logged("a").query()).isNull();
     world.runUntil(() -> world.logged("a").query() != null);
+  }
+
+  @Test
+  void aDecisionToCommitThatIsQueuedBehindARevocationPublishesNothing() {
+    var write = new Grants(List.of(), List.of(root.toString()));
+    world.propose(new Change.Granted("a", write));
+    Submission job = World.job(root.resolve("a.csv"));
+    world.propose(new Change.Submitted("a", job, "", null, Instant.EPOCH, true));
+    world.workerIsUp(true);
+    world.runUntil(
+        () ->
+            world.worker.partsSent() > 0
+                && world.next() instanceof Effect.Send send
+                && send.messages().stream().anyMatch(ToWorker.Summarize.class::isInstance));
+    world.ask(Precondition.NONE, new Change.GrantsRevoked("a", write));
+    world.settle();
+    assertThat(world.status("a").errorCode()).isEqualTo("ACCESS_DENIED");
+    assertThat(root.resolve("a.csv")).doesNotExist();
   }
 
   @Test

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.AbstractList;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +28,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one job does, or has done to it, costs no other job anything. */
 class OneJobsTroubleTest {
@@ -50,6 +54,55 @@ class OneJobsTroubleTest {
 
   private void submit(String id) {
     submit(id, "a", null, List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {BlockingCall.Clean.class, BlockingCall.Recall.class})
+  void jobsThatFailTogetherTakeTurnsAtTheStore(Class<?> kind) {
+    world.workerIsUp(false);
+    submit("first");
+    IntStream.range(0, 300).forEach(i -> submit("waits" + i, "a", null, List.of("first")));
+    submit("other", "b", null, List.of("first"));
+    world.restore(world.backUp());
+    Set<String> underWay = new HashSet<>();
+    world.hangs =
+        call -> {
+          boolean hangs = kind.isInstance(call) && call.job().startsWith("waits");
+          if (hangs) {
+            underWay.add(call.job());
+          }
+          return hangs;
+        };
+    world.askToCancel("first");
+    world.runUntil(() -> world.logged("other").cleaned());
+    assertThat(underWay).hasSizeBetween(1, 16);
+
+    underWay.clear();
+    world.crash(false);
+    world.run(1000);
+    assertThat(underWay).as("under the next leader").hasSizeBetween(1, 16);
+    world.hangs = _ -> false;
+    world.settle();
+  }
+
+  @Test
+  void theSweepsOfManyTeamsAreBoundedToo() {
+    world.workerIsUp(false);
+    submit("first");
+    IntStream.range(0, 300).forEach(i -> submit("waits" + i, "t" + i, null, List.of("first")));
+    Set<String> underWay = new HashSet<>();
+    world.hangs =
+        call -> {
+          if (call instanceof BlockingCall.Clean) {
+            underWay.add(call.job());
+          }
+          return call instanceof BlockingCall.Clean;
+        };
+    world.askToCancel("first");
+    world.run(1000);
+    assertThat(underWay).hasSizeBetween(1, 64);
+    world.hangs = _ -> false;
+    world.settle();
   }
 
   @Test
