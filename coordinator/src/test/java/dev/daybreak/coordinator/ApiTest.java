@@ -205,8 +205,10 @@ class ApiTest {
   @Test
   void aReplyTellsWhetherItsRequestMayHaveActed() {
     String token = operator.createToken("green").secret();
-    assertThat(http("POST", Api.JOBS, token, "{}").headers().firstValue(ApiError.BEGUN)).isPresent();
-    assertThat(http("POST", Api.JOBS, "other", "{}").headers().firstValue(ApiError.BEGUN)).isEmpty();
+    assertThat(http("POST", Api.JOBS, token, "{}").headers().firstValue(ApiError.BEGUN))
+        .isPresent();
+    assertThat(http("POST", Api.JOBS, "other", "{}").headers().firstValue(ApiError.BEGUN))
+        .isEmpty();
   }
 
   @Test

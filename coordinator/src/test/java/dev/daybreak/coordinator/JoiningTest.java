@@ -3,6 +3,14 @@ package dev.daybreak.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.api.OperatorToken;
+import dev.daybreak.api.client.RefusedException;
+import dev.daybreak.coordinator.http.Authentication;
+import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.witness.Generation;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.plan.ErrorCode;
@@ -13,6 +21,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -285,6 +294,92 @@ class JoiningTest {
     list(three);
     cluster.start(0);
     assertThat(cluster.generation().members()).isEqualTo(three);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aRestoreKeepsTheListOfAPoolThatHasShrunkBack(int size) throws IOException {
+    cluster.close();
+    FileUtils.deleteFully(root);
+    cluster = new TestCluster(root, false, size);
+    String job = cluster.submit("job");
+    List<Member> few = grow();
+    backUpState();
+    cluster.stopAll();
+    list(few);
+    cluster.startAll();
+    assertThat(cluster.generation().members()).isEqualTo(few);
+
+    restoreState();
+    for (int node = 0; node < size; node++) {
+      wipe(node);
+    }
+    cluster.startAll();
+    assertThat(cluster.generation().members()).isEqualTo(few);
+    assertThat(cluster.submit("job")).isEqualTo(job);
+  }
+
+  @Test
+  void aStaleFileOnAnEmptyFolderShrinksNoPoolThatRuns() throws IOException {
+    List<Member> few = grow();
+    List<Member> all = List.copyOf(cluster.members);
+    IntStream.of(0, 3, 4).forEach(cluster::stop);
+    wipe(0);
+    list(few);
+    cluster.start(0);
+    assertThat(cluster.generation().members()).isEqualTo(all);
+  }
+
+  /** Adds two coordinators, and returns those that there were before. */
+  private List<Member> grow() {
+    List<Member> before = List.copyOf(cluster.members);
+    cluster.stopAll();
+    cluster.members.addAll(List.of(TestCluster.newMember("d0"), TestCluster.newMember("d1")));
+    cluster.startAll();
+    cluster.submit("grown");
+    return before;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newCredentialsEndTheOperatorsTokenOfTheLostOnes(boolean setByThisVersion)
+      throws IOException {
+    String replaced = "the-token-in-the-lost-folder";
+    Duration patience = Duration.ofSeconds(60);
+    Path credentials = root.resolve("credentials");
+    String job = cluster.submit("job");
+    if (setByThisVersion) {
+      String replacing = NodeCredentials.load(credentials).derive(Authentication.REPLACING_PURPOSE);
+      cluster.client(replacing, patience).replaceOperator(new OperatorToken(replaced));
+    } else {
+      restartWithLogged(new Change.OperatorSet(Stored.digest(replaced), null));
+    }
+    cluster.client(replaced, patience).submit(cluster.job("later"));
+    assertThatThrownBy(() -> cluster.client().nodes()).isInstanceOf(RefusedException.class);
+
+    cluster.stopAll();
+    FileUtils.deleteFully(credentials);
+    NodeCredentials.create(credentials, List.of());
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+    }
+    Files.delete(cluster.state().resolve("owner"));
+    cluster.startAll();
+
+    assertThat(cluster.submit("job")).isEqualTo(job);
+    assertThatThrownBy(() -> cluster.client(replaced, patience).nodes())
+        .isInstanceOf(RefusedException.class);
+  }
+
+  private void restartWithLogged(Change change) throws IOException {
+    cluster.stopAll();
+    var witness = new Witness(cluster.store, cluster.state().toString());
+    Generation next = witness.join(null, _ -> false);
+    JobLog log = JobLog.of(witness.base(next));
+    log.apply(new Batch(next.epoch(0), List.of(change)));
+    Path base = cluster.state().resolve("generations/%015d".formatted(next.number()));
+    Files.write(base, Stored.encode(log.since(0)));
+    cluster.startAll();
   }
 
   @Test

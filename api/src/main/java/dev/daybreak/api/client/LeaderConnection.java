@@ -258,7 +258,11 @@ final class LeaderConnection {
       if (body.length < http.getContentLengthLong()) {
         throw new IOException("the reply was cut short");
       }
-      return new Reply(status, body, http.getHeaderField("Location"), http.getHeaderField(ApiError.BEGUN) != null);
+      return new Reply(
+          status,
+          body,
+          http.getHeaderField("Location"),
+          http.getHeaderField(ApiError.BEGUN) != null);
     }
   }
 

@@ -12,10 +12,14 @@ import dev.daybreak.plan.JobException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +33,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Joining {
   private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
+  private static final Duration OTHERS_START_WITHIN = Duration.ofSeconds(5);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+  private static final int CONNECT_TIMEOUT_MS = 1000;
 
   /** A generation, and the job log that it starts from. */
   record Joined(Generation generation, Snapshot base) {}
@@ -159,9 +166,34 @@ final class Joining {
     if (!current.members().contains(self)) {
       return disk.isEmpty();
     }
+    boolean onlyRemoves = current.members().containsAll(configured);
+    if (witness.wereMembers(configured)) {
+      // The pool may have gone back to this list after the backup that is being restored.
+      return onlyRemoves && disk.isEmpty() && !anyOtherRuns(current);
+    }
     // An older version's disk cannot tell. A list that adds a member comes in with that member.
-    return (disk.isEmpty() || current.members().containsAll(configured))
-        && !witness.wereMembers(configured);
+    return disk.isEmpty() || onlyRemoves;
+  }
+
+  /** Whether another member has joined a generation, or soon does, as none can in a restore. */
+  private boolean anyOtherRuns(Generation current) {
+    long giveUpNanos = System.nanoTime() + OTHERS_START_WITHIN.toNanos();
+    while (current.members().stream().noneMatch(other -> !other.equals(self) && runs(other))) {
+      if (System.nanoTime() - giveUpNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(LOOK_EVERY.toNanos());
+    }
+    return true;
+  }
+
+  private static boolean runs(Member member) {
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(member.host(), member.raftPort()), CONNECT_TIMEOUT_MS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private boolean canStayIn(Testimony last) {

@@ -57,6 +57,7 @@ public final class Leadership {
   /** What a leader works with, whatever the term. */
   record Tools(
       String name,
+      String pool,
       Witness witness,
       BlockingCalls calls,
       WorkerLinks links,
@@ -173,6 +174,7 @@ public final class Leadership {
         new LeaderCore(
             tools.name(), epoch, log, restoredUpTo(log), tools.tuning(), tools.rates(), now());
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
+    bindOperator(log.settings());
     List<Object> taken = new ArrayList<>();
     while (stop.get() == null) {
       long patience = questions.isEmpty() ? TICK_MILLIS : 0;
@@ -186,6 +188,17 @@ public final class Leadership {
       stepping.done();
       taken.clear();
       busyNanos.addAndGet(System.nanoTime() - began);
+    }
+  }
+
+  /** Ties a token that 0.2.0 set to these credentials, so that it ends with them. */
+  private void bindOperator(Settings settings) {
+    if (settings.operator() instanceof String digest && settings.operatorPool() == null) {
+      inbox.add(
+          new Input.Proposed(
+              requests.incrementAndGet(),
+              List.of(new Change.OperatorSet(digest, tools.pool())),
+              (log, _) -> log.settings().operatorPool() == null ? null : Verdict.TOO_LATE));
     }
   }
 

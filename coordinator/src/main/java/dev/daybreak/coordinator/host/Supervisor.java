@@ -80,6 +80,7 @@ public final class Supervisor implements AutoCloseable {
     this.tools =
         new Leadership.Tools(
             self.name(),
+            credentials.clusterId(),
             witness,
             calls,
             links,
@@ -347,6 +348,11 @@ public final class Supervisor implements AutoCloseable {
   /** What is wrong here, if anything is known to be. */
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble);
+  }
+
+  /** The id of the pool's credentials. */
+  public String pool() {
+    return tools.pool();
   }
 
   @Override

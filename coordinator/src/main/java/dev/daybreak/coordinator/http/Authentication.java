@@ -43,7 +43,8 @@ public final class Authentication {
    */
   record Pass(Identity identity, String digest, Precondition stillGood) {}
 
-  private record Bearer(String digest, String firstOperatorDigest) implements Precondition {
+  private record Bearer(String digest, String firstOperatorDigest, String pool)
+      implements Precondition {
     @Override
     public Verdict.@Nullable Refused judge(JobLog log, Instant now) {
       return judge(log.settings(), now);
@@ -63,7 +64,7 @@ public final class Authentication {
     }
 
     boolean isOperator(Settings settings) {
-      return same(requireNonNullElse(settings.operator(), firstOperatorDigest), digest);
+      return same(requireNonNullElse(settings.operatorOf(pool), firstOperatorDigest), digest);
     }
   }
 
@@ -74,7 +75,7 @@ public final class Authentication {
   private final UnaryOperator<String> derive;
 
   /**
-   * The operator's first token works until the log names another.
+   * The operator's first token works until the log names another for these credentials.
    *
    * @param derive gives what the pool's secret gives for a purpose
    */
@@ -102,7 +103,7 @@ public final class Authentication {
           ErrorCode.UNAUTHENTICATED, "This needs a token: send 'Authorization: Bearer TOKEN'.");
     }
     String secret = header.substring(BEARER.length()).strip();
-    var bearer = new Bearer(Stored.digest(secret), firstOperatorDigest);
+    var bearer = new Bearer(Stored.digest(secret), firstOperatorDigest, supervisor.pool());
     if (route.access() == Route.Access.POOL_SECRET) {
       if (!same(replacingDigest, bearer.digest())) {
         throw new JobException(

@@ -181,7 +181,7 @@ final class TeamRoutes {
           "The secret must be %d to 256 ASCII characters, with no spaces."
               .formatted(OperatorToken.MIN_LENGTH));
     }
-    return log(request, new Change.OperatorSet(Stored.digest(secret)));
+    return log(request, new Change.OperatorSet(Stored.digest(secret), supervisor.pool()));
   }
 
   private Object revoke(Request request) {

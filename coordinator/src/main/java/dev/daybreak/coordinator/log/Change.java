@@ -155,8 +155,12 @@ public sealed interface Change {
 
   record GrantsRevoked(String team, Grants grants) implements OfSettings {}
 
-  /** The token with this digest is the operator's, and no other is. */
-  record OperatorSet(String digest) implements OfSettings {}
+  /**
+   * The token with this digest is the operator's, and no other is.
+   *
+   * @param pool the id of the credentials under which that holds; 0.2.0 logged none
+   */
+  record OperatorSet(String digest, @Nullable String pool) implements OfSettings {}
 
   record TokenIssued(String digest, Token token) implements OfSettings {}
 

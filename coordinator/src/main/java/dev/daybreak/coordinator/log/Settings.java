@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables by team, then by name
  * @param grants by team
  * @param operator the digest of the operator's token, once the first has been replaced
+ * @param operatorPool the id of the credentials under which it was replaced, if that is known
  * @param limits by team
  * @param planning by subject, how often costly planning has begun since it last ended
  */
@@ -32,6 +33,7 @@ public record Settings(
     List<String> draining,
     @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Grants> grants,
     @Nullable String operator,
+    @Nullable String operatorPool,
     @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, JobLimits> limits,
     @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> planning) {
 
@@ -39,7 +41,8 @@ public record Settings(
   private static final int MAX_SUBJECTS = 100;
 
   public static final Settings EMPTY =
-      new Settings(0, Map.of(), Map.of(), Map.of(), List.of(), Map.of(), null, Map.of(), Map.of());
+      new Settings(
+          0, Map.of(), Map.of(), Map.of(), List.of(), Map.of(), null, null, Map.of(), Map.of());
 
   public double weight(String team) {
     return weights.getOrDefault(team, 1.0);
@@ -57,9 +60,23 @@ public record Settings(
     return limits.getOrDefault(team, JobLimits.NONE);
   }
 
+  /** The digest of the token that has replaced the first one of these credentials, if any has. */
+  public @Nullable String operatorOf(String pool) {
+    return operatorPool == null || operatorPool.equals(pool) ? operator : null;
+  }
+
   Settings withTables(Map<String, Map<String, TableDefinition>> byTeam) {
     return new Settings(
-        version, weights, tokens, byTeam, draining, grants, operator, limits, planning);
+        version,
+        weights,
+        tokens,
+        byTeam,
+        draining,
+        grants,
+        operator,
+        operatorPool,
+        limits,
+        planning);
   }
 
   Settings after(Change.OfSettings change, long now) {
@@ -69,6 +86,7 @@ public record Settings(
     var newDraining = new TreeSet<>(draining);
     var newGrants = new TreeMap<>(grants);
     String newOperator = operator;
+    String newOperatorPool = operatorPool;
     var newLimits = new TreeMap<>(limits);
     var newPlanning = new LinkedHashMap<>(planning);
     switch (change) {
@@ -86,7 +104,10 @@ public record Settings(
         }
       }
       case Change.PlanningEnded(String subject) -> newPlanning.remove(subject);
-      case Change.OperatorSet(String digest) -> newOperator = digest;
+      case Change.OperatorSet set -> {
+        newOperator = set.digest();
+        newOperatorPool = set.pool();
+      }
       case Change.WeightSet(String team, double weight) -> newWeights.put(team, weight);
       case Change.TokenIssued(String digest, Token token) -> newTokens.put(digest, token);
       case Change.TokenRevoked(String id) ->
@@ -109,6 +130,7 @@ public record Settings(
         List.copyOf(newDraining),
         newGrants,
         newOperator,
+        newOperatorPool,
         newLimits,
         newPlanning);
   }

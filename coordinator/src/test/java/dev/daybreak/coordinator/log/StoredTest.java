@@ -127,7 +127,7 @@ class StoredTest {
                 new Change.Granted("a", new Grants(List.of("/r", "/s"), List.of("/w"))),
                 new Change.GrantsRevoked("a", new Grants(List.of("/s"), List.of())),
                 new Change.TokenIssued("digest", new Token("id", "a", AT, AT.plusSeconds(1), null)),
-                new Change.OperatorSet("other"),
+                new Change.OperatorSet("other", null),
                 new Change.Submitted("j", job, "print", null, AT, true)));
     var log = new JobLog();
     log.apply(batch);
@@ -279,6 +279,18 @@ class StoredTest {
     var batch = new Batch(7, List.of(new Change.LimitsAmended("a", new JobLimits(1.5, null, 3L))));
     Path saved = SAMPLES.resolveSibling("stored-v2").resolve("batch-amended");
     assertThat(Stored.decode(Files.readAllBytes(saved), Batch.class)).isEqualTo(batch);
+  }
+
+  @Test
+  void aSavedOperatorsTokenStillBelongsToItsCredentials() throws IOException {
+    var batch = new Batch(7, List.of(new Change.OperatorSet("digest", "pool")));
+    var log = new JobLog();
+    log.apply(batch);
+    Path samples = SAMPLES.resolveSibling("stored-v2");
+    assertThat(Stored.decode(Files.readAllBytes(samples.resolve("batch-operator")), Batch.class))
+        .isEqualTo(batch);
+    byte[] saved = Files.readAllBytes(samples.resolve("snapshot-operator"));
+    assertThat(Stored.decode(saved, Snapshot.class)).isEqualTo(log.since(0));
   }
 
   @Test
