@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -53,7 +55,7 @@ final class CallTurns {
   }
 
   private void startOneOf(String team) {
-    Deque<BlockingCall> calls = waiting.remove(team);
+    Deque<BlockingCall> calls = requireNonNull(waiting.remove(team));
     underWay.merge(team, 1, Integer::sum);
     total++;
     start.accept(calls.removeFirst());
