@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), in the first review of 0.2.0
-- **Test:** `HopelessCommitTest.aCancellationBetweenTwoUploadsWinsOnceTheTroubleHasLasted`, `oneThatMayYetWorkWaitsWithItsReasonUntilItIsCancelled`, `aCancellationLosesToATryThatFindsRoom`
+- **Test:** `HopelessCommitTest.aCancellationBetweenTwoUploadsFailsTheJobOnceTheTroubleHasLasted`, `oneThatMayYetWorkWaitsWithItsReasonUntilItIsCancelled`, `aCancellationLosesToATryThatFindsRoom`
 
 ## How it showed
 
@@ -14,8 +14,7 @@ The log refused a cancellation once any upload had been decided.
 
 ## Fix
 
-From 20 s after a decided upload was found unpublished, a cancellation wins whenever no upload can be published. If one can, as while a full disk is tried again,
+From 20 s after a decided upload was found unpublished, a cancellation makes the job fail, with the store's code and answer, whenever no upload can be published. If one can, as while a full disk is tried again,
 the cancellation waits for the next try's result: the upload is then dropped, or the job has succeeded. While a call is in doubt it loses, as before.
 
-It does not win at once, since clients count on a `committing` job not being cancelled, and one lost upload passes in a moment. A new leader counts the 20 s afresh.
-`Change.Ended` has a new field, `fromStore`, so older logs replay as they did.
+The first fix ended such a job as `cancelled`, which broke the promise that a `committing` job never is. It does not fail at once, since one lost upload passes in a moment. A new leader counts the 20 s afresh.

@@ -51,7 +51,7 @@ final class Commit {
   /** One refusal can be a passing fault, or a race with a deposed leader's call. */
   private static final int MAX_REFUSALS = 3;
 
-  /** So long after it was first turned down, a commit can be cancelled between its tries. */
+  /** So long after it was first turned down, a commit can be given up between its tries. */
   private static final long STUCK_MICROS = 20_000_000;
 
   /** A store may end an upload a little before it shows the object. These take about 6 s. */
@@ -62,6 +62,10 @@ final class Commit {
 
   private static final BlockingCall.Failed TAKES_NO_PARTS =
       new BlockingCall.Failed(ErrorCode.UPLOAD_GONE, "The upload takes no more parts.");
+
+  /** The log does not say why an earlier leader dropped an upload. */
+  private static final BlockingCall.Failed WAS_DROPPED =
+      new BlockingCall.Failed(ErrorCode.UPLOAD_GONE, "The store did not complete its upload.");
 
   private final String job;
   private final String url;
@@ -86,7 +90,7 @@ final class Commit {
   /** The uploads that were dropped, or found no room, and the cause of the last. */
   private int setbacks;
 
-  private @Nullable String lastSetback;
+  private BlockingCall.Failed lastSetback = WAS_DROPPED;
 
   /** When it was first known of a decided upload that it was not published. */
   private @Nullable Long turnedDownMicros;
@@ -254,7 +258,8 @@ final class Commit {
     ErrorCode code = result.cause().code();
     boolean table = IcebergUrl.is(url);
     setbacks++;
-    lastSetback = result.cause().message() + (table ? "" : adviceOn(code));
+    lastSetback =
+        new BlockingCall.Failed(code, result.cause().message() + (table ? "" : adviceOn(code)));
     if (upload.committing() && turnedDownMicros == null) {
       turnedDownMicros = context.now().micros();
     }
@@ -286,7 +291,7 @@ final class Commit {
     };
   }
 
-  /** Whether the job may be cancelled whenever nothing can be published. */
+  /** Whether a cancellation makes the job fail whenever nothing can be published. */
   boolean isStuck() {
     return turnedDownMicros != null && context.now().micros() - turnedDownMicros >= STUCK_MICROS;
   }
@@ -296,9 +301,13 @@ final class Commit {
     return isStuck() && doubtFromMicros == null;
   }
 
+  BlockingCall.Failed lastSetback() {
+    return lastSetback;
+  }
+
   /** What keeps setting it back, if anything does. */
   @Nullable String trouble() {
-    return setbacks < MAX_REFUSALS ? null : lastSetback;
+    return setbacks < MAX_REFUSALS ? null : lastSetback.message();
   }
 
   private static String adviceOn(ErrorCode code) {

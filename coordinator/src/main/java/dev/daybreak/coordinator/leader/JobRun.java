@@ -125,7 +125,8 @@ final class JobRun implements Commit.Context {
   /** Each proposes a cancellation, once a call has shown whether the output is in place. */
   private final List<Runnable> heldCancels = new ArrayList<>();
 
-  private boolean endProposed;
+  /** The end that the job has come to by itself, unless the log has refused it. */
+  private @Nullable Change proposedEnd;
 
   /** Whether its end has been witnessed. The log may change the job after that, by stripping it. */
   private boolean endStood;
@@ -175,14 +176,14 @@ final class JobRun implements Commit.Context {
           ErrorCode.ACCESS_DENIED,
           "The team's grant to write %s has been revoked.".formatted(job.output()));
     }
-    if (failure != null && !job.upload().publishable() && !endProposed) {
+    if (failure != null && !job.upload().publishable() && proposedEnd == null) {
       if (mustRecall) {
         recall(job);
         return;
       }
       end(JobState.FAILED, failure.code(), failure.message());
     }
-    if (!admitted || endProposed) {
+    if (!admitted || proposedEnd != null) {
       return;
     }
     Blob query = job.query();
@@ -245,10 +246,15 @@ final class JobRun implements Commit.Context {
     }
   }
 
-  /** A cancellation, which wins over a decision to commit only if that is stuck. */
+  /** A cancellation, which loses to a decision to commit. If that is stuck, the job fails. */
   Change cancellation(String reason) {
-    Ending ending = leader.ending(this, JobState.CANCELLED, ErrorCode.CANCELLED, reason);
-    return new Change.Ended(id, ending, commit.isStuck());
+    if (!commit.isStuck()) {
+      return new Change.Ended(
+          id, leader.ending(this, JobState.CANCELLED, ErrorCode.CANCELLED, reason));
+    }
+    BlockingCall.Failed cause = commit.lastSetback();
+    String why = "Its commit was given up. %s %s".formatted(reason, cause.message());
+    return new Change.Ended(id, leader.ending(this, JobState.FAILED, cause.code(), why));
   }
 
   private void stage(LoggedJob job, Staging plan, boolean uploadIsWitnessed) {
@@ -300,9 +306,8 @@ final class JobRun implements Commit.Context {
     } else if (change instanceof Change.Pinned && !accepted && phase == Phase.PINNING) {
       // A grant was revoked meanwhile, so it pins again under those that are left.
       phase = Phase.WAITING;
-    } else if (change instanceof Change.Ended(_, Ending ending, _)
-        && ending.state() != JobState.CANCELLED) {
-      endProposed = accepted;
+    } else if (change.equals(proposedEnd)) {
+      proposedEnd = accepted ? change : null;
     } else if (accepted && !(change instanceof Change.Pinned || change instanceof Change.Cleaned)) {
       uploadVersion = logged().version();
       if (change instanceof Change.UploadOpened) {
@@ -577,10 +582,10 @@ final class JobRun implements Commit.Context {
   }
 
   private void end(JobState state, @Nullable ErrorCode code, @Nullable String reason) {
-    endProposed = true;
     // A pool that was restored may have forgotten its decision to publish what it has now found.
     boolean found = state == JobState.SUCCEEDED && !logged().upload().committing();
-    log(new Change.Ended(id, leader.ending(this, state, code, reason), found));
+    proposedEnd = new Change.Ended(id, leader.ending(this, state, code, reason), found);
+    log(proposedEnd);
   }
 
   /** Whether the job's end, if it has one, can be told to clients. */

@@ -91,10 +91,7 @@ public sealed interface Change {
       @JsonSetter(nulls = Nulls.AS_EMPTY) boolean afterDoubt)
       implements OfJob {}
 
-  /**
-   * The decision to publish these parts. It wins over a later cancellation, unless they are
-   * dropped.
-   */
+  /** The decision to publish these parts. It wins over any later cancellation. */
   record CommitDecided(String job, int attempt, List<String> etags) implements OfJob {}
 
   /**
@@ -113,8 +110,8 @@ public sealed interface Change {
   /**
    * A job's end.
    *
-   * @param fromStore whether the leader has it from the store that the output is, or is not, in
-   *     place. That counts for more than a decision to commit, or the lack of one
+   * @param fromStore whether the leader has it from the store that the output is in place. That
+   *     counts for more than the lack of a decision to commit
    */
   record Ended(String job, Ending ending, @JsonSetter(nulls = Nulls.AS_EMPTY) boolean fromStore)
       implements OfJob {

@@ -129,7 +129,7 @@ public record LoggedJob(
     return switch (how.state()) {
       case SUCCEEDED -> upload.committing() || fromStore;
       case FAILED -> !upload.publishable() || how.code() == ErrorCode.OUTCOME_UNKNOWN;
-      case CANCELLED -> fromStore ? !upload.publishable() : !upload.committing();
+      case CANCELLED -> !upload.committing();
       case WAITING, RUNNING, COMMITTING -> false;
     };
   }

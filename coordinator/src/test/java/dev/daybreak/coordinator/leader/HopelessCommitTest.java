@@ -69,9 +69,11 @@ class HopelessCommitTest {
       world.run(7);
       assertThat(world.status(JOB).reason()).contains(reason);
     }
+    boolean committing = world.status(JOB).state() == JobState.COMMITTING;
     world.askToCancel(JOB);
     world.settle();
-    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(world.status(JOB).state())
+        .isEqualTo(committing ? JobState.FAILED : JobState.CANCELLED);
     assertThat(root.resolve("out")).isEmptyDirectory();
   }
 
@@ -82,11 +84,14 @@ class HopelessCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FULL,twice its size", "UPLOAD_GONE,what aborts uploads"})
-  void oneThatMayYetWorkWaitsWithItsReasonUntilItIsCancelled(Kind kind, String reason) {
+  @CsvSource({"FULL,twice its size,DISK_FULL", "UPLOAD_GONE,what aborts uploads,UPLOAD_GONE"})
+  void oneThatMayYetWorkWaitsWithItsReasonUntilItIsCancelled(
+      Kind kind, String reason, ErrorCode code) {
     World world = runFor(200 * SECOND, failing(kind, "completeUpload"), store);
     assertThat(world.status(JOB).state()).isEqualTo(JobState.COMMITTING);
     assertWaitsUntilCancelled(world, reason);
+    assertFailed(world, code);
+    assertThat(world.status(JOB).reason()).contains("The store says no.", "Cancelled.");
   }
 
   @Test
@@ -144,8 +149,8 @@ class HopelessCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,false,SUCCEEDED", "21,false,CANCELLED", "21,true,CANCELLED"})
-  void aCancellationBetweenTwoUploadsWinsOnceTheTroubleHasLasted(
+  @CsvSource({"0,false,SUCCEEDED", "21,false,FAILED", "21,true,FAILED"})
+  void aCancellationBetweenTwoUploadsFailsTheJobOnceTheTroubleHasLasted(
       int seconds, boolean newLeader, JobState end) {
     ObjectStore broken =
         FaultyStore.of(
@@ -170,6 +175,21 @@ class HopelessCommitTest {
     world.settle();
     assertThat(world.status(JOB).state()).isEqualTo(end);
     assertThat(Files.exists(root.resolve("out/result.csv"))).isEqualTo(end == JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aNewLeaderGivesUpNoCommitWhileTheLastOnesCallMayLand() {
+    World world = runFor(30 * SECOND, failing(Kind.FULL, "completeUpload"), store);
+    world.crash(false);
+    long quiet = world.micros() + Commit.LATE_CALL_MICROS;
+    world.runUntil(() -> world.micros() > quiet - 10 * SECOND);
+    world.answerTo(world.askToCancel(JOB));
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.COMMITTING);
+
+    world.runUntil(() -> world.micros() > quiet + 30 * SECOND);
+    world.askToCancel(JOB);
+    world.settle();
+    assertFailed(world, ErrorCode.DISK_FULL);
   }
 
   @Test

@@ -169,6 +169,9 @@ final class Promises {
   }
 
   private boolean deserved(JobStatus failure) {
+    if (String.valueOf(failure.reason()).startsWith("Its commit was given up.")) {
+      return cancelled.contains(failure.id());
+    }
     Recipe.Flaw flaw = world.recipe(failure.id()).flaw();
     return switch (ErrorCode.valueOf(requireNonNull(failure.errorCode()))) {
       case BAD_DATA -> flaw == Recipe.Flaw.BAD_DATA;
