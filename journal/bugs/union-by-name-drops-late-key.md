@@ -14,5 +14,4 @@ The union filled the unknown column with nulls. Pruning then left the scan fewer
 
 ## Fix
 
-A query with such a union and a star reads its sampled tables strictly, as one with `EXCLUDE` does, and fails by name at a column that the sample missed.
-It then also fails for a late column that it does not use. Declaring the columns mends both.
+The scan fails by name if it meets a column that the union filled with nulls. The first fix failed for any late column: see `late-key-fails-unrelated-query`.

@@ -299,6 +299,35 @@ class MisreadTextTest {
   }
 
   @Test
+  void aLateColumnIsMetAlthoughItsNamesakeLeavesNoRow() throws IOException {
+    String early = "{\"id\": 1, \"pad\": \"%s\"}\n".formatted("y".repeat(99)).repeat(60_000);
+    write("a.jsonl", early + "{\"id\": 2, \"region\": \"north\"}\n");
+    String sql =
+        """
+        SELECT id FROM (VALUES (1, 'a'), (2, 'b')) h(id, %1$s)
+        WHERE EXISTS (FROM t WHERE t.id = h.id AND %1$s %2$s 'north') ORDER BY %1$s DESC""";
+    assertRefused(sql.formatted("region", "="), "\"region\"");
+    assertRefused(
+        """
+        SELECT count(*) FROM (SELECT range id, 'r' || range region FROM range(3)) h
+        WHERE EXISTS (FROM t WHERE t.id = h.id AND region = 'north')""",
+        "\"region\"");
+    assertThat(run(sql.formatted("other", "<>"))).isEqualTo("2 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH d AS (SELECT id FROM t) SELECT count(*) FROM (SELECT id AS region FROM d GROUP BY region)",
+        "SELECT max(id) FROM (FROM (SELECT id FROM t) UNION ALL BY NAME SELECT 'a' region)",
+        "SELECT max(id) FROM (FROM t UNION ALL BY NAME SELECT 1 other)"
+      })
+  void aLateColumnThatNoNameCanMeanFailsNothing(String sql) throws IOException {
+    writeUnexamined("id,x\n1,0\n", "id,x,region\n2,0,north\n");
+    assertThat(run(sql)).isEqualTo("2");
+  }
+
+  @Test
   void aNaturalJoinIgnoresNoColumnThatTheSampleMissed() throws IOException {
     writeUnexamined("id,x\n1,0\n", "id,x,note\n2,0,late\n");
     assertRefused("SELECT count(*) FROM t NATURAL JOIN (SELECT 2 id, 'other' note)", "\"note\"");

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A scan of all of a table's columns fails when it meets one that the sample missed. A star with
  * EXCLUDE or REPLACE scans fewer, and would drop that column in silence. A NATURAL join would not
- * match on it, and UNION BY NAME would fill it with nulls.
+ * match on it.
  */
 public final class PartialStars {
   private PartialStars() {}
@@ -35,7 +35,7 @@ public final class PartialStars {
     }
     SqlText text = new SqlText(sql);
     SqlNode query = Parser.parse(text, environment.parameters());
-    if (!isStrict(query)) {
+    if (!holdsOne(query)) {
       return CapturedNames.guard(query, text, tables, environment);
     }
     Map<String, PinnedTable> marked = new TreeMap<>(tables);
@@ -52,35 +52,17 @@ public final class PartialStars {
     return marked;
   }
 
-  static boolean isSampled(PinnedTable table) {
+  private static boolean isSampled(PinnedTable table) {
     return table.schema().origin() == Origin.SAMPLED;
   }
 
-  private static boolean isStrict(SqlNode query) {
-    return holds(query, PartialStars::isPartial)
-        || (holds(query, Dialect::isByName) && holds(query, PartialStars::selectsStar));
-  }
-
-  private static boolean isPartial(SqlNode node) {
-    return node instanceof SqlStarExclude
-        || node instanceof SqlStarReplace
-        || (node instanceof SqlJoin join && join.isNatural());
-  }
-
-  private static boolean selectsStar(SqlNode node) {
-    return node.getKind() == SqlKind.EXPLICIT_TABLE
-        || (node instanceof SqlSelect select
-            && select.getSelectList().stream()
-                .anyMatch(item -> item instanceof SqlIdentifier name && name.isStar()));
-  }
-
-  private static boolean holds(@Nullable SqlNode node, Predicate<SqlNode> test) {
+  private static boolean holdsOne(@Nullable SqlNode node) {
     return switch (node) {
-      case null -> false;
-      case SqlNode found when test.test(found) -> true;
-      case SqlCall call -> call.getOperandList().stream().anyMatch(part -> holds(part, test));
-      case SqlNodeList list -> list.stream().anyMatch(part -> holds(part, test));
-      default -> false;
+      case SqlStarExclude _, SqlStarReplace _ -> true;
+      case SqlJoin join when join.isNatural() -> true;
+      case SqlCall call -> call.getOperandList().stream().anyMatch(PartialStars::holdsOne);
+      case SqlNodeList list -> list.stream().anyMatch(PartialStars::holdsOne);
+      case null, default -> false;
     };
   }
 }

@@ -1,5 +1,8 @@
 package dev.daybreak.sql.bind;
 
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Set;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.Names;
@@ -10,18 +13,23 @@ import dev.daybreak.sql.syntax.Names;
  * @param table the alias that may qualify the name, or empty
  * @param value a symbol, or the NULL that has no type yet
  * @param qualifiedOnly whether USING has merged it with another, so that it needs its table's name
+ * @param beside the sampled tables whose other columns would stand beside it, if they had more
  */
-record Column(String table, String name, Expr value, boolean qualifiedOnly) {
+record Column(String table, String name, Expr value, boolean qualifiedOnly, Set<String> beside) {
   static Column of(String name, Expr value) {
-    return new Column("", name, value, false);
+    return new Column("", name, value, false, Set.of());
   }
 
   Column with(Expr other) {
-    return new Column(table, name, other, qualifiedOnly);
+    return new Column(table, name, other, qualifiedOnly, beside);
   }
 
   Column hidden() {
-    return new Column(table, name, value, true);
+    return new Column(table, name, value, true, beside);
+  }
+
+  static Set<String> tablesBeside(List<Column> columns) {
+    return columns.stream().flatMap(column -> column.beside.stream()).collect(Collectors.toSet());
   }
 
   /** A table's name may be given with or without its namespace. */

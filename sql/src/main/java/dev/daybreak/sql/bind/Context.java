@@ -35,8 +35,7 @@ final class Context {
   /** Each column of an outer query that a subquery has named outside an aggregate. */
   final List<Column> outerColumnsNamed = new ArrayList<>();
 
-  /** The names that mean an alias or an outer query's column because no nearer table has them. */
-  final Set<String> namesPassedOn = new TreeSet<>(NameCase.ORDER);
+  final LateColumns lateColumns = new LateColumns();
 
   /** The parameters whose values are written as numbers are, by identity. */
   final Set<Expr> numberParameters = Sets.newIdentityHashSet();
@@ -57,9 +56,7 @@ final class Context {
 
   /** Notes a name that is resolved in the scope. */
   void resolving(SqlIdentifier name, Scope scope) {
-    if (scope.passesOn(name)) {
-      namesPassedOn.add(name.names.getLast());
-    }
+    lateColumns.note(scope.tablesPassedBy(name), name.names.getLast(), scope.isOuter(name));
   }
 
   long size() {

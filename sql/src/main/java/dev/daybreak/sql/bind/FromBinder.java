@@ -82,7 +82,7 @@ final class FromBinder {
         Streams.zip(
                 names.stream(),
                 visible.stream(),
-                (name, column) -> new Column(alias, name, column.value(), false))
+                (name, column) -> new Column(alias, name, column.value(), false, column.beside()))
             .toList(),
         table.order());
   }
@@ -207,7 +207,8 @@ final class FromBinder {
       }
       bound.add(Column.of(column.name(), value));
     }
-    return new Table(Nodes.extend(unseen.node(), nulls), bound);
+    return new Table(Nodes.extend(unseen.node(), nulls), bound)
+.beside(schema.origin() == TableSchema.Origin.SAMPLED ? Set.of(table) : Set.of());
   }
 
   /**

@@ -131,7 +131,7 @@ final class Pivots {
             kept.stream().map(Column::name).toList(),
             Stream.of(unpivot.axisList, unpivot.measureList)
                 .map(names -> names.getFirst().toString())
-                .toList()));
+                .toList())).beside(Column.tablesBeside(source.columns()));
   }
 
   private List<SqlNode> valuesOf(SqlNode entry, int count) {

@@ -53,12 +53,13 @@ public final class QueryBinder {
           List<Symbol> columns = rows.compute(table.values());
           Trees.charge(rows.node(), context);
           requireClosed(rows.node());
-          return new Select(
+          var select = new Select(
               WithQuery.inlineSingleUses(NumberParameters.compareAsNumbers(rows.node(), context)),
               columns,
               Names.distinct(table.names()),
               hasOrderBy(query) ? table.order() : List.of(),
               context.ids.next());
+          return context.lateColumns.withScans(select, context);
         });
   }
 
@@ -135,7 +136,7 @@ public final class QueryBinder {
       if (byName) {
         Table left =
             inputs.size() == 1 ? inputs.getFirst() : sets.combine(SqlKind.UNION, all, inputs);
-        inputs = new ArrayList<>(SetOperations.alignedByName(List.of(left, bind(operand, scope))));
+        inputs = new ArrayList<>(sets.alignedByName(List.of(left, bind(operand, scope))));
       } else if (!Dialect.isByName(operand)) {
         inputs.add(bind(operand, scope));
       }

@@ -1,5 +1,7 @@
 package dev.daybreak.sql.bind;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.NameCase;
@@ -74,12 +76,21 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
     return local.isPresent() || outer == null ? local : outer.find(name, text);
   }
 
-  /** Whether the search for the name passes a table that would end it, if it had such a column. */
-  boolean passesOn(SqlIdentifier name) {
+  /** The sampled tables that the search for a name passes, and that would end it if they had it. */
+  Set<String> tablesPassedBy(SqlIdentifier name) {
     String table = String.join(".", name.names.subList(0, name.names.size() - 1));
-    return matching(name).isEmpty()
-        && (columns.stream().anyMatch(column -> name.isSimple() || column.isIn(table))
-            || (outer != null && outer.passesOn(name)));
+    Set<String> passed = new HashSet<>();
+    for (Scope each = this; each != null && each.matching(name).isEmpty(); each = each.outer) {
+      passed.addAll(
+          Column.tablesBeside(
+              each.columns.stream().filter(column -> name.isSimple() || column.isIn(table)).toList()));
+    }
+    return passed;
+  }
+
+  /** Whether some query around this one has such a column. */
+  boolean isOuter(SqlIdentifier name) {
+    return outer != null && (!outer.matching(name).isEmpty() || outer.isOuter(name));
   }
 
   /** The names of all columns in reach, to suggest from. */

@@ -279,7 +279,7 @@ final class SelectBinder {
                         outputs.columns().get(i).name(),
                         Literals.isUntypedNull(values.get(i)) ? Literals.NULL : symbols.get(i)))
             .toList();
-    return new Table(node, columns, sortKeys);
+    return new Table(node, columns, sortKeys).beside(Column.tablesBeside(outputs.columns()));
   }
 
   private long rowCount(@Nullable SqlNode node, long otherwise) {

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import java.util.Set;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -67,7 +68,7 @@ final class SetOperations {
                             : outputs.get(i)))
             .toList(),
         List.of(),
-        synonyms(inputs, outputs));
+        synonyms(inputs, outputs)).beside(Column.tablesBeside(inputs.stream().flatMap(input -> input.columns().stream()).toList()));
   }
 
   /** Without a name that two sides give to different columns. */
@@ -91,7 +92,7 @@ final class SetOperations {
   }
 
   /** The inputs with the same columns in the same order. A column that one lacks is null there. */
-  static List<Table> alignedByName(List<Table> inputs) {
+  List<Table> alignedByName(List<Table> inputs) {
     Map<String, String> names = new LinkedHashMap<>();
     for (Table input : inputs) {
       if (!Names.distinct(input.names()).equals(input.names())) {
@@ -105,6 +106,8 @@ final class SetOperations {
             input -> {
               Map<String, Column> own =
                   Maps.uniqueIndex(input.columns(), column -> Names.fold(column.name()));
+              Set<String> sampled = Column.tablesBeside(input.columns());
+              Maps.filterKeys(names, key -> !own.containsKey(key)).values().forEach(name -> context.lateColumns.note(sampled, name, false));
               return new Table(
                   input.node(),
                   names.entrySet().stream()

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import java.util.Set;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Node;
@@ -41,6 +42,15 @@ record Table(Node node, List<Column> columns, List<SortKey> order, List<Column> 
             .map(symbol -> new SortKey(symbol, false, false))
             .toList(),
         order);
+  }
+
+  /** The same, as a star over these sampled tables gives it. */
+  Table beside(Set<String> tables) {
+    List<Column> marked =
+        columns.stream()
+            .map(each -> new Column(each.table(), each.name(), each.value(), each.qualifiedOnly(), tables))
+            .toList();
+    return new Table(node, marked, order, synonyms);
   }
 
   List<Expr> values() {

@@ -1,5 +1,7 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
@@ -63,7 +65,7 @@ public final class ValuelessColumns {
   private final Map<String, TableSchema> tables;
   private final LocalDateTime now;
   private final ToIntFunction<Select> misfits;
-  private final Set<String> namesPassedOn = new TreeSet<>(NameCase.ORDER);
+  private final SetMultimap<String, String> namesPassedOn = HashMultimap.create();
   private long work;
 
   public ValuelessColumns(
@@ -101,8 +103,8 @@ public final class ValuelessColumns {
     return Objects.requireNonNull(best.select);
   }
 
-  /** Binds the query, and gives the names that would mean a table's column if it had one. */
-  public Set<String> namesPassedOn() {
+  /** Binds the query, and gives by table the names that would mean its column if it had one. */
+  public SetMultimap<String, String> namesPassedOn() {
     var _ = bind();
     return namesPassedOn;
   }
@@ -129,7 +131,7 @@ public final class ValuelessColumns {
       return new Attempt(types, null, e, context.expressionsBound);
     } finally {
       work += context.size();
-      namesPassedOn.addAll(context.namesPassedOn);
+      namesPassedOn.putAll(context.lateColumns.namesByTable());
     }
   }
 }

@@ -64,7 +64,7 @@ final class WithQuery {
                 keys.stream(),
                 table.order().stream(),
                 (symbol, key) -> new SortKey(symbol, key.descending(), key.nullsFirst()))
-            .toList());
+            .toList()).beside(Column.tablesBeside(table.columns()));
   }
 
   /** The tree in which a query that is used only once stands in place of its use. */
