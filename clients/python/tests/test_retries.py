@@ -117,6 +117,14 @@ def test_a_retry_in_a_run_that_was_queued_again_runs_no_second_job(pool: Pool) -
     assert (len(pool.by_key), pool.cancelled) == (1, [])
 
 
+@pytest.mark.parametrize("given", ["iceberg:/lake//t/", "iceberg:./t", "iceberg:/lake/x/../t", "iceberg:../lake/t"])
+def test_a_job_is_found_however_its_output_was_spelt(pool: Pool, given: str) -> None:
+    pool.state = State.RUNNING
+    defer(1, output_url="iceberg:/lake/t")
+    defer(2, output_url=given, run_began=BEGAN + timedelta(hours=1))
+    assert (len(pool.by_key), pool.cancelled) == (1, [])
+
+
 def test_a_cleared_task_cancels_its_old_job_and_no_other(pool: Pool) -> None:
     pool.state = State.RUNNING
     defer(1)

@@ -1,6 +1,8 @@
 """Which job belongs to a try of an Airflow task."""
 
 import hashlib
+import posixpath
+import re
 import sys
 import uuid
 from collections.abc import Iterator
@@ -59,8 +61,8 @@ class Tries:
 
     def _jobs(self, prefix: str) -> Iterator[Job]:
         """Another Airflow may have the same names and the same team, but not the same output."""
-        output = str(self._operator.output_url).removeprefix("iceberg:").rstrip("/")
-        return (job for job in self._client.jobs(team=self._team, key_prefix=prefix) if output in job.output)
+        output = _plain(str(self._operator.output_url))
+        return (job for job in self._client.jobs(team=self._team, key_prefix=prefix) if output in _plain(job.output))
 
     def _key(self, number: int) -> str:
         return f"{self._stem}-{number}"
@@ -86,6 +88,11 @@ class Tries:
 
 def _digest(*values: object) -> str:
     return hashlib.sha256(repr(values).encode()).hexdigest()[:24]
+
+
+def _plain(output: str) -> str:
+    """A job's status gives its output with the path made absolute and tidy."""
+    return re.sub(r"^(s3[an]?:|file:|(\.\./)+)", "", posixpath.normpath(output.lower().removeprefix("iceberg:")))
 
 
 def _may_publish(job: Job) -> bool:

@@ -1,7 +1,7 @@
 package dev.daybreak.sql;
 
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.NameCase;
@@ -17,9 +17,9 @@ import java.util.TreeMap;
 import org.apache.calcite.sql.SqlNode;
 
 /**
- * A name that no table seems to have may mean an alias, an outer query's column, or a null of
- * UNION BY NAME. If a table has
- * it after all, beyond its sample, the query meant that one, so the scan that meets it must fail.
+ * A name that no table seems to have may mean an alias, an outer query's column, or a null of UNION
+ * BY NAME. If a table has it after all, beyond its sample, the query meant that one, so the scan
+ * that meets it must fail.
  */
 final class CapturedNames {
   private CapturedNames() {}
@@ -29,7 +29,8 @@ final class CapturedNames {
       SqlNode query, SqlText text, Map<String, PinnedTable> tables, Environment environment) {
     Map<String, TableSchema> schemas = Maps.transformValues(tables, PinnedTable::schema);
     LocalDateTime now = LocalDateTime.ofInstant(environment.now(), environment.zone());
-    SetMultimap<String, String> names = new ValuelessColumns(query, text, schemas, now, _ -> 0).namesPassedOn();
+    SetMultimap<String, String> names =
+        new ValuelessColumns(query, text, schemas, now, _ -> 0).namesPassedOn();
     Map<String, PinnedTable> marked = new TreeMap<>(tables);
     marked.replaceAll((name, table) -> marked(table, names.get(name)));
     return marked;
@@ -40,7 +41,8 @@ final class CapturedNames {
     Map<String, Unusable> unusable = new TreeMap<>(schema.unusable());
     for (String name : names) {
       if (schema.columns().stream().map(Field::name).noneMatch(NameCase.sameAs(name))) {
-        String why = "The query's \"%s\" was taken for an alias, an outer query's column, or one that this table lacks.";
+        String why =
+            "The query's \"%s\" was taken for an alias, an outer query's column, or one that this table lacks.";
         unusable.put(name, new Unusable(ErrorCode.BAD_DATA, why.formatted(name)));
       }
     }

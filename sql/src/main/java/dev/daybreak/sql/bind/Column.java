@@ -1,11 +1,11 @@
 package dev.daybreak.sql.bind;
 
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.Set;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.Names;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A name for a value.

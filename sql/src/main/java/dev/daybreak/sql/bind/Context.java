@@ -7,7 +7,6 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.apache.calcite.sql.SqlIdentifier;
 
 /** What all parts of one statement share while it is bound. */

@@ -208,7 +208,7 @@ final class FromBinder {
       bound.add(Column.of(column.name(), value));
     }
     return new Table(Nodes.extend(unseen.node(), nulls), bound)
-.beside(schema.origin() == TableSchema.Origin.SAMPLED ? Set.of(table) : Set.of());
+        .beside(schema.origin() == TableSchema.Origin.SAMPLED ? Set.of(table) : Set.of());
   }
 
   /**

@@ -71,7 +71,8 @@ final class LateColumns {
         select.columns().stream().map(renamed).toList(),
         select.names(),
         select.order().stream()
-            .map(key -> new SortKey(renamed.apply(key.symbol()), key.descending(), key.nullsFirst()))
+            .map(
+                key -> new SortKey(renamed.apply(key.symbol()), key.descending(), key.nullsFirst()))
             .toList(),
         context.ids.next());
   }

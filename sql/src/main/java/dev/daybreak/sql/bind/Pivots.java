@@ -124,14 +124,15 @@ final class Pivots {
     Node node =
         new Node.Expand(rows.node(), context.symbolsLike(projections.getFirst()), projections);
     return Table.of(
-        unpivot.includeNulls
-            ? node
-            : Nodes.filter(node, List.of(Build.isNotNull(node.outputs().getLast()))),
-        Nodes.concat(
-            kept.stream().map(Column::name).toList(),
-            Stream.of(unpivot.axisList, unpivot.measureList)
-                .map(names -> names.getFirst().toString())
-                .toList())).beside(Column.tablesBeside(source.columns()));
+            unpivot.includeNulls
+                ? node
+                : Nodes.filter(node, List.of(Build.isNotNull(node.outputs().getLast()))),
+            Nodes.concat(
+                kept.stream().map(Column::name).toList(),
+                Stream.of(unpivot.axisList, unpivot.measureList)
+                    .map(names -> names.getFirst().toString())
+                    .toList()))
+        .beside(Column.tablesBeside(source.columns()));
   }
 
   private List<SqlNode> valuesOf(SqlNode entry, int count) {

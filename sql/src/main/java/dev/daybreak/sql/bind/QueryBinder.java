@@ -53,12 +53,14 @@ public final class QueryBinder {
           List<Symbol> columns = rows.compute(table.values());
           Trees.charge(rows.node(), context);
           requireClosed(rows.node());
-          var select = new Select(
-              WithQuery.inlineSingleUses(NumberParameters.compareAsNumbers(rows.node(), context)),
-              columns,
-              Names.distinct(table.names()),
-              hasOrderBy(query) ? table.order() : List.of(),
-              context.ids.next());
+          var select =
+              new Select(
+                  WithQuery.inlineSingleUses(
+                      NumberParameters.compareAsNumbers(rows.node(), context)),
+                  columns,
+                  Names.distinct(table.names()),
+                  hasOrderBy(query) ? table.order() : List.of(),
+                  context.ids.next());
           return context.lateColumns.withScans(select, context);
         });
   }

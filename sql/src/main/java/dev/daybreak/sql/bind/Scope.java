@@ -1,16 +1,16 @@
 package dev.daybreak.sql.bind;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.SqlText;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -83,7 +83,9 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
     for (Scope each = this; each != null && each.matching(name).isEmpty(); each = each.outer) {
       passed.addAll(
           Column.tablesBeside(
-              each.columns.stream().filter(column -> name.isSimple() || column.isIn(table)).toList()));
+              each.columns.stream()
+                  .filter(column -> name.isSimple() || column.isIn(table))
+                  .toList()));
     }
     return passed;
   }

@@ -256,7 +256,10 @@ final class SelectList {
     SqlIdentifier name = (SqlIdentifier) node;
     List<Column> named =
         among.stream()
-            .map(column -> new Column(column.table(), column.name(), column.value(), false, column.beside()))
+            .map(
+                column ->
+                    new Column(
+                        column.table(), column.name(), column.value(), false, column.beside()))
             .toList();
     return named.indexOf(
         Scope.EMPTY

@@ -1,6 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import java.util.Set;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -24,6 +23,7 @@ import dev.daybreak.sql.syntax.Names;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlKind;
 
@@ -57,18 +57,21 @@ final class SetOperations {
     }
     List<Symbol> outputs = node.outputs();
     return new Table(
-        node,
-        IntStream.range(0, width)
-            .mapToObj(
-                i ->
-                    Column.of(
-                        inputs.getFirst().columns().get(i).name(),
-                        columns.get(i).stream().allMatch(Literals::isUntypedNull)
-                            ? Literals.NULL
-                            : outputs.get(i)))
-            .toList(),
-        List.of(),
-        synonyms(inputs, outputs)).beside(Column.tablesBeside(inputs.stream().flatMap(input -> input.columns().stream()).toList()));
+            node,
+            IntStream.range(0, width)
+                .mapToObj(
+                    i ->
+                        Column.of(
+                            inputs.getFirst().columns().get(i).name(),
+                            columns.get(i).stream().allMatch(Literals::isUntypedNull)
+                                ? Literals.NULL
+                                : outputs.get(i)))
+                .toList(),
+            List.of(),
+            synonyms(inputs, outputs))
+        .beside(
+            Column.tablesBeside(
+                inputs.stream().flatMap(input -> input.columns().stream()).toList()));
   }
 
   /** Without a name that two sides give to different columns. */
@@ -107,7 +110,9 @@ final class SetOperations {
               Map<String, Column> own =
                   Maps.uniqueIndex(input.columns(), column -> Names.fold(column.name()));
               Set<String> sampled = Column.tablesBeside(input.columns());
-              Maps.filterKeys(names, key -> !own.containsKey(key)).values().forEach(name -> context.lateColumns.note(sampled, name, false));
+              Maps.filterKeys(names, key -> !own.containsKey(key))
+                  .values()
+                  .forEach(name -> context.lateColumns.note(sampled, name, false));
               return new Table(
                   input.node(),
                   names.entrySet().stream()

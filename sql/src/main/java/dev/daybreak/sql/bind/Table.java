@@ -1,12 +1,12 @@
 package dev.daybreak.sql.bind;
 
-import java.util.Set;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Rows with named columns: the result of a query, or an item of FROM.
@@ -48,7 +48,10 @@ record Table(Node node, List<Column> columns, List<SortKey> order, List<Column> 
   Table beside(Set<String> tables) {
     List<Column> marked =
         columns.stream()
-            .map(each -> new Column(each.table(), each.name(), each.value(), each.qualifiedOnly(), tables))
+            .map(
+                each ->
+                    new Column(
+                        each.table(), each.name(), each.value(), each.qualifiedOnly(), tables))
             .toList();
     return new Table(node, marked, order, synonyms);
   }

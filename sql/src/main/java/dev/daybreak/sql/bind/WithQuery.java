@@ -51,20 +51,21 @@ final class WithQuery {
             : Trees.copy(node, context);
     List<Symbol> keys = rows.outputs().subList(table.columns().size(), rows.outputs().size());
     return new Table(
-        rows,
-        Streams.zip(
-                table.columns().stream(),
-                rows.outputs().stream(),
-                (column, symbol) ->
-                    Column.of(
-                        column.name(),
-                        Literals.isUntypedNull(column.value()) ? Literals.NULL : symbol))
-            .toList(),
-        Streams.zip(
-                keys.stream(),
-                table.order().stream(),
-                (symbol, key) -> new SortKey(symbol, key.descending(), key.nullsFirst()))
-            .toList()).beside(Column.tablesBeside(table.columns()));
+            rows,
+            Streams.zip(
+                    table.columns().stream(),
+                    rows.outputs().stream(),
+                    (column, symbol) ->
+                        Column.of(
+                            column.name(),
+                            Literals.isUntypedNull(column.value()) ? Literals.NULL : symbol))
+                .toList(),
+            Streams.zip(
+                    keys.stream(),
+                    table.order().stream(),
+                    (symbol, key) -> new SortKey(symbol, key.descending(), key.nullsFirst()))
+                .toList())
+        .beside(Column.tablesBeside(table.columns()));
   }
 
   /** The tree in which a query that is used only once stands in place of its use. */
