@@ -120,6 +120,16 @@ class RandomQueriesTest {
   }
 
   @Test
+  void duckDbIsAskedForTheExactValuesOfASetOperation() {
+    String sql = "FROM ((SELECT sum(0.5) AS a, ')' AS b)\nUNION ALL (SELECT 0.1234, '(')) ORDER BY a";
+    try (DuckDb db = DuckDb.open(1)) {
+      assertThat(db.rows(sql)).containsExactly(List.of("0.1", "("), List.of("0.5", ")"));
+      assertThat(db.rows(unrounded(db, sql)))
+          .containsExactly(List.of("0.1234", "("), List.of("0.5000", ")"));
+    }
+  }
+
+  @Test
   void damagedQueriesAreCompiledOrRefusedWithAPosition() {
     TableSchema schema = new TableSchema(RandomQueries.fields(), 0);
     Map<String, TableSchema> schemas =
@@ -148,8 +158,9 @@ class RandomQueriesTest {
   private static Outcome judge(Warehouse warehouse, String sql) throws IOException {
     Answer expected = null;
     String theirError = "";
+    String theirSql = unrounded(warehouse.db, sql);
     try {
-      expected = Answer.expected(warehouse.db, sql);
+      expected = Answer.expected(warehouse.db, theirSql);
     } catch (IllegalStateException e) {
       theirError = e.getMessage().lines().findFirst().orElse("");
     }
@@ -189,7 +200,7 @@ class RandomQueriesTest {
     }
     if (difference.isPresent()) {
       return new Outcome(
-          agreesWithoutOptimizer(warehouse.db, sql, outputs.getFirst().answer())
+          agreesWithoutOptimizer(warehouse.db, theirSql, outputs.getFirst().answer())
               ? Verdict.AGREE_WITHOUT_OPTIMIZER
               : Verdict.WRONG,
           difference.get());
@@ -197,6 +208,19 @@ class RandomQueriesTest {
     return ourError.isEmpty()
         ? new Outcome(Verdict.AGREE, "", outputs.getFirst().digest())
         : new Outcome(Verdict.ONLY_DAYBREAK_FAILS, ourError);
+  }
+
+  /** A query that overflows unless it rounds is judged as it is written. */
+  private static String unrounded(DuckDb db, String sql) {
+    String exact = UnroundedSets.of(db, sql);
+    try {
+      if (!exact.equals(sql)) {
+        Answer.expected(db, exact);
+      }
+      return exact;
+    } catch (IllegalStateException e) {
+      return sql;
+    }
   }
 
   private static boolean agreesWithoutOptimizer(DuckDb db, String sql, Answer actual) {
