@@ -21,6 +21,7 @@ import dev.daybreak.planner.rewrite.RankFilters;
 import dev.daybreak.planner.rewrite.RollUps;
 import dev.daybreak.planner.rewrite.SharedQueries;
 import dev.daybreak.planner.rewrite.TopKeys;
+import dev.daybreak.planner.rewrite.UnreadSides;
 import dev.daybreak.planner.rewrite.UnusedJoins;
 import dev.daybreak.planner.rewrite.WindowMerging;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class Optimizer {
     node = new JoinOrder(new Estimator(tables, node), ids).apply(node);
     node = ColumnPruning.apply(node, needed);
     node = ColumnPruning.apply(Nodes.rewrite(node, UnusedJoins::rewrite), needed);
+    node = Nodes.rewrite(node, each -> UnreadSides.rewrite(each, ids));
     Estimator estimator = new Estimator(tables, node);
     node = Nodes.rewrite(node, each -> JoinedTotals.rewrite(each, estimator, ids));
     node = Nodes.rewrite(node, each -> OrderedEnds.rewrite(each, estimator, ids));

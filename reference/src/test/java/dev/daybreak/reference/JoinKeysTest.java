@@ -8,10 +8,13 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join that has a key uses it. */
 class JoinKeysTest extends StagedQueries {
+  /** An estimate of a hundred million or more. */
+  private static final String TOO_MANY_ROWS = "about [\\d,]{11,} rows";
+
   @BeforeAll
   static void makeSides() {
     table("a", "SELECT i AS id, i::INTEGER AS small, i % 10 AS kind FROM range(70000) t(i)");
@@ -85,6 +91,55 @@ class JoinKeysTest extends StagedQueries {
   void theValueOfACorrelatedSubqueryIsAKey() throws IOException {
     String from = "a, b WHERE a.id = (SELECT c.id + 1 FROM b c WHERE c.id = b.id)";
     assertThat(joinsOfCount(from, 69_999)).noneMatch(join -> join.keys().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "a, b, %s u(p) WHERE a.id::VARCHAR = p | 140000",
+        "b, a, %s u(p) WHERE a.id::VARCHAR = p | 140000",
+        "a CROSS JOIN b CROSS JOIN %s u(p) WHERE a.id::VARCHAR = p | 140000",
+        "a, b JOIN %s u(p) ON a.id::VARCHAR = p | 140000",
+        "a, b LEFT JOIN %s u(p) ON true WHERE a.id::VARCHAR = p | 140000",
+        "a JOIN b ON a.kind = b.kind JOIN %s u(p) ON a.id::VARCHAR = p | 77000",
+        "a, b, %s u(p), b c WHERE a.id = c.id AND b.id = c.id | 140000",
+        "a, b, tags, %s u(p) WHERE a.id::VARCHAR = p AND tag = b.kind | 140000",
+        "a JOIN b ON a.kind = b.kind, %s u(p) WHERE a.id::VARCHAR = p | 77000",
+        "a CROSS JOIN b LEFT JOIN tags ON tag = b.kind, %s u(p) WHERE a.id::VARCHAR = p | 140000",
+        "a, b, unnest(string_split(concat(a.id, ',x'), ',')) v(q), %s u(p) WHERE q = p | 140000"
+      })
+  void aPartOfATextIsAKey(String from, int count) throws IOException {
+    String sql = from.formatted("unnest(string_split(b.code || ',7', ','))");
+    assertThat(explain(sql)).doesNotContainPattern(TOO_MANY_ROWS);
+    assertThat(joinsOfCount(sql, count)).noneMatch(join -> join.keys().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a, b WHERE (SELECT max(c.code::INT) FROM b c WHERE c.id = b.id + 0) > 5 | 69994",
+        "a, b WHERE (SELECT max(c.code::INT) FROM b c WHERE c.id = b.id) > 5 | 69994",
+        "a, b WHERE EXISTS (FROM b c WHERE c.id = a.id AND c.code::INT > 5) | 69994",
+        "a, b, tags WHERE tag = a.kind AND EXISTS (FROM b c WHERE c.id = b.id AND c.code::INT > 5) | 69994",
+        "a, b WHERE EXISTS (FROM b c WHERE c.id = b.id AND c.code::INT > 5) AND (SELECT max(c.code::INT) FROM b c WHERE c.id = b.id) < 99 | 93",
+        "a, b WHERE EXISTS (FROM b c WHERE c.id = a.id AND c.code::INT > 5) AND (SELECT max(c.code::INT) FROM b c WHERE c.id = b.id) < 99 | 93",
+        "a, b WHERE a.id % 70001 < 0 AND EXISTS (FROM b c WHERE c.id = b.id AND c.body::INT > 5) | 0"
+      })
+  void aSubqueryBeforeTheKeyDoesNotPairAllRows(String from, int count) throws IOException {
+    String sql = from + " AND a.id = b.code::BIGINT";
+    assertThat(explain(sql)).doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount(sql, count);
+  }
+
+  @Test
+  void aLateralSubqueryBeforeTheKeyDoesNotPairAllRows() throws IOException {
+    String from =
+        "a, b, LATERAL (FROM b c WHERE c.id = b.id AND c.code::INT > 5) q WHERE a.id = b.id";
+    assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount(from, 69_994);
   }
 
   @ParameterizedTest
@@ -163,6 +218,14 @@ class JoinKeysTest extends StagedQueries {
     return Nodes.inputs(join).stream()
         .anyMatch(
             side -> side.outputs().stream().allMatch(column -> column.type().equals(Type.BOOLEAN)));
+  }
+
+  private static String explain(String from) {
+    return Reference.explain(
+        "SELECT count(*) FROM " + from,
+        TABLES,
+        ObjectStores.fromEnvironment(),
+        Environment.at(Instant.EPOCH));
   }
 
   /** For the queries on which DuckDB tries every pair. */

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
@@ -51,6 +52,24 @@ final class Decorrelator {
   }
 
   Node join(JoinKind kind, Node rows, List<Expr> conditions) {
+    if (!kind.emitsRight() || Nodes.find(rows, Node.Unnest.class).isEmpty() || !isCorrelated(rows)) {
+      return joinAbove(kind, rows, conditions);
+    }
+    List<Expr> own = kind == JoinKind.INNER ? List.of() : conditions;
+    var side =
+        new NearestSide(
+            Sets.intersection(Sets.union(Trees.freeSymbols(rows), Exprs.symbols(own)), outerColumns),
+            rows.outputs(),
+            Trees.mayReject(rows) || own.stream().anyMatch(Failures::mayReject),
+            table ->
+                new Decorrelator(context, new OuterRows(context, table), reach)
+                    .joinAbove(kind, rows, own));
+    return side.canEnter(outer.node())
+        ? Nodes.filter(side.within(outer.node()), kind == JoinKind.INNER ? conditions : List.of())
+        : joinAbove(kind, rows, conditions);
+  }
+
+  private Node joinAbove(JoinKind kind, Node rows, List<Expr> conditions) {
     if (kind == JoinKind.INNER && conditions.isEmpty() && rows.equals(FromBinder.ONE_ROW)) {
       return outer.node();
     }
@@ -60,13 +79,13 @@ final class Decorrelator {
         && lift(rows).isEmpty()) {
       // Above an inner join, these see the outer row as they would below it.
       if (rows instanceof Node.Project project) {
-        return projected(join(kind, project.input(), conditions), project);
+        return projected(joinAbove(kind, project.input(), conditions), project);
       }
       if (rows instanceof Node.Filter filter) {
-        return Nodes.filter(join(kind, filter.input(), conditions), filter.conjuncts());
+        return Nodes.filter(joinAbove(kind, filter.input(), conditions), filter.conjuncts());
       }
       if (rows instanceof Node.Unnest unnest) {
-        Node texts = join(kind, unnest.input(), conditions);
+        Node texts = joinAbove(kind, unnest.input(), conditions);
         return unnest.over(texts, Nodes.concat(outer.node().outputs(), unnest.outputs()));
       }
     }

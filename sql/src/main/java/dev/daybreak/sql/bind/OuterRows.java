@@ -43,6 +43,11 @@ final class OuterRows {
     return node;
   }
 
+  /** The rows still lack a key that joins their tables, so there may be too many to store. */
+  void keepUnshared() {
+    doublings = MAX_DOUBLINGS;
+  }
+
   /** Goes on from the same rows, with more columns. */
   void widen(Node above) {
     node = above;

@@ -95,6 +95,9 @@ final class Relation {
       (waits ? later : first).add(conjunct);
     }
     set(Nodes.filter(node(), first));
+    if (later.stream().anyMatch(this::isKeyOfTables)) {
+      rows.keepUnshared();
+    }
     for (Expr conjunct : later) {
       boolean negated = conjunct instanceof Call call && call.function() == Function.NOT;
       Node tested = subqueries.testedRows(negated ? ((Call) conjunct).args().getFirst() : conjunct);
@@ -105,6 +108,13 @@ final class Relation {
         rows.narrow(Nodes.filter(node(), test), conjunct);
       }
     }
+  }
+
+  private boolean isKeyOfTables(Expr conjunct) {
+    return conjunct instanceof Call(var function, var sides, _)
+        && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
+        && Exprs.within(conjunct, node())
+        && sides.stream().noneMatch(side -> Exprs.symbols(side).isEmpty());
   }
 
   /** Joins rows that may depend on the current row. */
