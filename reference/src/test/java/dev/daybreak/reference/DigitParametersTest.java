@@ -51,6 +51,10 @@ class DigitParametersTest {
         "greatest(NULL, $m, $last, month) = '10' | 8 9 10",
         "coalesce(month, 'all') = $m | 9",
         "month = coalesce($m, '01') | 9",
+        "month = coalesce(nullif($m, ''), '01') | 9",
+        "month >= CASE WHEN $m = 'all' THEN '01' ELSE $m END | 9 10",
+        "month = coalesce(nullif($m, '9'), '08') | 8",
+        "month IN (coalesce(nullif($m, ''), '01'), '10') | 9 10",
         "if(n = 8, 'all', month) IN ($m, 'all') | 8 9",
         "if(n = 8, 'all', month) <= $m | 9",
         "month = $m::VARCHAR OR n = 8 | 8",
@@ -99,6 +103,18 @@ class DigitParametersTest {
         "month IS DISTINCT FROM $m",
         "month = coalesce($m, month)",
         "month IN (SELECT $m)",
+        "month = coalesce(nullif($m, ''), month)",
+        "month = CASE WHEN $m = 'all' THEN month ELSE $m END",
+        "month = CASE WHEN n = 0 THEN month ELSE $m END",
+        "month = coalesce((SELECT nullif($m, '')), month)",
+        "month IN (VALUES ($m), ('12'))",
+        "month IN (SELECT $m UNION ALL SELECT '12')",
+        "$m < $last",
+        "$m BETWEEN $m AND $last",
+        "$year < $big",
+        "least($year, $big) = '1'",
+        "$rate > $cap",
+        "greatest($rate, $last) = '1'",
         "least(month, 'z', $m) = '10'",
         "strftime(DATE '2026-09-01' + n::INT, '%m') = $m"
       })
@@ -120,6 +136,11 @@ class DigitParametersTest {
         "month IS DISTINCT FROM $last | 0 1 9",
         "month IN ($m, '09') | 9",
         "month IN (SELECT $last) | 10",
+        "month = coalesce(nullif($last, ''), month) | 10",
+        "month = coalesce(nullif($m, '9'), month) | 1 9 10",
+        "month IN (VALUES ($last), ('9')) | 10",
+        "n = 9 AND $last < $year AND $cap > $last AND $m <> $last | 9",
+        "n = 9 AND $rate::DOUBLE < $cap AND $rate::VARCHAR > $cap | 9",
         "month = $m::VARCHAR OR n = 0 | 0",
         "month IN ($m::VARCHAR, $last) | 10",
         "TRY_CAST(month AS BIGINT) = $m::BIGINT | 9",
@@ -167,7 +188,10 @@ class DigitParametersTest {
           "COPY (FROM (VALUES (0, NULL), (1, 'all'), (9, '09'), (10, '10')) v(n, month)) TO "
               + DuckDb.quote(inside));
     }
-    var parameters = Map.of("m", "9", "padded", "09", "last", "10", "year", "2026");
+    var parameters =
+        Map.of(
+            "m", "9", "padded", "09", "last", "10", "year", "2026", "big", "10000", "rate", "9.5",
+            "cap", "10.5");
     Path output = folder.resolve("out.csv");
     Files.deleteIfExists(output);
     var columns = List.of(new Field("month", Type.VARCHAR), new Field("word", Type.VARCHAR));

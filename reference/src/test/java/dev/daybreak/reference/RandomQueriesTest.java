@@ -121,7 +121,8 @@ class RandomQueriesTest {
 
   @Test
   void duckDbIsAskedForTheExactValuesOfASetOperation() {
-    String sql = "FROM ((SELECT sum(0.5) AS a, ')' AS b)\nUNION ALL (SELECT 0.1234, '(')) ORDER BY a";
+    String sql =
+        "FROM ((SELECT sum(0.5) AS a, ')' AS b)\nUNION ALL (SELECT 0.1234, '(')) ORDER BY a";
     try (DuckDb db = DuckDb.open(1)) {
       assertThat(db.rows(sql)).containsExactly(List.of("0.1", "("), List.of("0.5", ")"));
       assertThat(db.rows(unrounded(db, sql)))

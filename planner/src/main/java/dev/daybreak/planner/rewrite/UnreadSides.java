@@ -34,7 +34,8 @@ public final class UnreadSides {
       case Node.Join join when join.kind() == JoinKind.INNER ->
           Nodes.mapInputs(join, side -> oneRowIfUnread(withFewerRepeats(side, ids), ids));
       case Node.Filter filter
-          when filter.input() instanceof Node.Join join && Nodes.inputs(join).stream().anyMatch(side -> isOnlyTested(side, join, filter)) -> {
+          when filter.input() instanceof Node.Join join
+              && Nodes.inputs(join).stream().anyMatch(side -> isOnlyTested(side, join, filter)) -> {
         List<Node> sides =
             Nodes.inputs(join).stream()
                 .map(
@@ -45,7 +46,12 @@ public final class UnreadSides {
                 .toList();
         yield withFewerRepeats(
             new Node.Join(
-                join.kind(), sides.getFirst(), sides.getLast(), List.of(), List.of(), filter.outputs()),
+                join.kind(),
+                sides.getFirst(),
+                sides.getLast(),
+                List.of(),
+                List.of(),
+                filter.outputs()),
             ids);
       }
       case Node.Join _, Node.Filter _, Node.Project _, Node.Unnest _ ->

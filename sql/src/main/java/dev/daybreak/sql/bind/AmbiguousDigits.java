@@ -10,6 +10,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Functions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -27,14 +28,21 @@ final class AmbiguousDigits {
 
   private AmbiguousDigits() {}
 
-  /** It is led by a plain condition, by which a scan can skip rows or a join can match them. */
-  static Expr comparison(Call call, Expr text, Expr parameter) {
+  /**
+   * It is led by a plain condition, by which a scan can skip rows or a join can match them.
+   *
+   * @param isParameter whether the parameter's side has a parameter's value, and not other text
+   */
+  static Expr comparison(Call call, Expr text, Expr parameter, Expr isParameter) {
     Expr asNumbers =
         new Call(
             call.function(),
             call.args().stream().map(AmbiguousDigits::number).toList(),
             Type.BOOLEAN);
-    Expr checked = checked(differ(call, asNumbers, text, parameter), text, call);
+    Expr differ = differ(call, asNumbers, text, parameter);
+    Expr checked =
+        checked(
+            isParameter.equals(Exprs.TRUE) ? differ : Build.and(isParameter, differ), text, call);
     if (!(parameter instanceof Literal.Text digits)) {
       boolean isKey = call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT;
       return isKey
@@ -98,6 +106,30 @@ final class AmbiguousDigits {
       result = checked(Exprs.connect(Function.OR, doubts), text, result);
     }
     return result;
+  }
+
+  /** The value, unless two of the parameters have another order as numbers. */
+  static Expr amongParameters(Expr value, List<Expr> parameters) {
+    List<Expr> doubts = new ArrayList<>();
+    for (int i = 0; i < parameters.size(); i++) {
+      for (Expr other : parameters.subList(0, i)) {
+        Expr first = parameters.get(i);
+        for (Function order : List.of(Function.LESS, Function.GREATER)) {
+          doubts.add(
+              Exprs.test(
+                  Function.NOT_EQUAL,
+                  Exprs.test(order, first, other),
+                  Exprs.test(order, fraction(first), fraction(other))));
+        }
+      }
+    }
+    return doubts.isEmpty()
+        ? value
+        : checked(Exprs.connect(Function.OR, doubts), parameters.getLast(), value);
+  }
+
+  private static Expr fraction(Expr text) {
+    return Coercion.cast(Function.TRY_CAST, text, Type.decimal(Type.MAX_PRECISION, MAX_DIGITS));
   }
 
   /** Null if it is no number. */

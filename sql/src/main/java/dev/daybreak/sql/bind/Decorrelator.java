@@ -52,13 +52,16 @@ final class Decorrelator {
   }
 
   Node join(JoinKind kind, Node rows, List<Expr> conditions) {
-    if (!kind.emitsRight() || Nodes.find(rows, Node.Unnest.class).isEmpty() || !isCorrelated(rows)) {
+    if (!kind.emitsRight()
+        || Nodes.find(rows, Node.Unnest.class).isEmpty()
+        || !isCorrelated(rows)) {
       return joinAbove(kind, rows, conditions);
     }
     List<Expr> own = kind == JoinKind.INNER ? List.of() : conditions;
     var side =
         new NearestSide(
-            Sets.intersection(Sets.union(Trees.freeSymbols(rows), Exprs.symbols(own)), outerColumns),
+            Sets.intersection(
+                Sets.union(Trees.freeSymbols(rows), Exprs.symbols(own)), outerColumns),
             rows.outputs(),
             Trees.mayReject(rows) || own.stream().anyMatch(Failures::mayReject),
             table ->

@@ -318,7 +318,7 @@ final class ExprBinder {
           ErrorCode.SYNTAX_ERROR, literal, "An escape here is not a whole Unicode character.");
     }
     Literal string = Literal.of(value);
-    if (DigitColumns.isNumber(value) && text.isParameter(literal)) {
+    if (NumberParameters.isDecimal(value) && text.isParameter(literal)) {
       context.numberParameters.add(string);
     }
     return string;

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * A parameter arrives as text whatever it was given as, so no type error shows that 9 was meant as
@@ -32,11 +33,18 @@ import java.util.function.Predicate;
  * numbers. Beside other text it could mean either, and {@link AmbiguousDigits} checks each row.
  */
 final class NumberParameters {
+  private static final Pattern DECIMAL = Pattern.compile("-?\\d+(\\.\\d+)?");
   private static final Set<Origin> NUMBERS = Set.of(Origin.FOLDER, Origin.PARAMETER);
   private static final Set<Origin> NUMBERS_AND_WORDS =
       Set.of(Origin.FOLDER, Origin.PARAMETER, Origin.WORD);
 
+  private static final Set<Function> ORDERS =
+      Set.of(Function.LESS, Function.LESS_EQUAL, Function.GREATER, Function.GREATER_EQUAL);
+
   private final TextOrigins origins;
+
+  /** The same, where a parameter may also have a sign, a fraction or leading zeros. */
+  private final TextOrigins ofDecimals;
 
   /** By a parameter's digits, where that one alone goes. */
   private final Map<String, TextOrigins> ofEach = new TreeMap<>();
@@ -44,13 +52,20 @@ final class NumberParameters {
   private final IdentityHashMap<Node, Node> rewritten = new IdentityHashMap<>();
 
   private NumberParameters(Context context) {
-    Predicate<Expr> isParameter = context.numberParameters::contains;
+    Predicate<Expr> isDecimal = context.numberParameters::contains;
+    Predicate<Expr> isParameter =
+        isDecimal.and(parameter -> DigitColumns.isNumber(((Literal.Text) parameter).value()));
     this.origins = new TextOrigins(context, isParameter);
-    for (Expr parameter : context.numberParameters) {
+    this.ofDecimals = new TextOrigins(context, isDecimal);
+    for (Expr parameter : context.numberParameters.stream().filter(isParameter).toList()) {
       ofEach.computeIfAbsent(
           ((Literal.Text) parameter).value(),
           _ -> new TextOrigins(context, isParameter.and(parameter::equals)));
     }
+  }
+
+  static boolean isDecimal(String text) {
+    return DECIMAL.matcher(text).matches();
   }
 
   static Node compareAsNumbers(Node root, Context context) {
@@ -62,6 +77,7 @@ final class NumberParameters {
     if (result == null) {
       Node overNewInputs = Nodes.mapInputs(node, this::rewrite);
       origins.follow(node);
+      ofDecimals.follow(node);
       ofEach.values().forEach(each -> each.follow(node));
       result = withKeysChecked(Trees.mapExprs(overNewInputs, this::rewrite));
       rewritten.put(node, result);
@@ -96,9 +112,12 @@ final class NumberParameters {
 
   /** Those that are among its values, if other digits may be too. */
   private List<Expr> parametersAmong(Symbol column) {
+    return mayHoldNumbers(column) ? parametersIn(column) : List.of();
+  }
+
+  private List<Expr> parametersIn(Expr value) {
     return ofEach.entrySet().stream()
-        .filter(
-            each -> mayHoldNumbers(column) && each.getValue().of(column).contains(Origin.PARAMETER))
+        .filter(each -> each.getValue().of(value).contains(Origin.PARAMETER))
         .<Expr>map(each -> Literal.of(each.getKey()))
         .toList();
   }
@@ -124,10 +143,25 @@ final class NumberParameters {
     if (meet(left, right)) {
       return asNumbers(call);
     }
-    if (isInDoubt(left, right)) {
-      return AmbiguousDigits.comparison(call, left, right);
+    for (List<Expr> sides : List.of(call.args(), call.args().reversed())) {
+      Expr text = sides.getFirst();
+      Expr other = sides.getLast();
+      if (isInDoubt(text, other)) {
+        return AmbiguousDigits.comparison(call, text, other, Exprs.TRUE);
+      }
+      List<Expr> parameters = parametersIn(other);
+      if (!parameters.isEmpty() && mayHoldNumbers(text) && parametersIn(text).isEmpty()) {
+        Expr isOne = new Call(Function.IN, Nodes.concat(List.of(other), parameters), Type.BOOLEAN);
+        return AmbiguousDigits.comparison(call, text, other, isOne);
+      }
     }
-    return isInDoubt(right, left) ? AmbiguousDigits.comparison(call, right, left) : call;
+    return ORDERS.contains(call.function()) ? withParametersChecked(call, call.args()) : call;
+  }
+
+  /** With no other value to give them a type, two parameters would be ordered as text. */
+  private Expr withParametersChecked(Expr value, List<Expr> operands) {
+    return AmbiguousDigits.amongParameters(
+        value, operands.stream().filter(each -> areParameters(ofDecimals.of(each))).toList());
   }
 
   /** The other items, such as 'all', are still compared as text. */
@@ -149,9 +183,8 @@ final class NumberParameters {
     List<Expr> args = call.args();
     if (!originsOf(args).equals(NUMBERS)) {
       List<Expr> parameters = args.stream().filter(this::isParameter).toList();
-      List<Expr> texts =
-          args.stream().filter(arg -> mayHoldNumbers(arg) || isParameter(arg)).toList();
-      return AmbiguousDigits.ordered(call, texts, parameters);
+      List<Expr> texts = args.stream().filter(this::mayHoldNumbers).toList();
+      return withParametersChecked(AmbiguousDigits.ordered(call, texts, parameters), args);
     }
     List<Expr> numbers = args.stream().map(AmbiguousDigits::number).toList();
     Expr chosen = new Call(call.function(), numbers, Type.BIGINT);
@@ -181,7 +214,10 @@ final class NumberParameters {
   }
 
   private boolean isParameter(Expr value) {
-    Set<Origin> from = origins.of(value);
+    return areParameters(origins.of(value));
+  }
+
+  private static boolean areParameters(Set<Origin> from) {
     return from.contains(Origin.PARAMETER)
         && Set.of(Origin.PARAMETER, Origin.WORD).containsAll(from);
   }

@@ -2,15 +2,19 @@ package dev.daybreak.sql.bind;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Sets;
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows text through a bound query, to tell where each value may have come from. */
@@ -134,13 +137,38 @@ final class TextOrigins {
   private static List<Expr> choicesOf(Call call) {
     List<Expr> args = call.args();
     return switch (call.function()) {
-      case CASE ->
-          IntStream.range(0, args.size())
-              .filter(i -> i % 2 == 1 || i == args.size() - 1)
-              .mapToObj(args::get)
-              .toList();
-      case COALESCE, LEAST, GREATEST -> args;
+      case CASE -> branchesInReach(args);
+      case COALESCE -> argumentsInReach(args);
+      case LEAST, GREATEST -> args;
       default -> List.of();
     };
+  }
+
+  /** A test of a parameter, as in an optional filter, is decided before any row is read. */
+  private static List<Expr> branchesInReach(List<Expr> args) {
+    List<Expr> branches = new ArrayList<>();
+    for (int i = 0; i + 1 < args.size(); i += 2) {
+      Expr condition = valueIfConstant(args.get(i));
+      if (condition.equals(Exprs.TRUE)) {
+        return Nodes.concat(branches, List.of(args.get(i + 1)));
+      }
+      if (!(condition instanceof Literal)) {
+        branches.add(args.get(i + 1));
+      }
+    }
+    return Nodes.concat(branches, List.of(args.getLast()));
+  }
+
+  private static List<Expr> argumentsInReach(List<Expr> args) {
+    for (int i = 0; i < args.size(); i++) {
+      if (valueIfConstant(args.get(i)) instanceof Literal.Text) {
+        return args.subList(0, i + 1);
+      }
+    }
+    return args;
+  }
+
+  private static Expr valueIfConstant(Expr value) {
+    return Exprs.symbols(value).isEmpty() ? Constants.fold(value) : value;
   }
 }

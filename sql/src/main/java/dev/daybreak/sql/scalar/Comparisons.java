@@ -89,7 +89,7 @@ public final class Comparisons {
     List<Expr> tests = new ArrayList<>();
     for (Expr item : list) {
       Expr typed = Unrounded.compared(Coercion.to(type, item), item, List.of(value), true);
-      if (Constants.fold(typed) instanceof Literal constant) {
+      if (!choosesText(typed) && Constants.fold(typed) instanceof Literal constant) {
         args.add(constant);
       } else {
         tests.add(Exprs.test(Function.EQUAL, args.getFirst(), typed));
@@ -99,6 +99,14 @@ public final class Comparisons {
       tests.addFirst(new Call(Function.IN, args, Type.BOOLEAN));
     }
     return Exprs.connect(Function.OR, tests);
+  }
+
+  /** Its value would no longer show whether it is a parameter's. */
+  private static boolean choosesText(Expr item) {
+    return item instanceof Call(var function, var args, var type)
+        && type.equals(Type.VARCHAR)
+        && (function == Function.CASE
+            || (function == Function.COALESCE && !args.getFirst().equals(args.getLast())));
   }
 
   /**
