@@ -134,6 +134,9 @@ public final class ApiServer implements AutoCloseable {
         variables.putAll(queryOf(exchange, route));
         var request = new Request(exchange, authentication, pass, bodies, variables);
         String team = requireNonNullElse(pass.identity().team(), "");
+        if (route.access() != Route.Access.ANYONE) {
+          bodies.admit(exchange, team);
+        }
         Object reply =
             ScopedValue.where(Leadership.ASKER, team).call(() -> route.handler().apply(request));
         Route.Raw raw = reply instanceof Route.Raw made ? made : Route.Raw.json(200, reply);

@@ -7,7 +7,7 @@ import java.io.IOException;
 
 /**
  * Keeps the bodies of the requests that are being served, and of their replies, within a part of
- * the heap.
+ * the heap, and the requests themselves within the server's connections.
  */
 final class Bodies {
   /** There is no room for a body now. Another copy of the request may be under way. */
@@ -19,10 +19,37 @@ final class Bodies {
     }
   }
 
+  private static final int MAX_REQUESTS_OF_CALLER = 5000;
+
+  /** A request's buffers and thread take about a tenth of this. */
+  private static final int HEAP_PER_REQUEST = 512 << 10;
+
   private final Allowance<HttpExchange> room;
+  private final Allowance<HttpExchange> requests;
+  private final long requestsOfCaller;
+
+  /** With those of callers that have few, they stay a tenth below the server's connections. */
+  private final long requestsOfPool;
 
   Bodies(long heapBytes) {
     room = new Allowance<>(heapBytes / 32, heapBytes / 16);
+    requestsOfCaller = Math.min(MAX_REQUESTS_OF_CALLER, heapBytes / HEAP_PER_REQUEST);
+    requestsOfPool = requestsOfCaller * 6 / 5;
+    requests = new Allowance<>(requestsOfCaller, requestsOfPool);
+  }
+
+  /** Counts a request until {@link #release}. */
+  void admit(HttpExchange exchange, String caller) {
+    if (!tryAdmit(exchange, caller)) {
+      discard(exchange);
+      throw new NoRoom(
+          "Too many requests are under way: a team can have %d, and all together %d. Wait for many jobs with one call of %s."
+              .formatted(requestsOfCaller, requestsOfPool, Api.WATCH));
+    }
+  }
+
+  private synchronized boolean tryAdmit(HttpExchange exchange, String caller) {
+    return requests.take(exchange, caller, 1);
   }
 
   /** The body's bytes, up to one more than the limit. They count until {@link #release}. */
@@ -32,16 +59,24 @@ final class Bodies {
     try {
       hold(exchange, caller, declared == null ? most : Math.min(Long.parseLong(declared), most));
     } catch (NoRoom e) {
-      // A client that is still sending would not hear the reply.
-      byte[] waste = new byte[8192];
-      for (int left = most; left > 0; left -= waste.length) {
+      discard(exchange);
+      throw e;
+    }
+    return exchange.getRequestBody().readNBytes(most);
+  }
+
+  /** A client that is still sending would not hear the reply. */
+  private static void discard(HttpExchange exchange) {
+    byte[] waste = new byte[8192];
+    try {
+      for (int left = Api.MAX_REQUEST_BYTES + 1; left > 0; left -= waste.length) {
         if (exchange.getRequestBody().readNBytes(waste, 0, waste.length) < waste.length) {
           break;
         }
       }
-      throw e;
+    } catch (IOException _) {
+      // It has gone, and hears nothing.
     }
-    return exchange.getRequestBody().readNBytes(most);
   }
 
   /** Counts so many bytes for the request, in place of any that it had. */
@@ -55,5 +90,6 @@ final class Bodies {
 
   synchronized void release(HttpExchange exchange) {
     room.release(exchange);
+    requests.release(exchange);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.stream.Gatherers;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Position;
 import dev.daybreak.coordinator.log.Snapshot;
@@ -46,6 +47,7 @@ public final class Witness {
 
   private static final String OVER = ".over";
   private static final int DIGEST_LENGTH = 32;
+  private static final int READ_AT_ONCE = 16;
 
   /** A generation, and the version of the object that named the owner of its state. */
   private record Seen(UUID group, Optional<String> ownerEtag) {}
@@ -213,16 +215,12 @@ public final class Witness {
     }
     var log = new JobLog();
     long founded = generation.foundedAt();
-    try (var readers = Executors.newFixedThreadPool(16)) {
-      LongStream.range(read(founded).checkpoint(), founded)
-          .mapToObj(number -> CompletableFuture.supplyAsync(() -> read(number), readers))
-          .toList()
-          .stream()
-          .flatMap(reading -> Stream.ofNullable(reading.join().changes()))
-          .forEach(changes -> log.absorb(changes.decode(Snapshot.class)));
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    // Together they can be many times the size of the log, since each repeats what it changes.
+    LongStream.range(read(founded).checkpoint(), founded)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(READ_AT_ONCE, this::read))
+        .flatMap(testimony -> Stream.ofNullable(testimony.changes()))
+        .forEachOrdered(changes -> log.absorb(changes.decode(Snapshot.class)));
     Snapshot base = log.since(0);
     // Whoever else writes this has read the same testimonies.
     store.put(url, Stored.encode(base), Condition.ALWAYS);

@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.leader.Moment;
 import dev.daybreak.coordinator.log.Batch;
@@ -78,6 +79,30 @@ class WitnessTest {
     assertThat(stray).isNotEqualTo(generation);
     assertThat(witness.isOver(generation)).isFalse();
     assertThat(witness.isOver(stray)).as("another pool's first generation").isTrue();
+  }
+
+  @Test
+  void aNewGenerationReadsFewTestimoniesAheadOfTheOneThatItTakesIn() {
+    Leader leader = elect(1, new JobLog());
+    for (int i = 0; i < 100; i++) {
+      var _ = leader.weigh("team" + i);
+    }
+    Generation next = witness.join(MEMBERS, _ -> false);
+    var reads = new AtomicInteger();
+    ObjectStore failing =
+        FaultyStore.of(
+            store,
+            (method, url, real) -> {
+              reads.addAndGet(method.equals("head") ? 1 : 0);
+              if (url.endsWith("/witness/000000000000001")) {
+                throw new StoreException(StoreException.Kind.TRY_AGAIN, "No answer.");
+              }
+              return real.get();
+            });
+
+    assertThatThrownBy(() -> new Witness(failing, state.toString()).base(next))
+        .hasMessage("No answer.");
+    assertThat(reads).hasValueLessThan(20);
   }
 
   private Leader elect(long term, JobLog from) {

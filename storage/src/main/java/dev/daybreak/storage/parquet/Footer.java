@@ -191,7 +191,8 @@ public final class Footer {
     return wholeFile;
   }
 
-  int retainedBytes() {
+  /** About what it takes on the heap. */
+  public int retainedBytes() {
     long metadata = 256L * columns.size() * (groups.size() + 1) + 128L * sections.size() + 512;
     return (int) Math.min(Integer.MAX_VALUE, metadata + (wholeFile == null ? 0 : wholeFile.end()));
   }

@@ -4,6 +4,7 @@ import static dev.daybreak.storage.parquet.page.Thrift.required;
 import static dev.daybreak.storage.source.MalformedException.require;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.daybreak.storage.source.ReadBudget;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedFile;
@@ -40,6 +41,9 @@ final class FooterReader {
   /** A parsed footer takes over ten times its bytes, which no reservation counts. */
   private static final long MAX_HELD_BYTES =
       Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
+
+  /** Of footers that are being parsed. None waits for the store meanwhile. */
+  private static final ReadBudget PARSING = new ReadBudget(4 * MAX_HELD_BYTES, TAIL_BYTES);
 
   private static final int MAGIC_BYTES = 4;
   private static final int TRAILER_BYTES = Integer.BYTES + MAGIC_BYTES;
@@ -94,15 +98,22 @@ final class FooterReader {
     if (length + TRAILER_BYTES > tail.length()) {
       tail = tail(store, file, length + TRAILER_BYTES);
     }
+    try (ReadBudget.Share share = PARSING.newShare()) {
+      share.take(length);
+      return held(tail, length, file.size());
+    }
+  }
+
+  private static Footer held(Bytes tail, int length, long fileSize) {
     FileMetaData metadata = new FileMetaData();
     Thrift.read(metadata, tail.array(), tail.end() - TRAILER_BYTES - length, length);
-    FooterReader reader = new FooterReader(metadata, file.size());
+    FooterReader reader = new FooterReader(metadata, fileSize);
     reader.readColumns();
     return new Footer(
         reader.columns,
         reader.readGroups(required(metadata.getRow_groups()), 0),
         List.of(),
-        tail.length() == file.size() ? tail : null);
+        tail.length() == fileSize ? tail : null);
   }
 
   private static Footer indexed(ObjectStore store, PinnedFile file, int length) {

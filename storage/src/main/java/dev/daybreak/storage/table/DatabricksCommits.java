@@ -1,5 +1,8 @@
 package dev.daybreak.storage.table;
 
+import dev.daybreak.storage.source.ReadBudget;
+import dev.daybreak.storage.store.Room;
+import java.util.TreeMap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.source.BackgroundReads;
@@ -33,14 +36,20 @@ final class DatabricksCommits {
   private static final Pattern WRITE = Pattern.compile("-tid-(\\d+)-");
   private static final String COMMITTED = "_committed_";
 
+  /** A commit is read whole, into a buffer that is then copied. */
+  private static final long HEAP_PER_BYTE = 2;
+
+  private static final ReadBudget READING =
+      new ReadBudget(Runtime.getRuntime().maxMemory() / 16, 1 << 20);
+
   private DatabricksCommits() {}
 
   static void refuseDeadFiles(ObjectStore store, List<String> named, List<ObjectInfo> listed) {
-    Set<String> markers = new TreeSet<>();
+    Map<String, Long> sizes = new TreeMap<>();
     listed.stream()
-        .map(ObjectInfo::url)
-        .filter(url -> MARKER.matcher(nameOf(url)).matches())
-        .forEach(markers::add);
+        .filter(file -> MARKER.matcher(nameOf(file.url())).matches())
+        .forEach(file -> sizes.put(file.url(), file.size()));
+    Set<String> markers = sizes.keySet();
     if (markers.isEmpty()) {
       return;
     }
@@ -58,9 +67,16 @@ final class DatabricksCommits {
       if (nameOf(marker).startsWith(COMMITTED)
           && writes.getOrDefault(Partitions.folderOf(marker), Set.of()).stream()
               .anyMatch(write -> !nameOf(marker).equals(COMMITTED + write))) {
+        long bytes = HEAP_PER_BYTE * Objects.requireNonNull(sizes.get(marker));
+        Room.OF_PROCESS.requireAtMost(bytes);
         checks.add(
             CompletableFuture.runAsync(
-                    () -> requireNoneRemoved(store, marker, files), BackgroundReads.EXECUTOR)
+                    () -> {
+ try (ReadBudget.Share share = READING.newShare()) {
+ share.take(bytes);
+ requireNoneRemoved(store, marker, files);
+}
+}, BackgroundReads.EXECUTOR)
                 .thenApply(_ -> true));
       }
     }

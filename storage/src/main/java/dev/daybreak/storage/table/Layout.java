@@ -2,6 +2,7 @@ package dev.daybreak.storage.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
@@ -93,6 +94,7 @@ final class Layout {
       List<Group> groups = new ArrayList<>();
       files.put((int) read(in), groups);
       for (long left = read(in); left > 0; left--) {
+        Interrupts.check();
         Group group = new Group(read(in), read(in), new HashMap<>());
         bounded.forEach(column -> group.bounds.put(column.name(), readBounds(in, column)));
         groups.add(group);

@@ -67,7 +67,7 @@ final class SchemaBuilder {
       requireSomeDeclaredColumn();
     }
     columns.forEach(column -> addUnit(column.name()));
-    TextSchema text = survey.text(spec, columns);
+    TextSchema text = survey.text(columns);
     doubts.putAll(text.doubts());
     partitions.all().forEach(this::addPartition);
     check();
@@ -204,6 +204,13 @@ final class SchemaBuilder {
     }
   }
 
+  static JobException tooManyColumns(String url) {
+    return new JobException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "The table at %s has more than %,d columns, which is the limit. Declare those that you need."
+            .formatted(url, ScanRequest.MAX_COLUMNS));
+  }
+
   private void check() {
     String url = spec.url();
     if (columns.isEmpty()) {
@@ -211,10 +218,7 @@ final class SchemaBuilder {
           ErrorCode.BAD_DATA, "The files at %s name no columns. Declare them.".formatted(url));
     }
     if (columns.size() > ScanRequest.MAX_COLUMNS) {
-      throw new JobException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The table at %s has %,d columns, and the limit is %,d. Declare those that you need."
-              .formatted(url, columns.size(), ScanRequest.MAX_COLUMNS));
+      throw tooManyColumns(url);
     }
     Set<String> names = new HashSet<>();
     for (Field column : columns) {

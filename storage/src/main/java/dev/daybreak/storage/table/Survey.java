@@ -1,5 +1,7 @@
 package dev.daybreak.storage.table;
 
+import java.util.Collection;
+import java.util.HashSet;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -43,13 +45,26 @@ final class Survey {
 
   private static final int MAX_BOUNDS = 200_000;
 
+  /** Files whose keys are data, such as ids, have new ones without end. */
+  private static final int MAX_SEEN_COLUMNS = 2 * ScanRequest.MAX_COLUMNS;
+
   private final List<PinnedFile> files;
+  private final TableSpec spec;
+
+  /** The keys of the declared and the partition columns, which are always taken note of. */
+  private final Set<String> wanted;
+
   private final Map<String, ColumnEvidence> seen = new LinkedHashMap<>();
 
   /** By column, a file that holds it and lies below no partition folder of that name. */
   private final Map<String, String> onlyInside = new HashMap<>();
 
-  private final Map<Integer, Footer> footers = new TreeMap<>();
+  private final BitSet parquetFiles = new BitSet();
+
+  /** The files whose row groups the layout has, and how many those are. */
+  private final BitSet laidOut = new BitSet();
+
+  private int groupCount;
   private double examinedRows;
   private long examinedBytes;
   private final BitSet wholeSchemas = new BitSet();
@@ -61,20 +76,28 @@ final class Survey {
   private TextOptions textOptions;
 
   /** A {@code small} table is one that scans may read whole, to check its partition folders. */
-  Survey(List<PinnedFile> files, TextOptions declared, boolean small) {
+  Survey(List<PinnedFile> files, TableSpec spec, Set<String> partitionKeys, boolean small) {
     this.small = small;
-    textOptions = declared;
+    this.spec = spec;
+    textOptions = spec.options();
     this.files = files;
+    wanted = new HashSet<>(partitionKeys);
+    spec.columns().forEach(column -> wanted.add(ScanRequest.keyOf(column.name())));
   }
 
+  /** Takes files in order, and keeps no footer. */
   void add(int file, Footer footer) {
-    footers.put(file, footer);
+    parquetFiles.set(file);
+    List<Footer.Group> groups = footer.groups();
+    if (!footer.isLarge() && groupCount + groups.size() <= MAX_GROUPS && ascend(groups)) {
+      groupCount += groups.size();
+      laidOut.set(file);
+    }
     wholeSchemas.set(file);
     wholeFiles++;
     examinedBytes += files.get(file).size();
     examinedRows += footer.groups().stream().mapToLong(Footer.Group::rows).sum();
-    kinship.add(
-        files.get(file).url(), false, footer.columns().stream().map(FileColumn::name).toList());
+    addKin(file, false, footer.columns().stream().map(FileColumn::name).toList());
     Set<String> folders = folderColumns(file);
     for (int i = 0; i < footer.columns().size(); i++) {
       String name = footer.columns().get(i).name();
@@ -92,7 +115,7 @@ final class Survey {
       firstLines.add(sample.firstLine());
     }
     if (sample.estimatedRows() > 0) {
-      kinship.add(files.get(file).url(), sample.csv(), sample.columns().keySet());
+      addKin(file, sample.csv(), sample.columns().keySet());
     }
     wholeFiles += sample.whole() ? 1 : 0;
     examinedBytes += files.get(file).size();
@@ -109,12 +132,32 @@ final class Survey {
             });
   }
 
+  private void addKin(int file, boolean csv, Collection<String> columns) {
+    if (spec.columns().isEmpty()) {
+      kinship.add(files.get(file).url(), csv, columns);
+    }
+  }
+
+  /** Whether the column is worth taking note of. It fails if the table would have too many. */
+  private boolean admits(String key) {
+    if (seen.size() < MAX_SEEN_COLUMNS || seen.containsKey(key) || wanted.contains(key)) {
+      return true;
+    }
+    if (spec.columns().isEmpty()) {
+      throw SchemaBuilder.tooManyColumns(spec.url());
+    }
+    return false;
+  }
+
   private Set<String> folderColumns(int file) {
     return Partitions.keysIn(Partitions.folderOf(files.get(file).url()));
   }
 
   private ColumnEvidence seen(String name, int file, Set<String> folderColumns) {
     String key = ScanRequest.keyOf(name);
+    if (!admits(key)) {
+      return new ColumnEvidence(name);
+    }
     if (!folderColumns.contains(key)) {
       onlyInside.put(key, files.get(file).url());
     }
@@ -143,7 +186,11 @@ final class Survey {
 
   /** Takes from a survey of other files only which columns they have. */
   void addNamesOf(Survey other) {
-    other.seen.forEach(seen::putIfAbsent);
+    other.seen.forEach((key, column) -> {
+ if (admits(key)) {
+ seen.putIfAbsent(key, column);
+}
+});
     wholeSchemas.or(other.wholeSchemas);
     conflicts.doubt(other.conflicts);
   }
@@ -187,11 +234,9 @@ final class Survey {
   }
 
   /** How to read the text files of a table with these columns. */
-  TextSchema text(TableSpec spec, List<Field> columns) {
+  TextSchema text(List<Field> columns) {
     firstLines.requireAgreement();
-    if (spec.columns().isEmpty()) {
-      kinship.requireOneFamily();
-    }
+    kinship.requireOneFamily();
     Map<Field, TextValues> values = new HashMap<>();
     for (Field column : columns) {
       ColumnEvidence evidence = seen.get(ScanRequest.keyOf(column.name()));
@@ -217,7 +262,8 @@ final class Survey {
     return seen.containsKey(ScanRequest.keyOf(column));
   }
 
-  PinnedTable pin(TableSchema schema) {
+  /** Bounds are in the table's types, which only the last file settles, so it looks again. */
+  PinnedTable pin(TableSchema schema, Examiner examiner) {
     long bytes = files.stream().mapToLong(PinnedFile::size).sum();
     long rows = Math.round(examinedRows * ((double) bytes / Math.max(1, examinedBytes)));
     List<Field> stored =
@@ -226,27 +272,26 @@ final class Survey {
     schema.columns().forEach(column -> surveys.put(column.name(), new ColumnSurvey(column.type())));
 
     Map<Integer, List<Layout.Group>> layout = new TreeMap<>();
-    int groupCount = 0;
-    for (var entry : footers.entrySet()) {
-      List<Layout.Group> groups =
-          groupsOf(
-              entry.getValue(), stored, surveys, schema.origin() != TableSchema.Origin.DECLARED);
-      if (!entry.getValue().isLarge()
-          && groupCount + groups.size() <= MAX_GROUPS
-          && ascend(groups)) {
-        groupCount += groups.size();
-        layout.put(entry.getKey(), groups);
-      }
-    }
     List<Field> bounded = stored.stream().limit(MAX_BOUNDS / Math.max(1, groupCount)).toList();
+    boolean inferred = schema.origin() != TableSchema.Origin.DECLARED;
+    examiner.eachFooter(
+        parquetFiles.stream().toArray(),
+        (footer, file) -> {
+          List<Layout.Group> groups = groupsOf(footer, stored, bounded.size(), surveys, inferred);
+          if (laidOut.get(file)) {
+            layout.put(file, groups);
+          }
+        });
+    boolean ofEveryFile = parquetFiles.cardinality() == files.size();
     Map<String, ColumnStats> stats = new LinkedHashMap<>();
     surveys.forEach(
-        (name, survey) -> stats.put(name, survey.stats(rows, footers.size() == files.size())));
+        (name, survey) -> stats.put(name, survey.stats(rows, ofEveryFile)));
     return new PinnedTable(schema, files, rows, stats, Layout.pack(layout, stored, bounded));
   }
 
+  /** The surveys hear of all the columns, and the groups have the bounds of the first few. */
   private static List<Layout.Group> groupsOf(
-      Footer footer, List<Field> columns, Map<String, ColumnSurvey> surveys, boolean inferred) {
+      Footer footer, List<Field> columns, int bounded, Map<String, ColumnSurvey> surveys, boolean inferred) {
     List<Layout.Group> groups = new ArrayList<>();
     for (Footer.Group group : footer.groups()) {
       Map<String, Bounds> bounds = new HashMap<>();
@@ -262,7 +307,9 @@ final class Survey {
                   chunk.bounds(), footer.columns().get(position).type(), column.type(), inferred);
           Objects.requireNonNull(surveys.get(column.name())).add(chunk, known, group.rows());
         }
-        bounds.put(column.name(), known);
+        if (bounds.size() < bounded) {
+ bounds.put(column.name(), known);
+}
       }
       groups.add(new Layout.Group(group.offset(), group.rows(), bounds));
     }
@@ -270,7 +317,7 @@ final class Survey {
   }
 
   /** A file whose groups are in any other order is cut by bytes instead. */
-  private static boolean ascend(List<Layout.Group> groups) {
+  private static boolean ascend(List<Footer.Group> groups) {
     for (int i = 1; i < groups.size(); i++) {
       if (groups.get(i).offset() <= groups.get(i - 1).offset()) {
         return false;

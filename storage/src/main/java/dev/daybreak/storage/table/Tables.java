@@ -1,5 +1,8 @@
 package dev.daybreak.storage.table;
 
+import dev.daybreak.storage.parquet.Footer;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -62,8 +65,8 @@ public final class Tables {
 
   private static final int USUAL_COMPRESSION = 8;
 
-  /** One pin keeps only so many reads going, so that a huge table does not hold up the rest. */
-  private static final int READS_IN_FLIGHT = 48;
+  /** A pin that holds more of footers or samples takes a turn, as one with a long listing does. */
+  private static final long LITTLE_BYTES = Runtime.getRuntime().maxMemory() / 256;
 
   private static final long CACHE_BYTES = 64 << 20;
 
@@ -75,7 +78,11 @@ public final class Tables {
 
   private record SampleKey(PinnedFile file, FileKind kind, TextDeclaration declared, int bytes) {}
 
-  private record Listed(TableSpec spec, Listing listing) {}
+  /** A pin that has a turn never waits for one that may be waiting for it. */
+  private record Listed(TableSpec spec, Listing listing, boolean hasTurn) {}
+
+  /** What one file shows, and the memory that it takes. */
+  private record Finding(Consumer<Survey> addTo, int bytes, @Nullable Footer footer) {}
 
   private final FileMemo<Listed, PinnedTable> recent =
       new FileMemo<>(CACHE_BYTES, table -> 512 * table.files().size(), BURST);
@@ -86,17 +93,23 @@ public final class Tables {
   private final ObjectStore store;
   private final Catalog catalog;
   private final Footers footers;
+  private final long littleBytes;
   private final FileMemo<SampleKey, TextSample> samples =
-      new FileMemo<>(CACHE_BYTES, sample -> 1024 * (1 + sample.columns().size()));
+      new FileMemo<>(CACHE_BYTES, TextSample::retainedBytes);
 
   public Tables(ObjectStore store) {
     this(store, Catalog.NONE);
   }
 
   public Tables(ObjectStore store, Catalog catalog) {
+    this(store, catalog, FOOTER_CACHE_BYTES, LITTLE_BYTES);
+  }
+
+  Tables(ObjectStore store, Catalog catalog, long footerCacheBytes, long littleBytes) {
     this.catalog = catalog;
     this.store = store;
-    this.footers = Footers.summing(store, FOOTER_CACHE_BYTES);
+    this.footers = Footers.summing(store, footerCacheBytes);
+    this.littleBytes = littleBytes;
   }
 
   /** Lists the table's files and reads its columns, which blocks on the store. */
@@ -109,7 +122,7 @@ public final class Tables {
     return pin(spec, allowed, _ -> {}, () -> {});
   }
 
-  /** The same. Before it holds over {@link #SHORT_LISTING_FILES} names, it runs a wait for room. */
+  /** The same. Before it holds over {@link #SHORT_LISTING_FILES} names, or much of its files' footers or samples, it runs a wait for room. */
   public PinnedTable pin(
       TableSpec spec,
       Predicate<String> allowed,
@@ -119,9 +132,16 @@ public final class Tables {
       return SnapshotSurvey.pin(
           store, catalog, spec, url -> Listing.check(allowed, url), beforeLongListing);
     }
+    var hasTurn = new AtomicBoolean();
+    Runnable awaitTurn =
+        () -> {
+          if (!hasTurn.getAndSet(true)) {
+            beforeLongListing.run();
+          }
+        };
     Listing listing;
     try {
-      listing = Listing.of(store, new TableLogs(store, looks), spec, allowed, beforeLongListing);
+      listing = Listing.of(store, new TableLogs(store, looks), spec, allowed, awaitTurn);
     } catch (StoreException e) {
       throw e.asJobException();
     }
@@ -136,7 +156,7 @@ public final class Tables {
               .formatted(spec.url(), catalogHint(spec.url())));
     }
     return BackgroundReads.await(
-        recent.get(new Listed(spec, listing), () -> describe(spec, listing)), null);
+        recent.get(new Listed(spec, listing, hasTurn.get()), () -> describe(spec, listing, awaitTurn)), null);
   }
 
   /** Bytes of a local name that are not UTF-8 are listed as U+FFFD, which opens no file. */
@@ -157,12 +177,16 @@ public final class Tables {
         : "";
   }
 
-  private PinnedTable describe(TableSpec spec, Listing listing) {
+  private PinnedTable describe(TableSpec spec, Listing listing, Runnable awaitTurn) {
     Runnable refuseLogged = listing.lookForLogsAbove(new TableLogs(store, looks));
     try {
       PartitionColumns partitions = new PartitionColumns(listing, spec);
-      Survey survey = BackgroundReads.asSeries(() -> examine(listing.files(), partitions, spec));
-      return survey.pin(SchemaBuilder.build(spec, survey, partitions));
+      var examiner = new Examiner(i -> footers.of(listing.files().get(i)), littleBytes, () -> borrow(awaitTurn));
+      return BackgroundReads.asSeries(
+          () -> {
+            Survey survey = examine(listing.files(), partitions, spec, examiner);
+            return survey.pin(SchemaBuilder.build(spec, survey, partitions), examiner);
+          });
     } finally {
       // A log explains whatever else is odd about the files.
       refuseLogged.run();
@@ -172,14 +196,22 @@ public final class Tables {
     }
   }
 
-  private Survey examine(List<PinnedFile> files, PartitionColumns partitions, TableSpec spec) {
+  /** Other jobs may share this look, and must not fail with the one whose turn it takes. */
+  private static void borrow(Runnable awaitTurn) {
+    try {
+      awaitTurn.run();
+    } catch (JobException _) {
+      // That job has too many files, which its other tables have found too.
+    }
+  }
+
+  private Survey examine(List<PinnedFile> files, PartitionColumns partitions, TableSpec spec, Examiner examiner) {
     List<FileKind> kinds =
         files.stream().map(file -> FileKind.of(file.url(), spec.format())).toList();
     long textBytes = textBytes(files, kinds);
     boolean small = textBytes <= MAX_CHECKED_TEXT_BYTES && files.size() <= MAX_CHECKED_FILES;
-    Survey survey = new Survey(files, spec.options(), small);
+    Survey survey = new Survey(files, spec, partitions.keys(), small);
     TextDeclaration declared = TextDeclaration.of(spec, partitions.keys());
-    ArrayDeque<CompletableFuture<Consumer<Survey>>> reading = new ArrayDeque<>();
     int count = Math.min(files.size(), MAX_EXAMINED);
     int sampleBytes = Math.min(MAX_SAMPLE_BYTES, SAMPLED_TEXT_BYTES / Math.max(1, count));
     BitSet chosen = lackingAFolder(files, partitions.keys());
@@ -187,15 +219,16 @@ public final class Tables {
       chosen.set((int) ((long) i * (files.size() - 1) / Math.max(1, count - 1)));
     }
     chosen.or(oneOfEachOtherFolder(files, chosen, partitions.keys()));
-    for (int position : chosen.stream().toArray()) {
-      if (reading.size() == READS_IN_FLIGHT) {
-        BackgroundReads.await(reading.removeFirst(), null).accept(survey);
-      }
-      reading.addLast(
-          examine(position, files.get(position), kinds.get(position), declared, sampleBytes));
-    }
-    reading.forEach(read -> BackgroundReads.await(read, null).accept(survey));
-
+    examiner.each(
+        chosen.stream().toArray(),
+        i -> examine(i, files.get(i), kinds.get(i), declared, sampleBytes),
+        Finding::bytes,
+        (found, i) -> {
+          found.addTo().accept(survey);
+          if (found.footer() instanceof Footer footer) {
+            examiner.offer(i, footer);
+          }
+        });
     // A declared column may be in few files or records, and is refused if it is in none.
     Predicate<Survey> lacksOne = known -> !declared.columns().stream().allMatch(known::has);
     if (lacksOne.test(survey) && !survey.sawEveryColumn()) {
@@ -205,12 +238,14 @@ public final class Tables {
           IntStream.range(0, files.size())
               .filter(i -> !survey.sawColumnsOf(i) && (whole || !chosen.get(i)))
               .toArray();
-      for (int from = 0; from < rest.length && lacksOne.test(survey); from += READS_IN_FLIGHT) {
-        Survey more = new Survey(files, spec.options(), small);
-        Arrays.stream(rest, from, Math.min(rest.length, from + READS_IN_FLIGHT))
-            .mapToObj(i -> examine(i, files.get(i), kinds.get(i), declared, bytes))
-            .toList()
-            .forEach(read -> BackgroundReads.await(read, null).accept(more));
+      int step = Examiner.READS_IN_FLIGHT;
+      for (int from = 0; from < rest.length && lacksOne.test(survey); from += step) {
+        Survey more = new Survey(files, spec, partitions.keys(), small);
+        examiner.each(
+            Arrays.copyOfRange(rest, from, Math.min(rest.length, from + step)),
+            i -> examine(i, files.get(i), kinds.get(i), declared, bytes),
+            Finding::bytes,
+            (found, _) -> found.addTo().accept(more));
         survey.addNamesOf(more);
       }
     }
@@ -251,15 +286,15 @@ public final class Tables {
     return more.cardinality() <= MAX_EXAMINED ? more : new BitSet();
   }
 
-  private CompletableFuture<Consumer<Survey>> examine(
+  private CompletableFuture<Finding> examine(
       int position, PinnedFile file, FileKind kind, TextDeclaration declared, int sampleBytes) {
     if (kind.format() == TableFormat.PARQUET) {
-      return footers.of(file).thenApply(footer -> survey -> survey.add(position, footer));
+      return footers.of(file).thenApply(footer -> new Finding(survey -> survey.add(position, footer), footer.retainedBytes(), footer));
     }
     return samples
         .get(
             new SampleKey(file, kind, declared, sampleBytes),
             () -> TextSample.take(store, file, kind, declared, sampleBytes))
-        .thenApply(sample -> survey -> survey.add(position, sample));
+        .thenApply(sample -> new Finding(survey -> survey.add(position, sample), sample.retainedBytes(), null));
   }
 }

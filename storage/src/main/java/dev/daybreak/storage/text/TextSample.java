@@ -2,6 +2,7 @@ package dev.daybreak.storage.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.storage.source.ReadBudget;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.FilePiece;
@@ -51,6 +52,15 @@ public record TextSample(
 
   private static final int MAX_BLOCK_BYTES = 8 << 20;
 
+  /** A larger window is for a long record, which may turn out to be as long as any can be. */
+  private static final int USUAL_WINDOW_BYTES = 1 << 20;
+
+  /** The longest record, in its window, in the parser, and as a value. */
+  private static final long LONGEST_RECORD_HEAP_BYTES = 160 << 20;
+
+  private static final ReadBudget LONG_RECORDS =
+      new ReadBudget(Runtime.getRuntime().maxMemory() / 8, 0);
+
   /** Examines the records in about the first {@code bytes} of the file's text. */
   public static TextSample take(
       ObjectStore store, PinnedFile pinned, FileKind kind, TextDeclaration declared, int bytes) {
@@ -77,8 +87,10 @@ public record TextSample(
   }
 
   private static TextSample take(TextFile file, int bytes) {
-    try (TextWindow text =
+    try (ReadBudget.Share share = LONG_RECORDS.newShare();
+ TextWindow text =
         file.open(0, bytes, Math.min(2 * bytes, MAX_BLOCK_BYTES) + TextFile.USUAL_BLOCK_BYTES)) {
+      text.beforeGrowing(size -> share.take(size > USUAL_WINDOW_BYTES ? LONGEST_RECORD_HEAP_BYTES : 0));
       return take(file, text, bytes);
     }
   }
@@ -111,6 +123,11 @@ public record TextSample(
         file.options(),
         sampled.csv,
         sampled.firstLine);
+  }
+
+  /** About what it takes on the heap. */
+  public int retainedBytes() {
+    return 1024 * (1 + columns.size());
   }
 
   private static final class SampledColumn {

@@ -2,6 +2,7 @@ package dev.daybreak.storage.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.IntConsumer;
 import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
@@ -30,12 +31,18 @@ final class TextWindow implements AutoCloseable {
   private int position;
   private int limit;
   private boolean ended;
+  private IntConsumer beforeGrowing = _ -> {};
 
   TextWindow(BlockStream stored, Compression compression, long offset, @Nullable TaskContext task) {
     this.task = task;
     this.stored = stored;
     this.compression = compression;
     this.firstOffset = offset;
+  }
+
+  /** Has each new size of the window told, before the memory is taken. */
+  void beforeGrowing(IntConsumer told) {
+    beforeGrowing = told;
   }
 
   byte[] bytes() {
@@ -84,8 +91,9 @@ final class TextWindow implements AutoCloseable {
     requireWithin(kept - 1, maxRecordBytes);
     byte[] target = bytes;
     if (bytes.length < USUAL_BYTES || kept > bytes.length / 2) {
-      target =
-          Heap.newBytes(Math.max(FIRST_BYTES, bytes.length * (bytes.length < USUAL_BYTES ? 4 : 2)));
+      int size = Math.max(FIRST_BYTES, bytes.length * (bytes.length < USUAL_BYTES ? 4 : 2));
+      beforeGrowing.accept(size);
+      target = Heap.newBytes(size);
     }
     System.arraycopy(bytes, position, target, 0, kept);
     bytes = target;
