@@ -22,11 +22,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -96,7 +96,16 @@ class PrivateErrorsTest {
     String job = submit("blue");
     Submission later =
         new Submission(
-            "SELECT 1", Map.of(), Map.of(), outputOf(OUTSIDER), false, null, null, null, null, List.of(job));
+            "SELECT 1",
+            Map.of(),
+            Map.of(),
+            outputOf(OUTSIDER),
+            false,
+            null,
+            null,
+            null,
+            null,
+            List.of(job));
     String dependent = clientOf(OUTSIDER).submit(later).id();
     jobs.add(dependent);
 
@@ -113,7 +122,10 @@ class PrivateErrorsTest {
   void notWhileItsOutputCannotBePublished() throws Exception {
     String job = submit("blue");
 
-    failWith(500, "InternalError", request -> request.completesUpload() && request.target().contains(OUTPUT));
+    failWith(
+        500,
+        "InternalError",
+        request -> request.completesUpload() && request.target().contains(OUTPUT));
     drain(false);
     watchUntil(() -> reasonOf(job).contains(OUTPUT));
   }
@@ -174,7 +186,8 @@ class PrivateErrorsTest {
 
   private String allThatIsShownTo(String team) throws IOException, InterruptedException {
     List<String> paths =
-        new ArrayList<>(List.of(Api.JOBS, Api.OUTLOOK, Api.POOL, Api.NODES, Api.METRICS, Api.GRANTS));
+        new ArrayList<>(
+            List.of(Api.JOBS, Api.OUTLOOK, Api.POOL, Api.NODES, Api.METRICS, Api.GRANTS));
     jobs.forEach(job -> paths.add(Api.JOBS + "/" + job));
     jobs.forEach(job -> paths.add(Api.JOBS + "/" + job + "/detail"));
     String leader = operator.health().leader();
@@ -225,8 +238,13 @@ class PrivateErrorsTest {
   }
 
   private Client clientOf(String team) {
-    return clients.computeIfAbsent(team, _ -> {
-    Path file = cluster.clusterFile();
-    return ClusterFile.read(file).withToken(tokens.get(team)).connectFrom(file, Client.DEFAULT_PATIENCE);});
+    return clients.computeIfAbsent(
+        team,
+        _ -> {
+          Path file = cluster.clusterFile();
+          return ClusterFile.read(file)
+              .withToken(tokens.get(team))
+              .connectFrom(file, Client.DEFAULT_PATIENCE);
+        });
   }
 }

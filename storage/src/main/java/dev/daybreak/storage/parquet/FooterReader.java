@@ -4,7 +4,6 @@ import static dev.daybreak.storage.parquet.page.Thrift.required;
 import static dev.daybreak.storage.source.MalformedException.require;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.daybreak.storage.source.ReadBudget;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedFile;
@@ -18,6 +17,7 @@ import dev.daybreak.storage.parquet.page.Thrift;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.LittleEndian;
 import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.ReadBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Versions;
 import java.util.ArrayList;

@@ -1,22 +1,21 @@
 package dev.daybreak.storage.table;
 
-import dev.daybreak.storage.source.ReadBudget;
-import dev.daybreak.storage.store.Room;
-import java.util.TreeMap;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.Partitions;
+import dev.daybreak.storage.source.ReadBudget;
 import dev.daybreak.storage.store.ObjectContent;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.Room;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -72,11 +71,12 @@ final class DatabricksCommits {
         checks.add(
             CompletableFuture.runAsync(
                     () -> {
- try (ReadBudget.Share share = READING.newShare()) {
- share.take(bytes);
- requireNoneRemoved(store, marker, files);
-}
-}, BackgroundReads.EXECUTOR)
+                      try (ReadBudget.Share share = READING.newShare()) {
+                        share.take(bytes);
+                        requireNoneRemoved(store, marker, files);
+                      }
+                    },
+                    BackgroundReads.EXECUTOR)
                 .thenApply(_ -> true));
       }
     }

@@ -2,8 +2,8 @@ package dev.daybreak.storage.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;

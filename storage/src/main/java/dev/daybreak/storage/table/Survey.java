@@ -1,7 +1,5 @@
 package dev.daybreak.storage.table;
 
-import java.util.Collection;
-import java.util.HashSet;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
@@ -29,7 +27,9 @@ import dev.daybreak.storage.text.TextSchemas;
 import dev.daybreak.storage.text.TextValues;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,11 +186,12 @@ final class Survey {
 
   /** Takes from a survey of other files only which columns they have. */
   void addNamesOf(Survey other) {
-    other.seen.forEach((key, column) -> {
- if (admits(key)) {
- seen.putIfAbsent(key, column);
-}
-});
+    other.seen.forEach(
+        (key, column) -> {
+          if (admits(key)) {
+            seen.putIfAbsent(key, column);
+          }
+        });
     wholeSchemas.or(other.wholeSchemas);
     conflicts.doubt(other.conflicts);
   }
@@ -284,14 +285,17 @@ final class Survey {
         });
     boolean ofEveryFile = parquetFiles.cardinality() == files.size();
     Map<String, ColumnStats> stats = new LinkedHashMap<>();
-    surveys.forEach(
-        (name, survey) -> stats.put(name, survey.stats(rows, ofEveryFile)));
+    surveys.forEach((name, survey) -> stats.put(name, survey.stats(rows, ofEveryFile)));
     return new PinnedTable(schema, files, rows, stats, Layout.pack(layout, stored, bounded));
   }
 
   /** The surveys hear of all the columns, and the groups have the bounds of the first few. */
   private static List<Layout.Group> groupsOf(
-      Footer footer, List<Field> columns, int bounded, Map<String, ColumnSurvey> surveys, boolean inferred) {
+      Footer footer,
+      List<Field> columns,
+      int bounded,
+      Map<String, ColumnSurvey> surveys,
+      boolean inferred) {
     List<Layout.Group> groups = new ArrayList<>();
     for (Footer.Group group : footer.groups()) {
       Map<String, Bounds> bounds = new HashMap<>();
@@ -308,8 +312,8 @@ final class Survey {
           Objects.requireNonNull(surveys.get(column.name())).add(chunk, known, group.rows());
         }
         if (bounds.size() < bounded) {
- bounds.put(column.name(), known);
-}
+          bounds.put(column.name(), known);
+        }
       }
       groups.add(new Layout.Group(group.offset(), group.rows(), bounds));
     }

@@ -1,8 +1,5 @@
 package dev.daybreak.storage.table;
 
-import dev.daybreak.storage.parquet.Footer;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -11,6 +8,7 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.Footers;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.FileKind;
@@ -23,7 +21,6 @@ import dev.daybreak.storage.text.TextDeclaration;
 import dev.daybreak.storage.text.TextSample;
 import java.io.File;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -32,9 +29,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pins tables. Thread-safe.
@@ -122,7 +121,10 @@ public final class Tables {
     return pin(spec, allowed, _ -> {}, () -> {});
   }
 
-  /** The same. Before it holds over {@link #SHORT_LISTING_FILES} names, or much of its files' footers or samples, it runs a wait for room. */
+  /**
+   * The same. Before it holds over {@link #SHORT_LISTING_FILES} names, or much of its files'
+   * footers or samples, it runs a wait for room.
+   */
   public PinnedTable pin(
       TableSpec spec,
       Predicate<String> allowed,
@@ -156,7 +158,9 @@ public final class Tables {
               .formatted(spec.url(), catalogHint(spec.url())));
     }
     return BackgroundReads.await(
-        recent.get(new Listed(spec, listing, hasTurn.get()), () -> describe(spec, listing, awaitTurn)), null);
+        recent.get(
+            new Listed(spec, listing, hasTurn.get()), () -> describe(spec, listing, awaitTurn)),
+        null);
   }
 
   /** Bytes of a local name that are not UTF-8 are listed as U+FFFD, which opens no file. */
@@ -181,7 +185,9 @@ public final class Tables {
     Runnable refuseLogged = listing.lookForLogsAbove(new TableLogs(store, looks));
     try {
       PartitionColumns partitions = new PartitionColumns(listing, spec);
-      var examiner = new Examiner(i -> footers.of(listing.files().get(i)), littleBytes, () -> borrow(awaitTurn));
+      var examiner =
+          new Examiner(
+              i -> footers.of(listing.files().get(i)), littleBytes, () -> borrow(awaitTurn));
       return BackgroundReads.asSeries(
           () -> {
             Survey survey = examine(listing.files(), partitions, spec, examiner);
@@ -205,7 +211,8 @@ public final class Tables {
     }
   }
 
-  private Survey examine(List<PinnedFile> files, PartitionColumns partitions, TableSpec spec, Examiner examiner) {
+  private Survey examine(
+      List<PinnedFile> files, PartitionColumns partitions, TableSpec spec, Examiner examiner) {
     List<FileKind> kinds =
         files.stream().map(file -> FileKind.of(file.url(), spec.format())).toList();
     long textBytes = textBytes(files, kinds);
@@ -289,12 +296,19 @@ public final class Tables {
   private CompletableFuture<Finding> examine(
       int position, PinnedFile file, FileKind kind, TextDeclaration declared, int sampleBytes) {
     if (kind.format() == TableFormat.PARQUET) {
-      return footers.of(file).thenApply(footer -> new Finding(survey -> survey.add(position, footer), footer.retainedBytes(), footer));
+      return footers
+          .of(file)
+          .thenApply(
+              footer ->
+                  new Finding(
+                      survey -> survey.add(position, footer), footer.retainedBytes(), footer));
     }
     return samples
         .get(
             new SampleKey(file, kind, declared, sampleBytes),
             () -> TextSample.take(store, file, kind, declared, sampleBytes))
-        .thenApply(sample -> new Finding(survey -> survey.add(position, sample), sample.retainedBytes(), null));
+        .thenApply(
+            sample ->
+                new Finding(survey -> survey.add(position, sample), sample.retainedBytes(), null));
   }
 }

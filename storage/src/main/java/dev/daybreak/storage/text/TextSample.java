@@ -2,7 +2,6 @@ package dev.daybreak.storage.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.daybreak.storage.source.ReadBudget;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.FilePiece;
@@ -12,6 +11,7 @@ import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.Partitions;
+import dev.daybreak.storage.source.ReadBudget;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.source.Utf8;
 import dev.daybreak.storage.store.ObjectStore;
@@ -88,9 +88,11 @@ public record TextSample(
 
   private static TextSample take(TextFile file, int bytes) {
     try (ReadBudget.Share share = LONG_RECORDS.newShare();
- TextWindow text =
-        file.open(0, bytes, Math.min(2 * bytes, MAX_BLOCK_BYTES) + TextFile.USUAL_BLOCK_BYTES)) {
-      text.beforeGrowing(size -> share.take(size > USUAL_WINDOW_BYTES ? LONGEST_RECORD_HEAP_BYTES : 0));
+        TextWindow text =
+            file.open(
+                0, bytes, Math.min(2 * bytes, MAX_BLOCK_BYTES) + TextFile.USUAL_BLOCK_BYTES)) {
+      text.beforeGrowing(
+          size -> share.take(size > USUAL_WINDOW_BYTES ? LONGEST_RECORD_HEAP_BYTES : 0));
       return take(file, text, bytes);
     }
   }

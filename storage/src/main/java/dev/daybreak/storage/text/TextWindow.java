@@ -2,7 +2,6 @@ package dev.daybreak.storage.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.IntConsumer;
 import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
@@ -13,6 +12,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.function.IntConsumer;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.jspecify.annotations.Nullable;
 

@@ -68,8 +68,7 @@ class ManyFootersTest {
   void aDeclaredColumnIsFoundBehindThem() {
     putKeysThatAreIds(FILES);
     put("last.json", "{\"k\": 1}".getBytes(UTF_8));
-    var spec =
-        new TableSpec(TABLE, null, List.of(new Field("k", Type.BIGINT)), List.of());
+    var spec = new TableSpec(TABLE, null, List.of(new Field("k", Type.BIGINT)), List.of());
 
     assertThat(pin(spec, 1L << 30).schema().unusable()).isEmpty();
   }
