@@ -183,7 +183,7 @@ final class CsvRecords implements Records {
             || endsEmpty
             || file.file().size() - text.offset() <= MAX_BLANK_TAIL_BYTES)
         && TotalRow.resembles(last)) {
-      LastRow.judge(file);
+      LastRow.judge(file, last);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.daybreak.storage.text;
 import dev.daybreak.plan.table.TextOptions;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,6 +39,7 @@ final class TotalRow {
   private @Nullable String lastGiven;
   private long labels;
   private boolean subtotals;
+  private boolean varies;
 
   /** Of the values above the last. */
   private static final class Sum {
@@ -92,13 +94,23 @@ final class TotalRow {
       sums.forEach(sum -> sum.add(above));
       subtotals = subtotals || SUBTOTAL.matcher(above.strip()).matches();
     }
+    varies = varies || (value != null && lastGiven != null && !value.equals(lastGiven));
     last = value;
-    labels += value != null && isLabel(value) && !SUBTOTAL.matcher(value.strip()).matches() ? 1 : 0;
+    labels += isBareLabel(value) ? 1 : 0;
     lastGiven = value == null ? lastGiven : value;
   }
 
   private static boolean isLabel(@Nullable String value) {
     return value != null && LABEL.matcher(value.strip()).matches();
+  }
+
+  private static boolean isBareLabel(@Nullable String value) {
+    return value != null && isLabel(value) && !SUBTOTAL.matcher(value.strip()).matches();
+  }
+
+  /** Whether a record calls itself the total of totals, which is never a category. */
+  static boolean isGrand(String record) {
+    return record.toLowerCase(Locale.ROOT).contains("grand ");
   }
 
   /** Whether a record's text could be that of a total or a count. */
@@ -113,13 +125,18 @@ final class TotalRow {
 
   /** Whether the last row both calls itself a total and is one. */
   static boolean ends(List<TotalRow> columns) {
-    int levels = columns.stream().anyMatch(column -> column.subtotals) ? MAX_LEVELS : 1;
-    // Below a single row, one equal column may be a year or a code that the two share.
-    boolean repeatsOnlyRow =
-        columns.stream().allMatch(column -> column.amounts() == 0 || column.addsUp(1));
+    int levels = columns.stream().anyMatch(TotalRow::hasSubtotals) ? MAX_LEVELS : 1;
+    // A column of equal values may be a year or a code that the rows share.
+    boolean allAddUp =
+        columns.stream().allMatch(column -> column.amounts() == 0 || column.addsUp(levels));
     return columns.stream().anyMatch(column -> isLabel(column.last))
         && columns.stream()
-            .anyMatch(column -> column.addsUp(levels) && (column.amounts() > 1 || repeatsOnlyRow));
+            .anyMatch(column -> column.addsUp(levels) && ((column.amounts() > 1 && column.varies) || allAddUp));
+  }
+
+  /** A bare label is a subtotal's if the last row has another, or has its own elsewhere. */
+  private boolean hasSubtotals() {
+    return subtotals || (labels > 0 && !isBareLabel(last));
   }
 
   /** Whether the last row is the count that a database's shell prints below a result. */
