@@ -24,6 +24,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DigitParametersTest {
+  private static final Environment ENVIRONMENT = new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(
+            "m", "9", "padded", "09", "last", "10", "year", "2026", "big", "10000", "rate", "9.5",
+            "cap", "10.5"));
+
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -169,6 +173,26 @@ class DigitParametersTest {
     assertThat(run(sql.formatted("$last"))).isEqualTo(rows);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"> $last", "NOT IN ($last)", "IS DISTINCT FROM $last"})
+  void aCheckedConditionStillGuardsAKey(String test) throws IOException {
+    String sql =
+        """
+        WITH b AS (SELECT concat(10 + i %% 2) AS ver, if(i %% 2 = 0, 'n/a', concat(i)) AS code FROM range(1000) r(i))
+        SELECT count(*) FROM range(1000) a(id) JOIN b ON b.ver %s AND a.id = CAST(b.code AS INT)""";
+    assertThat(run(sql.formatted(test))).isEqualTo("500");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.month = $last OR a.month = $year", "NOT a.month <> $last"})
+  void aCheckedConditionStillReachesItsTable(String condition) throws IOException {
+    String sql = "SELECT count(*) FROM v a JOIN v b ON a.n <> b.n WHERE " + condition;
+    assertThat(run(sql)).isEqualTo("3");
+    var tables = Map.of("v", TableSpec.of(folder + "/v.parquet"));
+    assertThat(Reference.explain(sql, tables, ObjectStores.fromEnvironment(), ENVIRONMENT))
+        .containsPattern("Scan v .* where .*'10'");
+  }
+
   @Test
   void foldersOfSeveralWidthsAreNotMissedInSilence() throws IOException {
     Path wide = Files.createDirectories(folder.resolve("t/month=100"));
@@ -188,10 +212,6 @@ class DigitParametersTest {
           "COPY (FROM (VALUES (0, NULL), (1, 'all'), (9, '09'), (10, '10')) v(n, month)) TO "
               + DuckDb.quote(inside));
     }
-    var parameters =
-        Map.of(
-            "m", "9", "padded", "09", "last", "10", "year", "2026", "big", "10000", "rate", "9.5",
-            "cap", "10.5");
     Path output = folder.resolve("out.csv");
     Files.deleteIfExists(output);
     var columns = List.of(new Field("month", Type.VARCHAR), new Field("word", Type.VARCHAR));
@@ -202,7 +222,7 @@ class DigitParametersTest {
         output.toString(),
         ObjectStores.fromEnvironment(),
         TestTable.options()
-            .withEnvironment(new Environment(Instant.EPOCH, ZoneOffset.UTC, parameters)));
+            .withEnvironment(ENVIRONMENT));
     return String.join(" ", Files.readAllLines(output).stream().skip(1).toList());
   }
 }

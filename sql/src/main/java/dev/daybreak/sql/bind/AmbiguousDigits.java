@@ -3,6 +3,7 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
@@ -62,6 +63,38 @@ final class AmbiguousDigits {
         yield Build.and(Build.or(call, suspect), checked);
       }
     };
+  }
+
+  /**
+   * A check stays above joins. So the condition is led by a form that raises no error and keeps the
+   * rows in doubt, which can go to its table and guard a key.
+   */
+  static Expr led(Expr checked, Expr written) {
+    List<Expr> parts = new ArrayList<>();
+    for (Expr part : Exprs.operands(Function.AND, checked)) {
+      List<Expr> doubts = new ArrayList<>();
+      Expr plain = withoutChecks(part, doubts);
+      if (!doubts.isEmpty() && !plain.equals(Exprs.TRUE) && !Failures.mayReject(written)) {
+        parts.add(Exprs.connect(Function.OR, Nodes.concat(List.of(plain), doubts)));
+      }
+      parts.add(part);
+    }
+    return Exprs.connect(Function.AND, parts);
+  }
+
+  private static Expr withoutChecks(Expr expr, List<Expr> doubts) {
+    if (!(expr instanceof Call(var function, var args, var type))) {
+      return expr;
+    }
+    List<Expr> plain = args.stream().map(arg -> withoutChecks(arg, doubts)).toList();
+    if (function == Function.CASE
+        && args.size() == 3
+        && args.get(1) instanceof Call error
+        && error.function() == Function.ERROR) {
+      doubts.add(plain.getFirst());
+      return plain.getLast();
+    }
+    return new Call(function, plain, type);
   }
 
   /** The parameters are among the list's constants. */

@@ -79,10 +79,31 @@ final class NumberParameters {
       origins.follow(node);
       ofDecimals.follow(node);
       ofEach.values().forEach(each -> each.follow(node));
-      result = withKeysChecked(Trees.mapExprs(overNewInputs, this::rewrite));
+      result = withKeysChecked(withExprsRewritten(overNewInputs));
       rewritten.put(node, result);
     }
     return result;
+  }
+
+  private Node withExprsRewritten(Node node) {
+    return switch (node) {
+      case Node.Filter n -> new Node.Filter(n.input(), conditions(n.conjuncts()), n.outputs());
+      case Node.Join n ->
+          new Node.Join(
+              n.kind(), n.left(), n.right(), n.keys(), conditions(n.residual()), n.outputs());
+      default -> Trees.mapExprs(node, this::rewrite);
+    };
+  }
+
+  private List<Expr> conditions(List<Expr> written) {
+    return written.stream()
+        .flatMap(each -> Exprs.operands(Function.AND, each).stream())
+        .map(
+            condition -> {
+              Expr checked = rewrite(condition);
+              return checked.equals(condition) ? checked : AmbiguousDigits.led(checked, condition);
+            })
+        .toList();
   }
 
   /** Set operations and ASOF joins compare by grouping or sorting a column that holds both. */
