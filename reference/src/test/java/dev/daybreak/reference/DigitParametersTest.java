@@ -24,9 +24,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DigitParametersTest {
-  private static final Environment ENVIRONMENT = new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(
-            "m", "9", "padded", "09", "last", "10", "year", "2026", "big", "10000", "rate", "9.5",
-            "cap", "10.5"));
+  private static final Environment ENVIRONMENT =
+      new Environment(
+          Instant.EPOCH,
+          ZoneOffset.UTC,
+          Map.of(
+              "m", "9", "padded", "09", "last", "10", "year", "2026", "big", "10000", "rate", "9.5",
+              "cap", "10.5"));
 
   @TempDir Path folder;
 
@@ -221,8 +225,7 @@ class DigitParametersTest {
         Map.of("t", TableSpec.of(folder + "/t"), "u", words, "v", TableSpec.of(inside.toString())),
         output.toString(),
         ObjectStores.fromEnvironment(),
-        TestTable.options()
-            .withEnvironment(ENVIRONMENT));
+        TestTable.options().withEnvironment(ENVIRONMENT));
     return String.join(" ", Files.readAllLines(output).stream().skip(1).toList());
   }
 }

@@ -134,6 +134,38 @@ class JoinKeysTest extends StagedQueries {
     joinsOfCount(sql, count);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "(SELECT max(c.code::INT) FROM b c WHERE c.id = b.id) > 5 | 69994",
+        "EXISTS (FROM b c WHERE c.id = b.id AND c.id > c.wide - 1) | 70000",
+        "kind < 9 AND (SELECT max(c.body::INT) FROM b c WHERE c.id = b.id) > 5 | 62994",
+        "EXISTS (FROM b c WHERE c.id = b.id AND c.code::INT > 5) AND (SELECT max(sqrt(c.wide)) FROM b c WHERE c.id = b.id) < 10 | 94",
+        "EXISTS (FROM b c WHERE c.id = b.id AND (SELECT max(d.code::INT) FROM b d WHERE d.id = c.id) > 5) | 69994"
+      })
+  void aGuardInsideASubqueryDoesNotPairAllRows(String inner, int count) throws IOException {
+    String from = "a WHERE EXISTS (FROM b WHERE b.id = a.id AND %s)".formatted(inner);
+    assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount(from, count);
+  }
+
+  @Test
+  void theOutermostRowsGuardASubqueryTwoLevelsDown() throws IOException {
+    String from =
+        "a WHERE kind < %d AND EXISTS (FROM b WHERE b.id = a.id AND (SELECT max(c.body::INT) FROM b c WHERE c.id = b.id) > 5)";
+    joinsOfCount(from.formatted(9), 62_994);
+    assertThatThrownBy(() -> joinsOfCount(from.formatted(10), 0)).hasMessageContaining("'n/a'");
+  }
+
+  @Test
+  void aKeyThatMayFailComesBeforeAJoinOfManyPairs() throws IOException {
+    String from =
+        "b JOIN a ON a.kind = b.kind AND a.id = b.code::BIGINT JOIN a c ON c.kind = b.kind AND c.id = b.code::BIGINT + 10";
+    assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount(from, 69_990);
+  }
+
   @Test
   void aLateralSubqueryBeforeTheKeyDoesNotPairAllRows() throws IOException {
     String from =

@@ -147,7 +147,8 @@ class MisreadTextTest {
   @Test
   void subtotalsMayBeNamedTotal() throws IOException {
     for (int rows : List.of(2, 500_000)) {
-      String lines = "region,hub,n\nE,Total,0\nW,Total,0\n%1$sN,Total,%2$d\nS,Rome,4\nS,Total,4\nGrand Total,,%3$d\n";
+      String lines =
+          "region,hub,n\nE,Total,0\nW,Total,0\n%1$sN,Total,%2$d\nS,Rome,4\nS,Total,4\nGrand Total,,%3$d\n";
       String others = "N,Lyon,1\n".repeat(rows);
       write("a.csv", lines.formatted(others, rows, rows + 4));
       assertRefused("SELECT sum(n) FROM t", "total of the rows above");
@@ -156,7 +157,8 @@ class MisreadTextTest {
 
   @Test
   void aYearOnEveryRowIsNoTotal() throws IOException {
-    write("a.csv", "firm,year,n\nTotal Access,2026,10\nShell,2026,77\nEsso,2026,5\nTotal,2026,31\n");
+    write(
+        "a.csv", "firm,year,n\nTotal Access,2026,10\nShell,2026,77\nEsso,2026,5\nTotal,2026,31\n");
     assertThat(run("SELECT sum(n) FROM t")).isEqualTo("123");
     write("a.csv", "sex,n\nM,2\nF,3\nTotal,5\nM,1\nF,4\nTotal,5\n");
     assertThat(run("SELECT count(*) FROM t")).isEqualTo("6");

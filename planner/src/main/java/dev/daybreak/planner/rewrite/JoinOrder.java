@@ -234,12 +234,7 @@ public final class JoinOrder {
       Equalities equalities = new Equalities(equated);
       trees.replaceAll(tree -> filtered(Nodes.filter(tree, equalities.among(tree.outputs()))));
       while (trees.size() > 1 || !attachments.isEmpty()) {
-        Move best =
-            Collections.min(
-                moves(equalities),
-                Comparator.comparing(Move::cross)
-                    .thenComparing(Move::mayReject)
-                    .thenComparingDouble(Move::bytes));
+        Move best = best(moves(equalities));
         best.trees().forEach(known::remove);
         known.values().forEach(moves -> best.trees().forEach(moves::remove));
         trees.removeIf(tree -> best.trees().stream().anyMatch(used -> isSame(used, tree)));
@@ -247,6 +242,18 @@ public final class JoinOrder {
         trees.add(filtered(make(best)));
       }
       return trees.getFirst();
+    }
+
+    /** A key that may reject a value waits for other joins, unless those would make many pairs. */
+    private Move best(List<Move> moves) {
+      Comparator<Move> linked = Comparator.comparing(Move::cross);
+      Move safest =
+          Collections.min(
+              moves, linked.thenComparing(Move::mayReject).thenComparingDouble(Move::bytes));
+      Move smallest = Collections.min(moves, linked.thenComparingDouble(Move::bytes));
+      return smallest.mayReject() && safest.attachment() == null && triesManyPairs(safest.join())
+          ? smallest
+          : safest;
     }
 
     /** Uses the move's conditions up, but for a key whose guards have yet to come. */

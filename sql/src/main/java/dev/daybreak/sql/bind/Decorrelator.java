@@ -10,6 +10,7 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -33,6 +34,9 @@ import java.util.function.Predicate;
  * <p>Invariant: what may reject a value sees only rows that some outer row asks for.
  */
 final class Decorrelator {
+  /** Marks the join of {@link #askedFor}, by identity. No answer depends on what that drops. */
+  private static final Literal GUARD = Literal.of(true);
+
   private final Context context;
   private final Set<Symbol> outerColumns;
   private final OuterRows outer;
@@ -92,7 +96,7 @@ final class Decorrelator {
         return unnest.over(texts, Nodes.concat(outer.node().outputs(), unnest.outputs()));
       }
     }
-    Node keyed = withTextsKeyed(rows);
+    Node keyed = readyToLift(rows);
     Lifted lifted = orOverDomain(lift(keyed), keyed);
     return Trees.join(kind, outer.node(), lifted.node, Nodes.concat(lifted.conditions, conditions));
   }
@@ -106,16 +110,16 @@ final class Decorrelator {
       return projected(joinOneRow(project.input()), project);
     }
     Node.Aggregate aggregate = (Node.Aggregate) row;
-    Node keyed = withTextsKeyed(aggregate.input());
+    Node keyed = readyToLift(aggregate.input());
     Lifted input = orOverDomain(lift(keyed).flatMap(this::byEquality), keyed);
     Lifted reached = new Lifted(input.node, Nodes.concat(reach, input.conditions));
     return joinAggregate(outer.node(), reached, aggregate.calls(), context);
   }
 
-  private Node withTextsKeyed(Node rows) {
+  private Node readyToLift(Node rows) {
     Node keyed = SplitTexts.byFingerprints(rows, outer, reach, Trees.mayReject(rows), context);
     outerColumns.addAll(outer.node().outputs());
-    return keyed;
+    return withGuardsForAllRows(keyed);
   }
 
   private Node projected(Node joined, Node.Project project) {
@@ -254,7 +258,37 @@ final class Decorrelator {
     Node values = outer.values(Exprs.symbols(rows.conditions), reach, true);
     Node copy = Trees.copy(values, context);
     List<Expr> on = Exprs.substitute(rows.conditions, values.outputs(), copy.outputs());
-    return new Lifted(Trees.join(JoinKind.SEMI, rows.node, copy, on), rows.conditions);
+    return new Lifted(
+        Trees.join(JoinKind.SEMI, rows.node, copy, Nodes.concat(on, List.of(GUARD))),
+        rows.conditions);
+  }
+
+  /**
+   * The guard of an inner subquery may read this outer row. It then passes what any outer row asks
+   * for, or else each row that it guards would be paired with every outer row.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private Node withGuardsForAllRows(Node tree) {
+    if (!isCorrelated(tree)) {
+      return tree;
+    }
+    Node node = Nodes.mapInputs(tree, this::withGuardsForAllRows);
+    if (!(node instanceof Node.Join join
+        && join.residual().stream().anyMatch(each -> each == GUARD)
+        && isCorrelated(join.right()))) {
+      return node;
+    }
+    Node asking =
+        join.right() instanceof Node.Aggregate distinct && distinct.calls().isEmpty()
+            ? distinct.input()
+            : join.right();
+    Node all =
+        lift(asking)
+            .map(this::askedFor)
+            .orElseGet(() -> orOverDomain(Optional.empty(), asking))
+            .node;
+    return Nodes.withInputs(
+        join, List.of(join.left(), Trees.distinct(all, join.right().outputs())));
   }
 
   private Optional<Lifted> liftJoin(Node.Join join) {

@@ -131,7 +131,9 @@ final class TotalRow {
         columns.stream().allMatch(column -> column.amounts() == 0 || column.addsUp(levels));
     return columns.stream().anyMatch(column -> isLabel(column.last))
         && columns.stream()
-            .anyMatch(column -> column.addsUp(levels) && ((column.amounts() > 1 && column.varies) || allAddUp));
+            .anyMatch(
+                column ->
+                    column.addsUp(levels) && ((column.amounts() > 1 && column.varies) || allAddUp));
   }
 
   /** A bare label is a subtotal's if the last row has another, or has its own elsewhere. */
