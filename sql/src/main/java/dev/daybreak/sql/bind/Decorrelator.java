@@ -282,11 +282,7 @@ final class Decorrelator {
         join.right() instanceof Node.Aggregate distinct && distinct.calls().isEmpty()
             ? distinct.input()
             : join.right();
-    Node all =
-        lift(asking)
-            .map(this::askedFor)
-            .orElseGet(() -> orOverDomain(Optional.empty(), asking))
-            .node;
+    Node all = orOverDomain(lift(asking).map(this::askedFor), asking).node;
     return Nodes.withInputs(
         join, List.of(join.left(), Trees.distinct(all, join.right().outputs())));
   }
