@@ -13,6 +13,9 @@ import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
+import java.io.IOException;
+import org.apache.ratis.util.FileUtils;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,6 +70,20 @@ class RestoredJobTest {
     Submission job =
         World.job(table ? IcebergUrl.of(path) : path + ".csv", false, null, List.of(after));
     return table ? job.writing(new TableWrite(TableWrite.Mode.APPEND, List.of())) : job;
+  }
+
+  @Test
+  void aJobWhoseListOfFilesWasLostWithTheStateCommitsAllTheSame() throws IOException {
+    var world = new World(store, store, root.resolve("state"));
+    world.submit(JOB, job(JOB, true), null);
+    world.runUntil(() -> world.next() instanceof Effect.Run(BlockingCall.Publish _));
+    FileUtils.deleteFully(root.resolve("state/plans"));
+    world.crash(false);
+    world.settle();
+    KnownIssue.shows(
+        "lost-state-loses-plans",
+        "OUTCOME_UNKNOWN",
+        () -> assertThat(world.status(JOB).errorCode()).isNull());
   }
 
   /** Its upstream job is cancelled, or it is itself, before it can do its work again. */

@@ -3,6 +3,13 @@ package dev.daybreak.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.testkit.KnownIssue;
+import org.junit.jupiter.api.Test;
 import dev.daybreak.plan.Query;
 import dev.daybreak.planner.Explain;
 import java.io.IOException;
@@ -31,6 +38,19 @@ class StoredPlansTest {
       steps.add(readWhole(file, BlockingCall.LoggedStep.class));
     } while (steps.getLast().step().remainder() != null);
     assertThat(steps).hasSizeGreaterThan(1);
+  }
+
+  /** It has {@code t JOIN k USING (id) WHERE try(term::INTERVAL) > INTERVAL 1 DAY}. */
+  @Test
+  void aSavedQueryFailsOnNoRowThatItsJoinDrops() throws IOException {
+    Query saved = readWhole(SAMPLES.resolveSibling("query-guarded-cast"), Query.class);
+    var plan = new Staging("job", Blob.of(saved), new BlockingCall.Loaded(saved, "", List.of()));
+    Query run = plan.advance("a", new PoolShape(1, 1, 1), List::of, List.of()).query();
+    Node.Scan scan = Nodes.find(run.select().root(), Node.Scan.class).getFirst();
+    KnownIssue.shows(
+        "upgrade-fails-guarded-cast",
+        "function=TRY.*INTERVAL",
+        () -> assertThat(scan.filters()).noneMatch(Failures::mayReject));
   }
 
   /** The codec skips fields that it does not know, so only writing them again shows a loss. */

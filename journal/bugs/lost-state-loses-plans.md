@@ -1,0 +1,17 @@
+# Coordinators that brought a lost state up to date could not bring back its plans
+
+- **Harm:** never ends
+- **Found by:** an independent tester (a model), operator's tools
+- **Test:** `RestoredJobTest.aJobWhoseListOfFilesWasLostWithTheStateCommitsAllTheSame`
+- **Open:** no fix was built; it needs a second copy of the plans
+
+## How it showed
+`state` was lost, and restored from a backup beside intact folders. A job of 4,000 files failed as `INTERNAL_ERROR`, and an append
+that was committing ended as `OUTCOME_UNKNOWN`.
+
+## Cause
+Plans of over 64 KiB, and every list of a table's new files, are only in `state`. The log has their digests.
+
+## Fix
+None; the manual says what happens. Pinning again would read other inputs than the job was accepted with. A list could be
+logged or made again, but its deletion is what stops a leader that wakes late from committing, so nothing may write it back unfenced.

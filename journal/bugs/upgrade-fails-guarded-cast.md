@@ -1,0 +1,17 @@
+# A job that waited during the upgrade failed on a row that its join drops
+
+- **Harm:** never ends
+- **Found by:** an independent tester (a model), operator's tools
+- **Test:** `StoredPlansTest.aSavedQueryFailsOnNoRowThatItsJoinDrops`
+- **Open:** no fix was built; planning again is not safe from what is logged
+
+## How it showed
+`t JOIN k USING (id) WHERE try(term::INTERVAL) > …`, with `3 months` in a row that the join drops. Either version answers it.
+Accepted by 0.2.0 and run by 0.3.0, it fails as `NOT_SUPPORTED`.
+
+## Cause
+0.2.0 moved the condition into the scan, as the saved query shows, since that cast could not fail there. In 0.3.0 it refuses months.
+
+## Fix
+None. Letting the old condition pass or drop such a row would answer wrongly where the join keeps it. Planning the SQL again needs
+the output table's columns as they were, which the log lacks. The job fails with its reason and publishes nothing.
