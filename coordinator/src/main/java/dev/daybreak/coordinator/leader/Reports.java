@@ -170,6 +170,9 @@ public final class Reports {
     if (run.staging() == null && !run.logged().steps().isEmpty() && run.logged().ending() == null) {
       return "The new leader is reading its plan.";
     }
+    if (run.logged().upload().publishable()) {
+      return null;
+    }
     if (pool.shape() == null) {
       return awaitsWorkers()
           ? "Waiting for workers to report to the new leader."

@@ -54,6 +54,16 @@ class ReportsTest {
         null);
   }
 
+  @Test
+  void aJobThatIsBeingPublishedWaitsForNoWorker() {
+    world.hangs = BlockingCall.Publish.class::isInstance;
+    submit("a", "a", null);
+    world.runUntil(() -> world.logged("a").upload().publishable());
+    world.crashWithWorker();
+    pass(60 * SECOND);
+    assertThat(world.status("a").reason()).isNull();
+  }
+
   private void pass(long micros) {
     long until = world.micros() + micros;
     world.runUntil(() -> world.micros() >= until);

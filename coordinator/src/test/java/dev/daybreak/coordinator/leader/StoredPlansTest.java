@@ -2,21 +2,21 @@ package dev.daybreak.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
-import dev.daybreak.plan.stage.PoolShape;
-import dev.daybreak.testkit.KnownIssue;
-import org.junit.jupiter.api.Test;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.planner.Explain;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
