@@ -72,7 +72,8 @@ class RestoredCatalogJobsTest {
     TableMetadata longAgo = table("waited_long_ago").operations().current();
     cluster.kill(cluster.nodes(Role.WORKER).getFirst());
     OLD_TABLES.forEach(table -> submit(table));
-    List.of("created", "created_expired", "created_rewritten").forEach(table -> submit(table));
+    List.of("created", "created_expired", "created_rewritten", "created_rebuilt", "created_dropped")
+        .forEach(table -> submit(table));
     List.of(
             "waited",
             "waited_rewritten",
@@ -110,7 +111,8 @@ class RestoredCatalogJobsTest {
   }
 
   private static void useTheTables() throws IOException {
-    for (String table : List.of("waited_rebuilt", "waited_new_rebuilt")) {
+    catalog.tables().dropTable(name("created_dropped"), false);
+    for (String table : List.of("waited_rebuilt", "waited_new_rebuilt", "created_rebuilt")) {
       catalog.tables().dropTable(name(table), false);
       succeed(writing("FROM (VALUES (1), (2)) v(n)", table, Mode.CREATE));
     }
@@ -199,6 +201,12 @@ class RestoredCatalogJobsTest {
   }
 
   @Test
+  void aNewTableThatHasBeenDroppedIsMadeAgain() throws IOException {
+    assertThat(end("created_dropped").state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rows("created_dropped")).containsExactly("2");
+  }
+
+  @Test
   void aNewTableThatHasBeenRenamedIsFoundByItsFiles() throws IOException {
     assertThat(end("created_expired").state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(catalog.tables().tableExists(name("created_expired"))).isFalse();
@@ -233,7 +241,7 @@ class RestoredCatalogJobsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"waited_rebuilt", "waited_replaced", "waited_new_rebuilt"})
+  @ValueSource(strings = {"waited_rebuilt", "waited_replaced", "waited_new_rebuilt", "created_rebuilt"})
   void aTableThatWasRebuiltWithTheJobsRowsDoesNotGetThemAgain(String table) throws IOException {
     assertThat(end(table).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(rows(table)).containsExactly("1", "2");

@@ -81,6 +81,14 @@ class TableGenerationsTest {
   }
 
   @Test
+  void norDoesAShorterListOnAnIntactDisk() {
+    cluster.stopAll();
+    cluster.members.subList(1, 3).clear();
+    cluster.startAll();
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
+  }
+
+  @Test
   void whatMayHaveBeenARestoreIsNotForgotten() throws IOException {
     cluster.stopAll();
     for (int node = 0; node < 3; node++) {

@@ -52,7 +52,7 @@ final class Joining {
   /** Whether the configured list has been acted on. */
   private boolean joinedOnce;
 
-  /** The last generation that this process has joined, and the version that it began with. */
+  /** The last generation that this node is known to have run in, and the version that it began with. */
   private @Nullable Generation previous;
 
   private long previousBase;
@@ -87,6 +87,11 @@ final class Joining {
     List<Member> members = last == null || changesMembers(last.generation()) ? configured : null;
     if (last != null && members != null) {
       prepareToFound(last);
+      // A restore empties every disk, so one with the last generation's log has seen none.
+      if (disk.hasLogOf(last.generation()) && disk.bearsOut(last, self.name())) {
+        previous = last.generation();
+        previousBase = witness.base(previous).position().version();
+      }
     }
     Generation generation = witness.join(members, this::canStayIn, over.get() + 1);
     if (!generation.members().contains(self)) {
@@ -103,7 +108,7 @@ final class Joining {
       LOG.warn(
           "This node's list of coordinators is out of date: they are {}.", generation.members());
     }
-    if (joinedOnce && previous != null && previous.number() + 1 == generation.number()) {
+    if (previous != null && previous.number() + 1 == generation.number()) {
       witness.noteContinued(generation, witness.restoredUpTo(previous, previousBase));
     }
     previous = generation;
@@ -152,6 +157,7 @@ final class Joining {
     disk.clear();
     note = null;
     joinedOnce = false;
+    previous = null;
     over.set(0);
   }
 

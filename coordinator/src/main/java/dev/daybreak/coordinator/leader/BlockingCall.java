@@ -79,14 +79,19 @@ public sealed interface BlockingCall {
   /**
    * Completes the upload. If that fails in any way, it goes on as {@link Inquire}.
    *
-   * @param pinnedLate given if the job may have committed to its table even before it pinned that
+   * @param restored given if the job may have committed to its table after a backup
    */
   record Publish(
-      String job, String url, Upload upload, Doubt doubt, @Nullable PinnedLate pinnedLate)
+      String job, String url, Upload upload, Doubt doubt, @Nullable Restored restored)
       implements BlockingCall {}
 
-  /** Has the job's table as it was at the submission, if that is known. */
-  record PinnedLate(TargetTable.@Nullable Version atSubmission) {}
+  /**
+   * What is known of such a job.
+   *
+   * @param pinnedLate whether it waited for others, and may have pinned its table after that commit
+   * @param atSubmission that table when such a job was submitted, if known
+   */
+  record Restored(boolean pinnedLate, TargetTable.@Nullable Version atSubmission) {}
 
   /**
    * Asks the store what has become of an upload, and changes nothing that could tell.

@@ -72,13 +72,10 @@ final class Commit {
   private final Context context;
 
   /**
-   * Whether its table may have a commit that the log has forgotten. A table can tell so, unless it
+   * Given if its table may have a commit that the log has forgotten. A table can tell so, unless it
    * has lost its history since, so this doubt alone seldom ends a job.
    */
-  private final boolean mayBeForgotten;
-
-  /** Such a job that waited for others may have pinned its table again, after that commit. */
-  private final BlockingCall.@Nullable PinnedLate pinnedLate;
+  private final BlockingCall.@Nullable Restored restored;
 
   /** The logged state that has been acted on. Nothing more is done until the log moves on. */
   private @Nullable Upload handled;
@@ -108,10 +105,9 @@ final class Commit {
     this.job = logged.id();
     this.url = logged.output();
     this.context = context;
-    mayBeForgotten = mayBeRestored && IcebergUrl.is(url);
     boolean waits = !logged.submission().after().isEmpty();
-    pinnedLate =
-        mayBeForgotten && waits ? new BlockingCall.PinnedLate(logged.submitted().table()) : null;
+    restored =
+        mayBeRestored && IcebergUrl.is(url) ? new BlockingCall.Restored(waits, logged.submitted().table()) : null;
     if (logged.upload().publishable()) {
       note(BlockingCall.Doubt.LIVE);
     } else if (logged.upload().committing()) {
@@ -213,17 +209,17 @@ final class Commit {
           The output may have been published at %s, and then removed or replaced: the store's reply \
           was lost%s, and it keeps no trace. Find out whether it was read before you submit the job \
           again. A bucket with versioning can always tell."""
-            .formatted(url, mayBeForgotten ? " or the pool was restored from a backup" : ""));
+            .formatted(url, restored != null ? " or the pool was restored from a backup" : ""));
   }
 
   /** The look that a job which may have been restored takes before it ends in any other way. */
   BlockingCall recall(LoggedJob logged) {
-    Blob query = pinnedLate == null ? logged.query() : null;
+    Blob query = restored != null && restored.pinnedLate() ? null : logged.query();
     return new BlockingCall.Recall(job, url, query, logged.submitted().table());
   }
 
   private BlockingCall publish(Upload upload) {
-    return new BlockingCall.Publish(job, url, upload, doubt(), pinnedLate);
+    return new BlockingCall.Publish(job, url, upload, doubt(), restored);
   }
 
   private void note(BlockingCall.Doubt call) {
@@ -242,7 +238,7 @@ final class Commit {
   private BlockingCall.Doubt doubt() {
     if (doubtFromMicros == null) {
       BlockingCall.Doubt least = declined ? BlockingCall.Doubt.DECLINED : BlockingCall.Doubt.NONE;
-      return mayBeForgotten ? BlockingCall.Doubt.PAST : least;
+      return restored != null ? BlockingCall.Doubt.PAST : least;
     }
     return context.now().micros() < quietFromMicros
         ? BlockingCall.Doubt.LIVE

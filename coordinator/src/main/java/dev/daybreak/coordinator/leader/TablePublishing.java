@@ -45,8 +45,11 @@ final class TablePublishing {
       // The commit meets the same trouble, and knows what it means.
     }
     var commit = new TableCommit(store, catalog, publish.url(), publish.job(), outputCheck);
-    if (publish.pinnedLate() instanceof BlockingCall.PinnedLate late) {
-      commit.mayHaveCommittedSince(late.atSubmission());
+    if (publish.restored() instanceof BlockingCall.Restored restored) {
+      commit.mayBeRestored();
+      if (restored.pinnedLate()) {
+        commit.mayHaveCommittedSince(restored.atSubmission());
+      }
     }
     return switch (commit.publish(files, TableCommit.Doubt.valueOf(publish.doubt().name()))) {
       case TableCommit.Committed() -> new BlockingCall.Published();

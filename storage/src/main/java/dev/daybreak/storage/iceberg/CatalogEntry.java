@@ -1,7 +1,5 @@
 package dev.daybreak.storage.iceberg;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Room;
@@ -113,11 +111,11 @@ final class CatalogEntry implements TableHome {
   }
 
   @Override
-  public boolean commit(@Nullable Version base, Next next) {
+  public boolean commit(@Nullable Version base, Next next, UUID key) {
     UpdateTableRequest request = base == null ? creation(next) : update(base.metadata(), next);
     Snapshot own = next.metadata().currentSnapshot();
     Map<String, String> headers =
-        base == null ? Map.of(RESTUtil.IDEMPOTENCY_KEY_HEADER, creationKey(own)) : Map.of();
+        base == null ? Map.of(RESTUtil.IDEMPOTENCY_KEY_HEADER, creationKey(key)) : Map.of();
     TableMetadata reply =
         client.get().commit(paths -> paths.table(name), request, headers).tableMetadata();
     if (reply.snapshot(own.snapshotId()) == null) {
@@ -133,8 +131,7 @@ final class CatalogEntry implements TableHome {
    * A table that has been dropped looks like one that was never made. A catalog that keeps this key
    * answers a second creation as it did the first, and makes nothing. It wants a UUID of version 7.
    */
-  private static String creationKey(Snapshot own) {
-    UUID id = NextVersion.uuidOf(requireNonNull(NextVersion.jobOf(own)));
+  private static String creationKey(UUID id) {
     return new UUID(id.getMostSignificantBits() & ~0xf000L | 0x7000L, id.getLeastSignificantBits())
         .toString();
   }

@@ -11,6 +11,7 @@ import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -74,6 +75,7 @@ public final class TableCommit {
   private final JobTrace trace;
   private Doubt earlier = Doubt.NONE;
   private Doubt own = Doubt.NONE;
+  private boolean restored;
   private boolean pinnedAgain;
   private TargetTable.@Nullable Version atSubmission;
 
@@ -101,6 +103,11 @@ public final class TableCommit {
     this.job = job;
     home = catalog.homeOf(url, io);
     trace = new JobTrace(io, root, job);
+  }
+
+  /** For a job that may have committed after a backup, to a table that may have gone since. */
+  public void mayBeRestored() {
+    restored = true;
   }
 
   /**
@@ -160,6 +167,7 @@ public final class TableCommit {
    */
   public Outcome recall(Supplier<TargetTable.@Nullable Version> base) {
     earlier = Doubt.PAST;
+    restored = true;
     try {
       return io.briefly(
           root,
@@ -168,9 +176,12 @@ public final class TableCommit {
             if (current != null && trace.isNamedIn(current.metadata())) {
               return committed(current);
             }
-            return hasCommittedUnseen(base.get(), current == null ? null : current.metadata())
-                ? new Committed()
-                : new Rejected(deleted());
+            TableMetadata table = current == null ? null : current.metadata();
+            TargetTable.Version before = base.get();
+            if (hasCommittedUnseen(before, table)) {
+              return new Committed();
+            }
+            return mayFollowAnother(before, table) ? new Untraceable() : new Rejected(deleted());
           });
     } catch (JobException e) {
       if (e.code() != ErrorCode.OUTPUT_EXISTS) {
@@ -285,15 +296,18 @@ public final class TableCommit {
 
   /**
    * Whether a table that is younger than the job may have taken the place, and the rows, of one
-   * that it committed to. Each try on this one has a parent here.
+   * that it committed to. Each try on this one has a parent here, but for a creation that has just
+   * lost its race.
    */
   private boolean mayFollowAnother(
       TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
-    return pinnedAgain
-        && atSubmission == null
-        && base != null
-        && base.snapshot() != null
+    boolean younger =
+        base == null
+            ? restored && !sent
+            : pinnedAgain && atSubmission == null && base.snapshot() != null;
+    return younger
         && table != null
+        && table.currentSnapshot() != null
         && trace.hasTriedOnAnotherThan(table);
   }
 
@@ -376,7 +390,9 @@ public final class TableCommit {
     uncommitted = false;
     own = Doubt.LIVE;
     try {
-      boolean proven = home.commit(current, next);
+      // The reply to a creation that a restore has forgotten tells nothing of today's catalog.
+      UUID key = restored ? UUID.randomUUID() : NextVersion.uuidOf(job);
+      boolean proven = home.commit(current, next, key);
       own = Doubt.PAST;
       return proven ? new Committed() : null;
     } catch (StoreException e) {

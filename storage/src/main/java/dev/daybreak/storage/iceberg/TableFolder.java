@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -208,7 +209,7 @@ final class TableFolder implements TableHome {
 
   /** That the name was free proves nothing: a clean-up may have freed it, or a drop. */
   @Override
-  public boolean commit(@Nullable Version base, Next next) {
+  public boolean commit(@Nullable Version base, Next next, UUID key) {
     put(base == null ? 1 : base.number() + 1, next.metadata());
     return false;
   }

@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
@@ -42,9 +43,10 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    * GIVEN_UP} may have had an effect.
    *
    * @param base null if there must be no table
+   * @param key of a creation: a catalog may answer one with the same key as it did before
    * @return whether the reply proves it current. If not, only another look can tell
    */
-  boolean commit(@Nullable Version base, Next next);
+  boolean commit(@Nullable Version base, Next next, UUID key);
 
   /** Whether another writer's version surely has the place of the last one, which was declined. */
   default boolean hasLostToAnother() {
