@@ -3,6 +3,7 @@ package dev.daybreak.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.OperatorToken;
+import dev.daybreak.coordinator.disks.KnownDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.Peers;
@@ -149,13 +150,10 @@ public final class Coordinator implements AutoCloseable {
     }
     Consumer<String> outputCheck = guard::recheck;
     var witness = new Witness(store, config.state());
+    var state = new StateFolder(config.state(), witness::requireMounted);
+    var disks = new KnownDisks(store, state, guard.allowed());
     var calls =
-        new BlockingCalls(
-            store,
-            new StateFolder(config.state(), witness::requireMounted),
-            planning,
-            outputCheck.andThen(trial::requireFor),
-            guard.allowed());
+        new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
     var links = new WorkerLinks();
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
@@ -182,8 +180,12 @@ public final class Coordinator implements AutoCloseable {
     closers.push(api::close);
     supervisor.start();
     if (supervisor.raft().isPresent()) {
-      calls.disks().lookAround();
+      disks.lookAround();
     }
+    // A disk that hangs holds only this thread.
+    Thread watcher =
+        Thread.ofPlatform().daemon().name("mounts").start(disks::watchMounts);
+    closers.push(watcher::interrupt);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.disks.HeldDisks;
 import dev.daybreak.coordinator.disks.KnownDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.log.Blob;
@@ -30,7 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +45,6 @@ public final class BlockingCalls {
 
   private final ObjectStore store;
   private final Publishing publishing;
-  private final TablePublishing tables;
   private final StateFolder state;
   private final Planning planning;
   private final Consumer<String> outputCheck;
@@ -53,7 +53,12 @@ public final class BlockingCalls {
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
   public BlockingCalls(
       ObjectStore store, String stateUrl, Planning planning, Consumer<String> outputCheck) {
-    this(store, new StateFolder(stateUrl, () -> {}), planning, outputCheck, List.of());
+    this(store, new StateFolder(stateUrl, () -> {}), planning, outputCheck);
+  }
+
+  BlockingCalls(
+      ObjectStore store, StateFolder state, Planning planning, Consumer<String> outputCheck) {
+    this(store, state, planning, outputCheck, new KnownDisks(store, state, List.of()));
   }
 
   /** The same, where the state and the allowed local folders may come to be unmounted. */
@@ -62,12 +67,11 @@ public final class BlockingCalls {
       StateFolder state,
       Planning planning,
       Consumer<String> outputCheck,
-      List<String> allowed) {
-    this.disks = new KnownDisks(store, state, allowed);
+      KnownDisks disks) {
+    this.disks = disks;
     this.outputCheck = outputCheck;
     this.store = store;
     this.publishing = new Publishing(store);
-    this.tables = new TablePublishing(store, planning.catalog(), outputCheck);
     this.state = state;
     this.planning = planning;
   }
@@ -81,19 +85,19 @@ public final class BlockingCalls {
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.ListFiles list -> listFiles(list);
         case BlockingCall.Open open ->
-            onDisk(open.url(), () -> IcebergUrl.is(open.url()) ? tables.open(open) : open(open));
+            onDisk(open.url(), held -> IcebergUrl.is(open.url()) ? tables(held).open(open) : open(open));
         case BlockingCall.Publish publish when IcebergUrl.is(publish.url()) ->
-            onDisk(publish.url(), () -> tables.publish(publish, () -> listedFiles(publish)));
+            onDisk(publish.url(), held -> tables(held).publish(publish, () -> listedFiles(publish)));
         case BlockingCall.Inquire inquire when IcebergUrl.is(inquire.url()) ->
-            tables.inquire(inquire);
+            TablePublishing.inquire(inquire);
         case BlockingCall.Clean clean when IcebergUrl.is(clean.url()) -> cleanTable(clean);
         case BlockingCall.Publish publish ->
-            onDisk(publish.url(), () -> publishing.publish(publish));
+            onDisk(publish.url(), _ -> publishing.publish(publish));
         case BlockingCall.Inquire inquire ->
-            onDisk(inquire.url(), () -> publishing.inquire(inquire, BlockingCall.Doubt.NONE));
-        case BlockingCall.Abort abort -> onDisk(abort.url(), () -> publishing.abort(abort));
-        case BlockingCall.Clean clean -> clean(clean);
-        case BlockingCall.Recall recall -> onDisk(recall.url(), () -> recall(recall));
+            onDisk(inquire.url(), _ -> publishing.inquire(inquire, BlockingCall.Doubt.NONE));
+        case BlockingCall.Abort abort -> onDisk(abort.url(), _ -> publishing.abort(abort));
+        case BlockingCall.Clean clean -> disks.sweeping(clean.url(), _ -> clean(clean));
+        case BlockingCall.Recall recall -> onDisk(recall.url(), held -> recall(recall, held));
       };
     } catch (JobException e) {
       return failed(e);
@@ -127,25 +131,26 @@ public final class BlockingCalls {
     return disks;
   }
 
-  /** What a call finds below a bare mount point proves nothing. */
-  private <T> T onDisk(String url, Supplier<T> call) {
-    disks.requireMounted(url);
-    T result = call.get();
-    disks.requireMounted(url);
-    return result;
+  private <T> T onDisk(String url, Function<HeldDisks, T> call) {
+    return disks.using(List.of(url), call);
+  }
+
+  /** Each write or delete rests on earlier calls, none of which may have met a bare mount point. */
+  private TablePublishing tables(HeldDisks held) {
+    Consumer<String> unmoved = _ -> held.requireUnmoved();
+    return new TablePublishing(store, planning.catalog(), unmoved.andThen(outputCheck));
   }
 
   /** Pins a job's tables and plans its query, if this node has the disks that they lie on. */
   public Query compile(Submission job, Instant at, @Nullable Grants grants) {
-    job.tables().values().forEach(table -> disks.requireMounted(table.path()));
-    Query query = onDisk(job.output(), () -> planning.compile(job, at, grants));
+    List<String> places = new ArrayList<>(List.of(job.output()));
+    job.tables().values().forEach(table -> places.add(table.path()));
+    Query query = disks.using(places, _ -> planning.compile(job, at, grants));
     job.tables()
         .forEach(
             (name, table) ->
                 Optional.ofNullable(query.tables().get(name))
-                    .ifPresentOrElse(
-                        pinned -> disks.requireMounted(table.path(), pinned.files()),
-                        () -> disks.requireMounted(table.path())));
+                    .ifPresent(pinned -> disks.requireMounted(table.path(), pinned.files())));
     return query;
   }
 
@@ -277,11 +282,11 @@ public final class BlockingCalls {
     return new BlockingCall.Opened(uploadId);
   }
 
-  private BlockingCall.Result recall(BlockingCall.Recall recall) {
+  private BlockingCall.Result recall(BlockingCall.Recall recall, HeldDisks held) {
     if (!IcebergUrl.is(recall.url())) {
       return publishing.recall(recall);
     }
-    return tables.recall(
+    return tables(held).recall(
         recall,
         () ->
             recall.query() instanceof Blob query
@@ -304,8 +309,12 @@ public final class BlockingCalls {
     if (clean.hasStoredPlans()) {
       discardPlans(clean.job());
     }
-    tables.clean(clean);
-    return new BlockingCall.Cleaned();
+    return disks.sweeping(
+        clean.url(),
+        held -> {
+          tables(held).clean(clean);
+          return new BlockingCall.Cleaned();
+        });
   }
 
   private @Nullable StoreException tryToAbort(String url, String uploadId) {

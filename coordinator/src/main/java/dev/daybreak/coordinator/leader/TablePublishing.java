@@ -73,7 +73,7 @@ final class TablePublishing {
   }
 
   /** Only an upload that has not been decided is asked about: its workers could write no file. */
-  BlockingCall.Result inquire(BlockingCall.Inquire inquiry) {
+  static BlockingCall.Result inquire(BlockingCall.Inquire inquiry) {
     return unpublished(inquiry.cause());
   }
 

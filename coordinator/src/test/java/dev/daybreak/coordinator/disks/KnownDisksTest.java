@@ -11,11 +11,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KnownDisksTest {
   private static final Path SAMPLE = Path.of("src/test/resources/stored-v2/disks");
@@ -35,6 +38,15 @@ class KnownDisksTest {
   private KnownDisks node() {
     var state = new StateFolder(root.resolve("state").toString(), () -> {});
     return new KnownDisks(ObjectStores.fromEnvironment(), state, List.of(shared.toString()));
+  }
+
+  /** One that takes these folders for mount points. */
+  private KnownDisks nodeWith(Path... mounts) throws IOException {
+    Path mountinfo = Files.createTempFile(root, "mountinfo", "");
+    Files.write(mountinfo, Stream.of(mounts).map("7 1 7:0 / %s rw"::formatted).toList());
+    var state = new StateFolder(root.resolve("state").toString(), () -> {});
+    return new KnownDisks(
+        ObjectStores.fromEnvironment(), state, List.of(shared.toString()), mountinfo);
   }
 
   /** As a mount does, this changes neither of the two folders. */
@@ -96,7 +108,7 @@ class KnownDisksTest {
   @Test
   void aFolderThatIsMadeAnewTakesOutputsAndIsBelievedOnceItHasAFile() throws IOException {
     swapDisk();
-    FolderView now = FolderView.of(shared);
+    FolderView now = FolderView.of(shared, Path.of("/proc/self/mountinfo"));
     remember(new Sighting(shared.toString(), now.inode() + 1, now.mountDepth(), Instant.EPOCH));
     KnownDisks disks = node();
     disks.requireMounted(shared + "/out.csv");
@@ -141,6 +153,60 @@ class KnownDisksTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskThatNoJobHasUsedIsKnown(boolean empty) throws IOException {
+    Path disk = shared.resolve("scans");
+    if (empty) {
+      Files.delete(disk.resolve("a.csv"));
+    }
+    nodeWith(disk).noteMounts(new HashSet<>());
+    Files.move(disk, root.resolve("unmounted"));
+    Files.createDirectory(disk);
+    KnownDisks bare = nodeWith();
+    bare.lookAround();
+    assertThat(bare.takeMiss()).isFalse();
+    assertMissed(bare, () -> bare.requireMounted(disk + "/out.csv"));
+  }
+
+  @Test
+  void oneNodesSightingDoesNotEraseAnothers() throws IOException {
+    Path disk = Files.createDirectory(shared.resolve("disk"));
+    KnownDisks first = nodeWith(shared.resolve("scans"));
+    first.requireMounted(shared + "/scans");
+    first.requireMounted(shared + "/scans");
+    nodeWith(disk).noteMounts(new HashSet<>());
+    first.requireMounted(shared + "/out.csv");
+    Files.move(disk, root.resolve("unmounted"));
+    Files.createDirectory(disk);
+    KnownDisks bare = nodeWith();
+    assertMissed(bare, () -> bare.requireMounted(disk + "/out.csv"));
+  }
+
+  @Test
+  void aFolderOfMountPointsMayBeEachMachinesOwn() throws IOException {
+    Path disk = shared.resolve("scans");
+    KnownDisks first = nodeWith(shared, disk);
+    first.lookAround();
+    first.noteMounts(new HashSet<>());
+    swapDisk();
+    KnownDisks other = nodeWith(disk);
+    assertMissed(other, () -> other.requireMounted(shared + "/*/a.csv"));
+    Files.move(root.resolve("bare/shared/scans"), disk);
+    other.requireMounted(shared + "/*/a.csv");
+  }
+
+  @Test
+  void aLinkIntoADiskThatIsMissingIsFollowed() throws IOException {
+    Path disk = Files.createDirectory(shared.resolve("disk"));
+    remember(new Sighting(disk.toString(), 1, disk.getNameCount(), Instant.EPOCH));
+    Files.createSymbolicLink(shared.resolve("scans/current"), Path.of("../disk/t"));
+    Files.createSymbolicLink(shared.resolve("loop"), Path.of("loop"));
+    KnownDisks disks = node();
+    assertMissed(disks, () -> disks.requireMounted(shared + "/scans/current/a.csv"));
+    disks.requireMounted(shared + "/loop");
+  }
+
   @Test
   void twoMountsOfOneDiskAreToldApart() {
     MountPoints mounts =
@@ -157,7 +223,7 @@ class KnownDisksTest {
   @Test
   void aDiskThatIsMountedOverAKnownFolderTakesItsPlace() {
     var sighting = new Sighting("/mnt/shared", 7, 0, Instant.MAX);
-    assertThat(sighting.admits(new FolderView(shared, 2, 2, Instant.EPOCH))).isTrue();
+    assertThat(sighting.admits(new FolderView(shared, 2, 2, 0, Instant.EPOCH))).isTrue();
   }
 
   @Test

@@ -36,8 +36,7 @@ class UnmountedStateTest {
               store,
               new StateFolder(state.toString(), requireMounted),
               new FakePlanning(),
-              _ -> {},
-              List.of());
+              _ -> {});
       Blob plan = calls.keep("j1", tooLongForTheLog);
       Files.move(state, mount.resolve("away"));
 

@@ -72,7 +72,11 @@ final class World {
   long heapBytes = 4L << 30;
 
   World(ObjectStore leaderStore, ObjectStore workerStore, Path state) {
-    calls = new BlockingCalls(leaderStore, state.toString(), new FakePlanning(), _ -> {});
+    this(new BlockingCalls(leaderStore, state.toString(), new FakePlanning(), _ -> {}), workerStore);
+  }
+
+  World(BlockingCalls calls, ObjectStore workerStore) {
+    this.calls = calls;
     worker = new FakeWorker(workerStore);
     elect();
   }

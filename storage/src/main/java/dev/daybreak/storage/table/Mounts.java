@@ -61,9 +61,14 @@ public final class Mounts {
 
   /** Folders and hidden files show nothing: a leader makes those below a bare mount point too. */
   public static boolean hasFile(Path folder) {
+    return hasFile(folder, _ -> true);
+  }
+
+  /** The same, among the entries that count. */
+  public static boolean hasFile(Path folder, Predicate<Path> counts) {
     try (var entries = Files.newDirectoryStream(folder, "[!.]*")) {
       for (Path entry : entries) {
-        if (!Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS) || hasFile(entry)) {
+        if (counts.test(entry) && (!Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS) || hasFile(entry, counts))) {
           return true;
         }
       }

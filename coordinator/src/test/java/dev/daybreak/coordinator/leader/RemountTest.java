@@ -1,0 +1,130 @@
+package dev.daybreak.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.FakePlanning;
+import dev.daybreak.coordinator.FakeTable;
+import dev.daybreak.coordinator.FaultyStore;
+import dev.daybreak.coordinator.disks.KnownDisks;
+import dev.daybreak.coordinator.disks.StateFolder;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A shared disk goes and comes back. Folders that change places stand in for the mounts. */
+class RemountTest {
+  private static final String JOB = "job";
+
+  private final ObjectStore store = ObjectStores.fromEnvironment();
+  private Path root;
+  private Path disk;
+  private StateFolder state;
+  private KnownDisks disks;
+  private int mounts;
+
+  @BeforeEach
+  void makeDisk(@TempDir Path temporary) throws IOException {
+    root = temporary.toRealPath();
+    disk = root.resolve("lake/disk");
+    Files.createDirectories(disk);
+    Files.createFile(Files.createDirectory(root.resolve("unmounted")).resolve("a.csv"));
+    state = new StateFolder(root.resolve("state").toString(), () -> {});
+    disks = new KnownDisks(store, state, List.of(root + "/lake"), root.resolve("mountinfo"));
+    mount();
+    disks.requireMounted(disk.toString());
+  }
+
+  private void mount() {
+    swap("bare", "unmounted", "%d 1 7:0 / %s rw".formatted(++mounts, disk));
+  }
+
+  private void unmount() {
+    swap("unmounted", "bare", "");
+  }
+
+  private void swap(String out, String in, String mountinfo) {
+    try {
+      Files.move(disk, root.resolve(out));
+      Files.move(root.resolve(in), disk);
+      Files.writeString(root.resolve("mountinfo"), mountinfo);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private <T> T unmounted(Supplier<T> call) {
+    unmount();
+    try {
+      return call.get();
+    } finally {
+      mount();
+    }
+  }
+
+  private World world(ObjectStore leaderStore) {
+    return new World(
+        new BlockingCalls(leaderStore, state, new FakePlanning(), _ -> {}, disks), store);
+  }
+
+  @Test
+  void whicheverCallMeetsTheBareMountPointTheTableIsWhole() {
+    for (int moment = 0, calls = 1; moment < calls; moment++) {
+      String table = IcebergUrl.of(disk + "/table" + moment);
+      FakeTable.append(store, table, "old");
+      int target = moment;
+      var made = new AtomicInteger();
+      World world =
+          world(
+              FaultyStore.of(
+                  store,
+                  (_, url, real) ->
+                      url.startsWith(disk.toString()) && made.getAndIncrement() == target
+                          ? unmounted(real)
+                          : real.get()));
+      var append = new TableWrite(TableWrite.Mode.APPEND, List.of());
+      world.submit(JOB, World.job(table).writing(append), null);
+      world.settle();
+      assertThat(world.status(JOB).state()).as("at call %d", moment).isEqualTo(JobState.SUCCEEDED);
+      assertThat(FakeTable.jobsIn(store, table)).containsExactly(JOB, "old");
+      calls = made.get();
+    }
+    assertThat(mounts).isGreaterThan(10);
+  }
+
+  @Test
+  void aListingThatMayHavePassedTheBareMountPointIsNotBelieved() {
+    String table = root + "/lake";
+    assertThatThrownBy(
+            () -> disks.using(List.of(table), _ -> unmounted(() -> store.list(table, 10))))
+        .hasMessageContaining("was unmounted");
+  }
+
+  @Test
+  void aJobThatIsCancelledMeanwhileIsSweptOnceTheDiskIsBack() {
+    String output = disk + "/out.csv";
+    World world = world(store);
+    world.workerIsUp(false);
+    world.submit(JOB, World.job(output), null);
+    world.runUntil(() -> world.logged(JOB).upload().id() != null);
+    unmount();
+    world.answerTo(world.askToCancel(JOB));
+    world.runUntil(() -> world.micros() > 2 * Commit.LATE_CALL_MICROS);
+    assertThat(disks.takeMiss()).isFalse();
+    mount();
+    world.settle();
+    assertThat(store.listUploads(output)).isEmpty();
+  }
+}
