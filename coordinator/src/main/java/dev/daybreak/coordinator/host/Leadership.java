@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.host;
 
 import dev.daybreak.api.Rates;
+import dev.daybreak.coordinator.leader.Backups;
 import dev.daybreak.coordinator.leader.BlockingCall;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.Effect;
@@ -58,6 +59,7 @@ public final class Leadership {
   record Tools(
       String name,
       String pool,
+      Instant startedAt,
       Witness witness,
       BlockingCalls calls,
       WorkerLinks links,
@@ -170,9 +172,10 @@ public final class Leadership {
     JobLog log = JobLog.of(raft.state());
     var _ = firstTestimony.join();
     strayPlans.discardThoseNotIn(log);
+    var backups = new Backups(restoredUpTo(log), tools.startedAt());
     var core =
         new LeaderCore(
-            tools.name(), epoch, log, restoredUpTo(log), tools.tuning(), tools.rates(), now());
+            tools.name(), epoch, log, backups, tools.tuning(), tools.rates(), now());
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     bindOperator(log.settings());
     List<Object> taken = new ArrayList<>();

@@ -259,7 +259,7 @@ final class Commit {
     if (upload.committing() && turnedDownMicros == null) {
       turnedDownMicros = context.now().micros();
     }
-    if (code == ErrorCode.DISK_FULL && !table && result.leftOpen() && !cancelling) {
+    if (code == ErrorCode.DISK_FULL && result.leftOpen() && !cancelling) {
       // The same upload is tried again, since a second one would need yet more room.
       context.runAfterFailures(publish(upload), setbacks);
       return;

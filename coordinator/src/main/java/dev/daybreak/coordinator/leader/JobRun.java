@@ -94,6 +94,7 @@ final class JobRun implements Commit.Context {
   private final Cleanup cleanup;
   private final JobFigures figures;
   private final Usage usage;
+  private final boolean mayBeRestored;
   private Phase phase;
   private boolean admitted;
   private @Nullable Staging staging;
@@ -134,13 +135,8 @@ final class JobRun implements Commit.Context {
   /** The outline of the stage whose failure is the job's, if one's is. */
   private int failedStage = -1;
 
-  /**
-   * Takes a job on.
-   *
-   * @param mayBeRestored whether it is older than this generation. If that began from a backup,
-   *     which nothing tells, the job may have done more than the log knows
-   */
-  JobRun(LoggedJob job, boolean inherited, boolean mayBeRestored, Context leader) {
+  JobRun(LoggedJob job, boolean inherited, Backups backups, Context leader) {
+    this.mayBeRestored = backups.mayHaveRestored(job);
     this.id = job.id();
     this.leader = leader;
     this.phase = job.ending() == null ? Phase.WAITING : Phase.ENDED;
@@ -153,7 +149,7 @@ final class JobRun implements Commit.Context {
     this.figures = new JobFigures(id, leader.log().ledger());
     this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, leader.now().micros());
     this.commit = new Commit(job, mayBeRestored, this);
-    this.mustRecall = mayBeRestored;
+    this.mustRecall = inherited && backups.mayHavePutBack(job);
   }
 
   LoggedJob logged() {
@@ -375,8 +371,9 @@ final class JobRun implements Commit.Context {
         runAfterFailures(commit.afterUnsettled(job.upload(), call, unsettled), ++failures);
       }
       case BlockingCall.MustAbort mustAbort -> commit.mustAbort(mustAbort);
-      case BlockingCall.Vanished() when call instanceof BlockingCall.Recall ->
+      case BlockingCall.Vanished() when call instanceof BlockingCall.Recall && mayBeRestored ->
           commit.giveUpInDoubt();
+      case BlockingCall.Vanished() when call instanceof BlockingCall.Recall -> mustRecall = false;
       case BlockingCall.Vanished() -> commit.vanished(job.upload());
       case BlockingCall.Cleaned() when cleanup.sweptTooEarly() ->
           runAfter(cleanup.nextPauseMicros(leader.now().micros()), call);

@@ -57,7 +57,7 @@ public final class LeaderCore {
 
   private final long epoch;
   private final JobLog log;
-  private final long baseVersion;
+  private final Backups backups;
   private final Outbox outbox;
   private final LogRoom room;
   private final History history;
@@ -99,20 +99,19 @@ public final class LeaderCore {
 
   /** Takes over in a cluster's first generation. */
   public LeaderCore(String name, long epoch, JobLog log, Tuning tuning, Rates rates, Moment now) {
-    this(name, epoch, log, 0, tuning, rates, now);
+    this(name, epoch, log, Backups.NONE, tuning, rates, now);
   }
 
   /**
    * Takes over.
    *
    * @param log this leader's own copy of all that was committed before it, which the witness holds
-   * @param baseVersion of the log that this generation began with, which may have been a backup
    */
   public LeaderCore(
       String name,
       long epoch,
       JobLog log,
-      long baseVersion,
+      Backups backups,
       Tuning tuning,
       Rates rates,
       Moment now) {
@@ -120,7 +119,7 @@ public final class LeaderCore {
         name,
         epoch,
         log,
-        baseVersion,
+        backups,
         tuning,
         rates,
         PlanMemory.DEFAULT_BYTES,
@@ -132,7 +131,7 @@ public final class LeaderCore {
       String name,
       long epoch,
       JobLog log,
-      long baseVersion,
+      Backups backups,
       Tuning tuning,
       Rates rates,
       long planBytes,
@@ -140,7 +139,7 @@ public final class LeaderCore {
       Moment now) {
     this.epoch = epoch;
     this.log = log;
-    this.baseVersion = baseVersion;
+    this.backups = backups;
     this.now = now;
     outbox = new Outbox(epoch);
     room = new LogRoom(log, heapBytes);
@@ -326,7 +325,7 @@ public final class LeaderCore {
   }
 
   private JobRun adopt(LoggedJob job, boolean inherited) {
-    var run = new JobRun(job, inherited, job.number() <= baseVersion, host);
+    var run = new JobRun(job, inherited, backups, host);
     runs.put(job.id(), run);
     if (job.ending() == null) {
       admission.add(run);

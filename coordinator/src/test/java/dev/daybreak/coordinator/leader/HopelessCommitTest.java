@@ -229,6 +229,32 @@ class HopelessCommitTest {
     assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
+  @ParameterizedTest
+  @CsvSource({".avro,false", ".metadata.json,false", ".avro,true", ".metadata.json,true"})
+  void aTableWithNoRoomWaitsForSomeOrForACancellation(String file, boolean roomIsMade) {
+    ObjectStore full =
+        FaultyStore.of(
+            store,
+            (method, url, real) -> {
+              if (!mended && method.equals("put") && url.endsWith(file)) {
+                throw new StoreException(Kind.TRY_AGAIN, "It is full. " + JobException.NO_ROOM);
+              }
+              return real.get();
+            });
+    var world = new World(full, store, root.resolve("state"));
+    var append = new TableWrite(TableWrite.Mode.APPEND, List.of());
+    world.submit(JOB, World.job(IcebergUrl.of(root + "/out")).writing(append), null);
+    world.runUntil(() -> world.micros() > 30 * SECOND);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.COMMITTING);
+    assertThat(world.status(JOB).reason()).contains(JobException.NO_ROOM);
+    long request = world.askToCancel(JOB);
+    mended = roomIsMade;
+    world.answerTo(request);
+    assertThat(world.logged(JOB).ending()).isNotNull();
+    assertThat(world.logged(JOB).ending().code())
+        .isEqualTo(roomIsMade ? null : ErrorCode.DISK_FULL);
+  }
+
   @Test
   void aNameThatCannotBeMadeDurableIsNoSuccessYet() {
     ObjectStore unsynced =

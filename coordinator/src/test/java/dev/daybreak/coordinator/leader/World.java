@@ -53,6 +53,7 @@ final class World {
   private LeaderCore leader;
   private long epoch;
   private long baseVersion;
+  private Instant startedAt = Instant.MIN;
   private long micros;
   private long requests;
   private boolean workerIsUp = true;
@@ -181,6 +182,13 @@ final class World {
     crash(true);
   }
 
+  /** The disks are put back with the state, so no generation begins. */
+  void putBack(Snapshot backup) {
+    committed = JobLog.of(backup);
+    startedAt = now().wall().plusMillis(1);
+    crash(false);
+  }
+
   private static Change outdated(Change change) {
     if (!(change instanceof Change.Stepped stepped)) {
       return change;
@@ -252,7 +260,7 @@ final class World {
             "leader",
             ++epoch,
             JobLog.of(witnessed),
-            baseVersion,
+            new Backups(baseVersion, startedAt),
             Tuning.DEFAULT,
             Rates.UNKNOWN,
             planBytes,

@@ -54,7 +54,7 @@ public final class TableCommit {
   /** The table has, or has had, the job's files. */
   public record Committed() implements Outcome {}
 
-  /** It never has, and never will. */
+  /** It never has, and never will but for a later call. */
   public record Rejected(JobException cause) implements Outcome {}
 
   /** It may have had them, and no longer shows whether it did. */
@@ -243,11 +243,15 @@ public final class TableCommit {
     try {
       return commit(current, written);
     } catch (StoreException e) {
-      if (e.kind() != StoreException.Kind.REFUSED
+      boolean full =
+          e.kind() == StoreException.Kind.TRY_AGAIN
+              && String.valueOf(e.getMessage()).endsWith(JobException.NO_ROOM);
+      if (!full
+          && e.kind() != StoreException.Kind.REFUSED
           && e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;
       }
-      declined = e;
+      declined = full ? new StoreException(StoreException.Kind.FULL, String.valueOf(e.getMessage()), e) : e;
       unseen = unseen && !home.hasLostToAnother();
       return null;
     }
@@ -351,7 +355,7 @@ public final class TableCommit {
     if (!versionOf(table).equals(declinedOn)) {
       return false;
     }
-    if (cause.kind() == StoreException.Kind.REFUSED || standstills == MAX_STANDSTILLS) {
+    if (cause.kind() != StoreException.Kind.CONDITION_FAILED || standstills == MAX_STANDSTILLS) {
       return true;
     }
     LockSupport.parkNanos(FIRST_PAUSE.toNanos() << standstills++);

@@ -215,7 +215,7 @@ final class LocalStore implements ObjectStore {
       Path staged = target.resolveSibling(".put-" + UUID.randomUUID());
       createFoldersDurably(LocalFiles.folderOf(target));
       try {
-        LocalFiles.write(creator, staged, content);
+        stage(url, staged, content);
         return LocalFiles.publish(staged, target, condition);
       } catch (StoreException e) {
         throw e.renaming(target.toString(), url);
@@ -224,6 +224,15 @@ final class LocalStore implements ObjectStore {
       }
     } catch (IOException e) {
       throw LocalFailures.of(url, e, Kind.DOUBTFUL);
+    }
+  }
+
+  /** No reader sees this file, so a failure leaves no doubt. */
+  private void stage(String url, Path staged, Iterable<ByteBuffer> content) {
+    try {
+      LocalFiles.write(creator, staged, content);
+    } catch (IOException e) {
+      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
     }
   }
 
