@@ -241,7 +241,8 @@ class RestoredCatalogJobsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"waited_rebuilt", "waited_replaced", "waited_new_rebuilt", "created_rebuilt"})
+  @ValueSource(
+      strings = {"waited_rebuilt", "waited_replaced", "waited_new_rebuilt", "created_rebuilt"})
   void aTableThatWasRebuiltWithTheJobsRowsDoesNotGetThemAgain(String table) throws IOException {
     assertThat(end(table).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(rows(table)).containsExactly("1", "2");

@@ -183,8 +183,7 @@ public final class Coordinator implements AutoCloseable {
       disks.lookAround();
     }
     // A disk that hangs holds only this thread.
-    Thread watcher =
-        Thread.ofPlatform().daemon().name("mounts").start(disks::watchMounts);
+    Thread watcher = Thread.ofPlatform().daemon().name("mounts").start(disks::watchMounts);
     closers.push(watcher::interrupt);
   }
 

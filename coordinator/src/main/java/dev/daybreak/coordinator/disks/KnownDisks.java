@@ -292,8 +292,8 @@ public final class KnownDisks {
     // A new machine's mount point is new too, so only a file shows a disk for certain.
     if (!sighting.admits(view) || (need == Need.EMPTY_TABLE && !Mounts.hasFile(view.real()))) {
       if (need != Need.CHORE) {
- missed.set(true);
-}
+        missed.set(true);
+      }
       throw new StoreException(
           StoreException.Kind.TRY_AGAIN,
           """

@@ -52,7 +52,9 @@ final class Joining {
   /** Whether the configured list has been acted on. */
   private boolean joinedOnce;
 
-  /** The last generation that this node is known to have run in, and the version that it began with. */
+  /**
+   * The last generation that this node is known to have run in, and the version that it began with.
+   */
   private @Nullable Generation previous;
 
   private long previousBase;

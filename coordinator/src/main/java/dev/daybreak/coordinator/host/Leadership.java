@@ -174,8 +174,7 @@ public final class Leadership {
     strayPlans.discardThoseNotIn(log);
     var backups = new Backups(restoredUpTo(log), tools.startedAt());
     var core =
-        new LeaderCore(
-            tools.name(), epoch, log, backups, tools.tuning(), tools.rates(), now());
+        new LeaderCore(tools.name(), epoch, log, backups, tools.tuning(), tools.rates(), now());
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     bindOperator(log.settings());
     List<Object> taken = new ArrayList<>();

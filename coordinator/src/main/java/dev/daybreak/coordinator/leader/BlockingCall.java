@@ -81,8 +81,7 @@ public sealed interface BlockingCall {
    *
    * @param restored given if the job may have committed to its table after a backup
    */
-  record Publish(
-      String job, String url, Upload upload, Doubt doubt, @Nullable Restored restored)
+  record Publish(String job, String url, Upload upload, Doubt doubt, @Nullable Restored restored)
       implements BlockingCall {}
 
   /**

@@ -85,9 +85,12 @@ public final class BlockingCalls {
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.ListFiles list -> listFiles(list);
         case BlockingCall.Open open ->
-            onDisk(open.url(), held -> IcebergUrl.is(open.url()) ? tables(held).open(open) : open(open));
+            onDisk(
+                open.url(),
+                held -> IcebergUrl.is(open.url()) ? tables(held).open(open) : open(open));
         case BlockingCall.Publish publish when IcebergUrl.is(publish.url()) ->
-            onDisk(publish.url(), held -> tables(held).publish(publish, () -> listedFiles(publish)));
+            onDisk(
+                publish.url(), held -> tables(held).publish(publish, () -> listedFiles(publish)));
         case BlockingCall.Inquire inquire when IcebergUrl.is(inquire.url()) ->
             TablePublishing.inquire(inquire);
         case BlockingCall.Clean clean when IcebergUrl.is(clean.url()) -> cleanTable(clean);
@@ -286,12 +289,13 @@ public final class BlockingCalls {
     if (!IcebergUrl.is(recall.url())) {
       return publishing.recall(recall);
     }
-    return tables(held).recall(
-        recall,
-        () ->
-            recall.query() instanceof Blob query
-                ? requireNonNull(read(recall.job(), query, Query.class).output()).base()
-                : recall.atSubmission());
+    return tables(held)
+        .recall(
+            recall,
+            () ->
+                recall.query() instanceof Blob query
+                    ? requireNonNull(read(recall.job(), query, Query.class).output()).base()
+                    : recall.atSubmission());
   }
 
   private BlockingCall.FilesListed listFiles(BlockingCall.ListFiles list) {

@@ -107,7 +107,9 @@ final class Commit {
     this.context = context;
     boolean waits = !logged.submission().after().isEmpty();
     restored =
-        mayBeRestored && IcebergUrl.is(url) ? new BlockingCall.Restored(waits, logged.submitted().table()) : null;
+        mayBeRestored && IcebergUrl.is(url)
+            ? new BlockingCall.Restored(waits, logged.submitted().table())
+            : null;
     if (logged.upload().publishable()) {
       note(BlockingCall.Doubt.LIVE);
     } else if (logged.upload().committing()) {

@@ -73,7 +73,8 @@ final class World {
   long heapBytes = 4L << 30;
 
   World(ObjectStore leaderStore, ObjectStore workerStore, Path state) {
-    this(new BlockingCalls(leaderStore, state.toString(), new FakePlanning(), _ -> {}), workerStore);
+    this(
+        new BlockingCalls(leaderStore, state.toString(), new FakePlanning(), _ -> {}), workerStore);
   }
 
   World(BlockingCalls calls, ObjectStore workerStore) {

@@ -251,7 +251,10 @@ public final class TableCommit {
           && e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;
       }
-      declined = full ? new StoreException(StoreException.Kind.FULL, String.valueOf(e.getMessage()), e) : e;
+      declined =
+          full
+              ? new StoreException(StoreException.Kind.FULL, String.valueOf(e.getMessage()), e)
+              : e;
       unseen = unseen && !home.hasLostToAnother();
       return null;
     }

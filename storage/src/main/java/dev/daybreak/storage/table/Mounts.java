@@ -68,7 +68,8 @@ public final class Mounts {
   public static boolean hasFile(Path folder, Predicate<Path> counts) {
     try (var entries = Files.newDirectoryStream(folder, "[!.]*")) {
       for (Path entry : entries) {
-        if (counts.test(entry) && (!Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS) || hasFile(entry, counts))) {
+        if (counts.test(entry)
+            && (!Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS) || hasFile(entry, counts))) {
           return true;
         }
       }
