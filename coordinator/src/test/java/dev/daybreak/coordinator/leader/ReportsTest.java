@@ -121,6 +121,7 @@ class ReportsTest {
     submitStuck("a");
     pass(3 * SECOND);
     double before = world.status("a").slotS().used();
+    assertThat(before).isGreaterThan(1);
     world.endHeldTasks();
     world.runUntil(() -> world.reports().log().get("a").ending() != null);
     JobStatus committing = world.status("a");
