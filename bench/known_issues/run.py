@@ -1,8 +1,8 @@
 """Shows each known issue on real processes, side by side. Its arguments pick cases by name.
 
 A case exits with 1 and a last line that matches its SHOWS while its bug is there. Any other failure is a broken
-set-up, and fails the run. So does a case that passes, unless it sets RACE: its bug has been fixed, so remove the case
-and its line in the README.
+set-up, and fails the run. So does a case that passes, unless it sets RACE: its bug has been fixed, so remove its SHOWS
+and its line in the README. A case with no SHOWS must pass.
 """
 
 import ast
@@ -30,7 +30,10 @@ def is_as_expected(case: Path) -> bool:
     environment = os.environ | {"PYTHONPATH": str(HERE)}
     done = subprocess.run([sys.executable, "-B", case], env=environment, capture_output=True, text=True)
     last = (done.stdout.splitlines() or [""])[-1]
-    if f"`{case.stem}`" not in (HERE.parents[1] / "README.md").read_text():
+    if declared(case, "SHOWS") is None:
+        expected = done.returncode == 0
+        outcome, last = ("passes", last) if expected else ("FAILS", (done.stdout + done.stderr)[-2000:])
+    elif f"`{case.stem}`" not in (HERE.parents[1] / "README.md").read_text():
         expected, outcome = False, "IS NOT IN THE README"
     elif done.returncode == 0:
         expected, outcome = (True, "lost its race") if declared(case, "RACE") else (False, "PASSES UNEXPECTEDLY")

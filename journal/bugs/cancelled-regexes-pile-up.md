@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), leads
-- **Test:** `LongCallsTest.callsOfCancelledTasksKeepTheirTurnsAndMemoryUntilTheyEnd`
+- **Test:** `LongCallsTest.callsOfCancelledTasksKeepTheirTurnsAndMemoryUntilTheyEnd`; `scripts/check-known-issues cancelled-regexes-pile-up`
 
 ## How it showed
 

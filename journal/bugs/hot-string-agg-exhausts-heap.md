@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), answers
-- **Test:** `SpillTest.aLongBlockIsReservedWhileItIsRead`, `GreedyQueriesTest.aHotStringAggRunsOrIsRefused`
+- **Test:** `SpillTest.aLongBlockIsReservedWhileItIsRead`, `GreedyQueriesTest.aHotStringAggRunsOrIsRefused`; `scripts/check-known-issues hot-string-agg-exhausts-heap`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), in the first review of 0.2.0
-- **Test:** `HeapTest.arraysThatNobodyCountsFailTheTaskAndNotTheProcess`, `GreedyQueriesTest.aggregatesOfLongValuesRunOrAreRefused`
+- **Test:** `HeapTest.arraysThatNobodyCountsFailTheTaskAndNotTheProcess`, `GreedyQueriesTest.aggregatesOfLongValuesRunOrAreRefused`; `scripts/check-known-issues long-values-aggregate-exhausts-heap`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** the promise check
-- **Test:** `HeapTest.arraysThatNobodyCountsFailTheTaskAndNotTheProcess`
+- **Test:** `HeapTest.arraysThatNobodyCountsFailTheTaskAndNotTheProcess`; `scripts/check-known-issues throttled-heap`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), in the first review of 0.2.0
-- **Test:** `SorterTest.aMergeOfWideRowsOpensNoMoreRunsThanThePoolHasRoomFor`, `LargeDictionaryTest.aDecodedDictionaryIsReserved`
+- **Test:** `SorterTest.aMergeOfWideRowsOpensNoMoreRunsThanThePoolHasRoomFor`, `LargeDictionaryTest.aDecodedDictionaryIsReserved`; `scripts/check-known-issues wide-sort-merge-exhausts-heap`
 
 ## How it showed
 

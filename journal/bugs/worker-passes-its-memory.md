@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** the promise check
-- **Test:** `WorkerMemoryTest.theSharesLeaveTheJvmWhatItTakes`, `GreedyQueriesTest.theWorkerIsWithinItsMemory`
+- **Test:** `WorkerMemoryTest.theSharesLeaveTheJvmWhatItTakes`, `GreedyQueriesTest.theWorkerIsWithinItsMemory`; `scripts/check-known-issues worker-passes-its-memory`
 
 ## How it showed
 

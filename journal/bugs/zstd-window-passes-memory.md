@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), in the first review of 0.2.0
-- **Test:** `ZstdTextTest`
+- **Test:** `ZstdTextTest`; `scripts/check-known-issues zstd-window-passes-memory`
 
 ## How it showed
 
