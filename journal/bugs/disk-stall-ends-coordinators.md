@@ -1,7 +1,7 @@
 # A coordinator exited as stuck while its disk stalled
 
 - **Harm:** pool down
-- **Found by:** an independent tester (a model), try-core
+- **Found by:** an independent tester (a model), of the fixes to the core
 - **Test:** `CloseWatchTest.aCloseThatEndsOnceTheDiskAnswersIsNot`, of the count alone; the tester's script freezes a file system
 
 ## How it showed

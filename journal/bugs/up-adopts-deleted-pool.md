@@ -1,7 +1,7 @@
 # `up` took the nodes of a deleted folder for a new cluster's
 
 - **Harm:** misleads
-- **Found by:** an independent tester (a model), try-core
+- **Found by:** an independent tester (a model), of the fixes to the core
 - **Test:** `OperatingTest.theNodesOfADeletedFolderAreStoppedAndNotAdopted`
 
 ## How it showed

@@ -1,7 +1,7 @@
 # Coordinators that were removed during the upgrade stayed in the list for good
 
 - **Harm:** pool down
-- **Found by:** an independent tester (a model), try-core
+- **Found by:** an independent tester (a model), of the fixes to the core
 - **Test:** `JoiningTest.coordinatorsMayBeRemovedDuringAnUpgrade`
 
 ## How it showed
