@@ -31,6 +31,7 @@ class PutBackTest {
     FakeTable.append(store, table, "old");
     var world = new World(store, store, root.resolve("state"));
     world.workerIsUp(false);
+    world.witnessesUnasked = true;
     var append = new TableWrite(TableWrite.Mode.APPEND, List.of());
     world.submit(JOB, World.job(table).writing(append), null);
     world.runUntil(() -> world.backUp().jobs().getFirst().query() != null);
