@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.StageSummary;
@@ -40,6 +41,7 @@ public final class FakeWorker {
   private long incarnation = 1;
   private boolean holdsTasks;
   private boolean defersTasks;
+  private boolean lacksInput;
 
   public FakeWorker(ObjectStore store) {
     this.store = store;
@@ -53,6 +55,11 @@ public final class FakeWorker {
   /** The tasks that it is given meanwhile get no slot. */
   public synchronized void defersTasks(boolean defers) {
     defersTasks = defers;
+  }
+
+  /** Its scans meanwhile do not find their local file. */
+  public synchronized void lacksInput(boolean lacks) {
+    lacksInput = lacks;
   }
 
   /** Does the tasks that it has held after all, and gives their reports. */
@@ -172,6 +179,9 @@ public final class FakeWorker {
         ErrorCode code = gone ? ErrorCode.UPLOAD_GONE : ErrorCode.STORE_UNAVAILABLE;
         return new ToLeader.TaskFailed(task.task(), code, e.getMessage(), 1);
       }
+    } else if (lacksInput) {
+      String message = "It was deleted. " + JobException.UNSEEN_HERE;
+      return new ToLeader.TaskFailed(task.task(), ErrorCode.INPUT_CHANGED, message, 1);
     } else {
       scansDone++;
     }

@@ -72,6 +72,9 @@ public sealed interface Event {
   /** Gives a live job a new deadline, or none. */
   record DeadlineSet(String job, @Nullable Long deadlineMicros) implements Event {}
 
+  /** A stage that has failed may run again, once it is next said to be wanted. */
+  record StageRetried(String job, int stage) implements Event {}
+
   /** The job's end is logged, however it ended. Everything of it is stopped and deleted. */
   record JobEnded(String job) implements Event {}
 

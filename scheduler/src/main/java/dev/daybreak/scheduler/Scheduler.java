@@ -214,6 +214,8 @@ public final class Scheduler {
       case Event.StagesAdded added -> withJob(added.job(), job -> addStages(job, added));
       case Event.DeadlineSet(String id, Long deadline) ->
           withJob(id, job -> job.deadlineMicros = deadline);
+      case Event.StageRetried(String id, int stage) ->
+          withJob(id, job -> blame.forgive(job, stage));
       case Event.JobEnded(String id) -> withJob(id, this::end);
       case Event.TeamWeighted(String team, double weight) -> state.jobs.team(team).weight = weight;
       case Event.WorkerConnected(String name) -> connected(state.pool.member(name));

@@ -53,6 +53,14 @@ public sealed interface BlockingCall {
       implements BlockingCall {}
 
   /**
+   * Looks whether the disks of a job's inputs are mounted.
+   *
+   * @param stage that has failed because no worker found a file
+   */
+  record SeeDisks(String job, List<String> places, int stage, Failed cause)
+      implements BlockingCall {}
+
+  /**
    * Opens an upload.
    *
    * @param replacing whether its object will replace one, whose protection it must keep
@@ -162,6 +170,8 @@ public sealed interface BlockingCall {
 
   /** The next step, or null if no stage can start yet. */
   record Advanced(@Nullable PlannedStep step) implements Result {}
+
+  record DisksSeen() implements Result {}
 
   record Opened(String uploadId) implements Result {}
 

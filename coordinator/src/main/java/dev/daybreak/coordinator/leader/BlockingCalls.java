@@ -83,6 +83,8 @@ public final class BlockingCalls {
         case BlockingCall.Pin pin -> pin(pin);
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
+        case BlockingCall.SeeDisks see ->
+            disks.using(see.places(), _ -> new BlockingCall.DisksSeen());
         case BlockingCall.ListFiles list -> listFiles(list);
         case BlockingCall.Open open ->
             onDisk(

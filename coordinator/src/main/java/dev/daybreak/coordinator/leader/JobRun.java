@@ -27,7 +27,10 @@ import dev.daybreak.scheduler.JobView;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one job, from its submission until nothing of it is left to clean up. */
@@ -125,6 +128,9 @@ final class JobRun implements Commit.Context {
 
   /** Each proposes a cancellation, once a call has shown whether the output is in place. */
   private final List<Runnable> heldCancels = new ArrayList<>();
+
+  /** The stages that have run again for a file that was not found, since a disk was last missed. */
+  private final Set<Integer> retried = new HashSet<>();
 
   /** The end that the job has come to by itself, unless the log has refused it. */
   private @Nullable Change proposedEnd;
@@ -358,6 +364,7 @@ final class JobRun implements Commit.Context {
       }
       case BlockingCall.Opened(String uploadId) ->
           commit.opened(job.upload(), uploadId, cleanup.inDoubt());
+      case BlockingCall.DisksSeen() -> disksSeen((BlockingCall.SeeDisks) call);
       case BlockingCall.FilesListed list -> commit.listed(list);
       case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
       case BlockingCall.NoneRecalled() -> mustRecall = false;
@@ -417,6 +424,9 @@ final class JobRun implements Commit.Context {
       // It may not look there, which is often why the job fails.
       mustRecall = false;
       return;
+    }
+    if (call instanceof BlockingCall.SeeDisks) {
+      retried.clear();
     }
     // After a failure to publish, the output may be in place or may yet appear.
     if (Commit.settles(call)
@@ -508,11 +518,30 @@ final class JobRun implements Commit.Context {
             || (upload.committing() && message.endsWith(JobException.NO_ROOM));
     if (plan.isShared(stage)) {
       stopSharing();
+    } else if (code == ErrorCode.INPUT_CHANGED && message.endsWith(JobException.UNSEEN_HERE)) {
+      Stream<String> tables =
+          logged().submission().tables().values().stream().map(TableDefinition::path);
+      List<String> places = Stream.concat(tables, plan.someInputs()).toList();
+      run(new BlockingCall.SeeDisks(id, places, stage, new BlockingCall.Failed(code, message)));
     } else if (!uploadsAnew || !plan.uploads(stage)) {
-      failedStage = failure == null ? plan.outlineOf(stage) : failedStage;
-      fail(code, message);
+      failThrough(stage, code, message);
     } else if (plan.uploadsTo(stage, upload)) {
       commit.gone(upload);
+    }
+  }
+
+  private void failThrough(int stage, ErrorCode code, String message) {
+    failedStage = failure == null ? requireNonNull(staging).outlineOf(stage) : failedStage;
+    fail(code, message);
+  }
+
+  /** A disk may have come back just before the look, so a file is missing only the second time. */
+  private void disksSeen(BlockingCall.SeeDisks see) {
+    if (retried.add(see.stage())) {
+      leader.schedule(new Event.StageRetried(id, see.stage()));
+      requireNonNull(staging).retell();
+    } else {
+      failThrough(see.stage(), see.cause().code(), see.cause().message());
     }
   }
 

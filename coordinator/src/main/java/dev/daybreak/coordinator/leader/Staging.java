@@ -17,6 +17,7 @@ import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.stage.TableUse;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.scheduler.Event;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One job's plan as the leader holds it: the logged steps, and what the next one needs. */
@@ -70,7 +72,7 @@ final class Staging {
   /** Of the last step that had a remainder. */
   private Sharing sharing = Sharing.NONE;
 
-  private List<Integer> toldWanted = List.of();
+  private @Nullable List<Integer> toldWanted = List.of();
 
   /** Of the query and every step so far, so that a run of any other history has another name. */
   private String digest;
@@ -293,6 +295,18 @@ final class Staging {
     untold.clear();
     toldWanted = wanted;
     return news;
+  }
+
+  /** Has the next news say again which stages are wanted. */
+  void retell() {
+    toldWanted = null;
+  }
+
+  /** One file of each table, whose name in a catalog would not show its disk. */
+  Stream<String> someInputs() {
+    return query.tables().values().stream()
+        .flatMap(table -> table.files().stream().limit(1))
+        .map(PinnedFile::url);
   }
 
   /** Makes the stage that writes to an open upload, once the output's layout is known. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.JobState;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.FakePlanning;
 import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
@@ -18,11 +20,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A shared disk goes and comes back. Folders that change places stand in for the mounts. */
 class RemountTest {
@@ -110,6 +115,29 @@ class RemountTest {
     assertThatThrownBy(
             () -> disks.using(List.of(table), _ -> unmounted(() -> store.list(table, 10))))
         .hasMessageContaining("was unmounted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,", "false,INPUT_CHANGED"})
+  void aReaderWaitsForItsDiskAndFailsOnlyIfItsFileIsNotThere(boolean there, String error) {
+    World world = world(store);
+    world.workerIsUp(false);
+    var tables = Map.of("t", TableDefinition.of(disk + "/a.csv"));
+    String output = root + "/out.csv";
+    var job =
+        new Submission("FROM t", tables, Map.of(), output, false, "a", null, null, null, List.of());
+    world.submit(JOB, job, null);
+    world.runUntil(() -> world.logged(JOB).query() != null);
+    unmount();
+    world.worker.lacksInput(true);
+    world.workerIsUp(true);
+    world.runUntil(() -> world.micros() > 100_000_000);
+    assertThat(world.status(JOB).reason()).contains("does not see the disk");
+    mount();
+    world.worker.lacksInput(!there);
+    world.settle();
+    assertThat(world.status(JOB).errorCode()).isEqualTo(error);
+    assertThat(Files.exists(root.resolve("out.csv"))).isEqualTo(there);
   }
 
   @Test

@@ -98,6 +98,16 @@ public final class Blame {
     }
   }
 
+  /** Forgets that no worker could read a stage's input. */
+  public void forgive(Job job, int number) {
+    if (job.stages.get(number) instanceof StageState stage) {
+      stage.failed = false;
+      job.store.faults.clear();
+      job.store.clear();
+      state.jobs.touchLineage(job);
+    }
+  }
+
   /** A worker that lacks a mount is tried against the others, as one with old keys is. */
   private static boolean isUnseen(String message) {
     return message.endsWith(JobException.UNSEEN_HERE);
