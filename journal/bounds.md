@@ -2,7 +2,7 @@
 
 A reviewer (a model) that wrote none of the code followed each of these through it. H is the coordinator's heap, 4 GiB by default.
 **Holds** is by reading, unless a bug's file is named: those were shown on real processes and fixed, but for the witness's.
-**Partly** names what is not counted. None of those was shown to do harm, and none was tried at the scale that it would take.
+**Partly** names what is not counted. None of those was shown to do harm. Only larger footers and CSV headers were tried, and a leader of 1 GiB lived.
 
 ## HTTP
 
@@ -75,7 +75,7 @@ All have proved that they hold the pool's secret.
 | Planning | `PlanningBudget`, `PlanSize` | 2 s and H/32 beside others; 20 s and H/8 alone; teams alternate; 16 MiB of operators; 2,000 stages | Yes |
 | Stored plans | `PlanMemory.hold`, `BlockingCalls.read` | H/3, by their logged sizes, before they are read; 128 running jobs a team | Yes. Jobs that have begun are loaded whatever they take |
 | The list of stored plans | `BlockingCalls.jobsWithPlans` | The steps of the jobs that are not swept | Yes |
-| Publishing and sweeps | `Publishing`, `BlockingCalls.clean`, `TableSweep` | A few calls for a job; 8 abandoned uploads; 10 races | For each job. How many sweeps run at once was not reviewed here |
+| Publishing and sweeps | `Publishing`, `BlockingCalls.clean`, `TableSweep`, `CallTurns` | A few calls for a job; 8 abandoned uploads; 10 races | For each job. [Sweeps take turns](bugs/sweeps-depose-leaders.md), 64 at once and 16 of a team, which this review did not check |
 | The witness's names | `Witness.namesIn` | Those since a checkpoint: 500, or one for every 8 jobs; 100 takeovers | Yes |
 | A generation's base | `Witness.base` | 16 testimonies at once, and the log's state | Now: [all testimonies](bugs/new-generation-holds-all-testimonies.md) |
 | Known disks | `KnownDisks` | One record for each mount | Yes |
