@@ -1,0 +1,16 @@
+# What the fixes of 0.3.0 cost in time
+
+Each bug's own file has what its fix costs in availability, formats and protocol.
+
+`bench/compare daybreak --rounds 1 --seed 70611` ran in a checkout of each commit in turn, three times, on a 32-core AMD EPYC virtual machine that ran
+nothing else. Its host was busy, so runs are slower than those in `docs/benchmarks.md`, and vary. Every answer was right. Runs are in the order taken.
+
+| The night | Commit | Makespan, s | CPU, s | Small jobs' p95, s |
+|---|---|---|---|---|
+| Clean | `adbea711` | 25.4, 25.1, 22.1 | 392, 414, 376 | 9.3, 7.5, 6.2 |
+| | `bb8d1693` | 24.2, 23.0, 22.1 | 398, 386, 371 | 7.7, 8.4, 6.8 |
+| With three losses | `adbea711` | 30.7, 28.6, 31.3 | 464, 463, 501 | 6.8, 6.7, 7.0 |
+| | `bb8d1693` | 33.9, 29.8, 30.9 | 536, 486, 506 | 8.0, 8.3, 9.9 |
+
+The makespans differ by less than the runs do. With losses, the small jobs' p95 was higher in all three runs, by 1.2 to 2.9 s; the cause was not looked for.
+Fixes after `bb8d1693` are not in these figures.
