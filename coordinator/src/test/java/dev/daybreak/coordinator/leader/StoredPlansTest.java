@@ -11,6 +11,13 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.planner.Explain;
 import dev.daybreak.testkit.KnownIssue;
+import com.google.common.collect.Maps;
+import dev.daybreak.plan.table.Doubt;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.plan.table.TextOptions;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,14 +37,36 @@ class StoredPlansTest {
   @ParameterizedTest
   @ValueSource(strings = {"filter", "join", "shared", "union", "window"})
   void aSavedQueryAndItsStepsAreReadWhole(String name) throws IOException {
-    Path folder = SAMPLES.resolve(name);
-    assertThat(Explain.of(readWhole(folder.resolve("query"), Query.class))).contains("big");
+    readQueryAndSteps(SAMPLES.resolve(name));
+  }
+
+  @Test
+  void theSecondVersionsOperatorsAndFieldsAreReadWhole() throws IOException {
+    Query query = readQueryAndSteps(Path.of("src/test/resources/stored-v2/plans/unnest"));
+    assertThat(Nodes.find(query.select().root(), Node.Unnest.class))
+        .extracting(Node.Unnest::separator)
+        .containsExactly(",");
+    assertThat(Explain.of(query)).contains("quotient(", "try_cast(cast(code as VARCHAR), true)");
+    Map<String, TableSchema> tables = Maps.transformValues(query.tables(), PinnedTable::schema);
+    assertThat(tables.get("waits").durations()).isEqualTo(Map.of("took", ChronoUnit.MILLIS));
+    assertThat(tables.get("waits").ofFirstVersion()).isTrue();
+    assertThat(tables.get("big").text().doubts().get("kg").extent()).isEqualTo(Doubt.Extent.READING);
+    assertThat(tables.get("big").text().dateSeparators()).isEqualTo(Map.of("sent", "/"));
+    assertThat(tables.get("hubs").text().refusesEmptyEnd()).isTrue();
+    assertThat(tables.get("rates").text().refusesOnlyEmpty()).isTrue();
+    assertThat(tables.get("rates").text().options().emptyRows()).isEqualTo(TextOptions.EmptyRows.SKIP);
+  }
+
+  private static Query readQueryAndSteps(Path folder) throws IOException {
+    Query query = readWhole(folder.resolve("query"), Query.class);
+    assertThat(Explain.of(query)).contains("big");
     List<BlockingCall.LoggedStep> steps = new ArrayList<>();
     do {
       Path file = folder.resolve("step-%02d".formatted(steps.size()));
       steps.add(readWhole(file, BlockingCall.LoggedStep.class));
     } while (steps.getLast().step().remainder() != null);
     assertThat(steps).hasSizeGreaterThan(1);
+    return query;
   }
 
   /** It has {@code t JOIN k USING (id) WHERE try(term::INTERVAL) > INTERVAL 1 DAY}. */
