@@ -145,6 +145,18 @@ class MisreadTextTest {
   }
 
   @Test
+  void aPointBesideDecimalCommasMayGroupThousands() throws IOException {
+    write("a.csv", "scans\tcharge\n1.200\t4,55\n9\t2\n35.000\t1.900,05\n");
+    assertRefused("SELECT sum(scans) FROM t", "decimal_mark");
+    options = options(null, null, ",");
+    assertThat(run("SELECT sum(scans) FROM t")).isEqualTo("36209");
+
+    options = options(null, null, null);
+    write("a.csv", "kg\tstops\n1.250\t4,5\n9\t1,2,3\n");
+    assertThat(run("SELECT sum(kg) FROM t")).isEqualTo("10.25");
+  }
+
+  @Test
   void subtotalsMayBeNamedTotal() throws IOException {
     for (int rows : List.of(2, 500_000)) {
       String lines =

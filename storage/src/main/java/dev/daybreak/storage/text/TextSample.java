@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -49,6 +50,7 @@ public record TextSample(
     FirstLines.@Nullable Line firstLine) {
   /** A name that is also the value of one row in so many is likely a value itself. */
   private static final int ROWS_PER_ECHO = 100;
+  private static final int ROWS_FOR_COMMAS = 100;
 
   private static final int MAX_BLOCK_BYTES = 8 << 20;
 
@@ -159,6 +161,7 @@ public record TextSample(
     private final String url;
     final boolean csv;
     private final boolean seeksTotal;
+    private boolean decimalCommas;
     final LastRow last;
     final Set<String> unlikeFolders = new HashSet<>();
     private final Set<String> folderKeys;
@@ -216,7 +219,27 @@ public record TextSample(
       return true;
     }
 
+    /** Whether a column has decimal commas, and no other commas, in its first rows. */
+    private boolean showsDecimalCommas(int rows) {
+      for (int i = 0; i < columns.size(); i++) {
+        int[] starts = cells.starts.get(i);
+        int[] lengths = cells.lengths.get(i);
+        List<String> withCommas =
+            IntStream.range(0, Math.min(rows, ROWS_FOR_COMMAS))
+                .filter(row -> lengths[row] > 0)
+                .mapToObj(row -> new String(cells.bytes, starts[row], lengths[row], UTF_8))
+                .filter(value -> value.indexOf(',') >= 0)
+                .toList();
+        if (!withCommas.isEmpty()
+            && withCommas.stream().allMatch(Spelling.WITH_DECIMAL_COMMA.asMatchPredicate())) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     void takeIn(int rows) {
+      decimalCommas = decimalCommas || cells.semicolons || (csv && showsDecimalCommas(rows));
       for (int i = 0; i < columns.size(); i++) {
         SampledColumn column = columns.get(i);
         for (int row = 0; row < rows; row++) {
@@ -250,7 +273,7 @@ public record TextSample(
         String mark = csv ? options.decimalMark() : null;
         column.values.add(value, string, mark, options.dateOrder(), url);
         if (mark == null && value.indexOf('.') >= 0) {
-          column.values.addPoint(value, cells.semicolons, url);
+          column.values.addPoint(value, decimalCommas, url);
         }
         if (column.versions && !",".equals(mark) && VersionTwins.endsInZero(value)) {
           column.values.addVersion(value, url);

@@ -69,11 +69,11 @@ public final class TextValues {
   }
 
   /**
-   * Hears of a value with a point in it. Semicolons separate fields where the comma is the decimal
-   * mark, and there 1.200 may be twelve hundred, unless another number shows what points mean.
+   * Hears of a value with a point in it. Where semicolons or another column show that the comma is the decimal
+   * mark, 1.200 may be twelve hundred, unless another number shows what points mean.
    */
-  void addPoint(String value, boolean semicolons, String url) {
-    if (pointIsDecimal || !semicolons || !Spelling.GROUPED_BY_POINT.matcher(value).matches()) {
+  void addPoint(String value, boolean decimalCommas, String url) {
+    if (pointIsDecimal || !decimalCommas || !Spelling.GROUPED_BY_POINT.matcher(value).matches()) {
       pointIsDecimal = true;
     } else if (groupedByPoint == null) {
       groupedByPoint = new Example(value, url);
