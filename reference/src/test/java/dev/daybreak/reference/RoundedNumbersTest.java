@@ -54,6 +54,16 @@ class RoundedNumbersTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1000000.01, 1000000, false", "999999.99, 1000000, false", "0.10, 0.1, true"})
+  void anAmountKeepsItsHundredthsWhenOrderedBesideAFloat(String amount, String other, String same)
+      throws IOException {
+    String sql =
+        "SELECT x BETWEEN g AND g, g BETWEEN x AND x, NOT (x < g OR g < x) FROM (SELECT x, (f * 2 * %s)::FLOAT AS g FROM t)";
+    assertThat(run(sql.formatted(other), amount, "DECIMAL(12,2)", "FLOAT").split(","))
+        .containsExactly(same, same, same);
+  }
+
+  @ParameterizedTest
   @CsvSource({"floor", "ceil"})
   void aWholeNumberIsNotMadeAnother(String function) throws IOException {
     String sql = "SELECT %s(x) FROM t".formatted(function);

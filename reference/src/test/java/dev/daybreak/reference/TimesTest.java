@@ -175,6 +175,18 @@ class TimesTest {
   }
 
   @Test
+  void noMedianLiesBetweenATimeAndInfinity() throws IOException {
+    for (String type : List.of("DATE", "TIMESTAMPTZ", "TIMESTAMP_NS")) {
+      String sql = "SELECT median(x::%s)::DATE FROM (VALUES ('2026-01-31'), %s) v(x)";
+      for (String end : List.of("('infinity')", "('-infinity')")) {
+        assertThatThrownBy(() -> run(sql.formatted(type, end)))
+            .hasMessageContaining("between a time and infinity");
+      }
+      assertThat(run(sql.formatted(type, "('infinity'), ('2026-01-01')"))).isEqualTo("2026-01-31");
+    }
+  }
+
+  @Test
   void filesOfSeveralUnitsMeetInTheFinest() throws IOException {
     write("SELECT TIMESTAMPTZ '9999-12-31' ts", file("a.parquet"));
     write("SELECT TIMESTAMP_NS '2026-01-01' ts", file("b.parquet"));

@@ -2,6 +2,7 @@ package dev.daybreak.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.Failures;
@@ -9,20 +10,19 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.PoolShape;
-import dev.daybreak.planner.Explain;
-import dev.daybreak.testkit.KnownIssue;
-import com.google.common.collect.Maps;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TextOptions;
-import java.time.temporal.ChronoUnit;
-import java.util.Map;
+import dev.daybreak.planner.Explain;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,11 +50,13 @@ class StoredPlansTest {
     Map<String, TableSchema> tables = Maps.transformValues(query.tables(), PinnedTable::schema);
     assertThat(tables.get("waits").durations()).isEqualTo(Map.of("took", ChronoUnit.MILLIS));
     assertThat(tables.get("waits").ofFirstVersion()).isTrue();
-    assertThat(tables.get("big").text().doubts().get("kg").extent()).isEqualTo(Doubt.Extent.READING);
+    assertThat(tables.get("big").text().doubts().get("kg").extent())
+        .isEqualTo(Doubt.Extent.READING);
     assertThat(tables.get("big").text().dateSeparators()).isEqualTo(Map.of("sent", "/"));
     assertThat(tables.get("hubs").text().refusesEmptyEnd()).isTrue();
     assertThat(tables.get("rates").text().refusesOnlyEmpty()).isTrue();
-    assertThat(tables.get("rates").text().options().emptyRows()).isEqualTo(TextOptions.EmptyRows.SKIP);
+    assertThat(tables.get("rates").text().options().emptyRows())
+        .isEqualTo(TextOptions.EmptyRows.SKIP);
   }
 
   private static Query readQueryAndSteps(Path folder) throws IOException {

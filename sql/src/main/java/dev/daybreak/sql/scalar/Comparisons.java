@@ -30,10 +30,12 @@ public final class Comparisons {
     Expr a = asDateBeside(Intervals.comparable(left), right);
     Expr b = asDateBeside(Intervals.comparable(right), left);
     Type type = meet(Coercion.adapted(a, b), Coercion.adapted(b, a), equality);
-    return Exprs.test(
-        comparison,
-        Unrounded.compared(comparable(type, a), a, List.of(b), equality),
-        Unrounded.compared(comparable(type, b), b, List.of(a), equality));
+    List<Expr> sides =
+        List.of(
+            Unrounded.compared(comparable(type, a), a, List.of(b), equality),
+            Unrounded.compared(comparable(type, b), b, List.of(a), equality));
+    sides = equality ? sides : Unrounded.ordered(sides, List.of(a, b));
+    return Exprs.test(comparison, sides.getFirst(), sides.getLast());
   }
 
   /** Compares rows as DuckDB does, as values in which null equals null and is the greatest. */
@@ -156,10 +158,12 @@ public final class Comparisons {
     if (floating) {
       List<Expr> cast = Coercion.toCommon(args);
       args =
-          List.of(
-              Unrounded.compared(cast.get(0), value, List.of(low, high), false),
-              Unrounded.compared(cast.get(1), low, List.of(value), false),
-              Unrounded.compared(cast.get(2), high, List.of(value), false));
+          Unrounded.ordered(
+              List.of(
+                  Unrounded.compared(cast.get(0), value, List.of(low, high), false),
+                  Unrounded.compared(cast.get(1), low, List.of(value), false),
+                  Unrounded.compared(cast.get(2), high, List.of(value), false)),
+              List.of(value, low, high));
     }
     return Build.and(
         compare(Function.GREATER_EQUAL, args.get(0), args.get(1)),

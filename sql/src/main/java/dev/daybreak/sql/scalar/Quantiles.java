@@ -60,16 +60,38 @@ final class Quantiles {
   }
 
   static Expr continuous(Expr value, BigDecimal fraction, Accumulator group) {
+    return continuous(value, fraction, group, UnaryOperator.identity());
+  }
+
+  /** Fails for a count that stands for an infinite time of that type. */
+  private static UnaryOperator<Expr> finite(Type type) {
+    return count ->
+        type.moment()
+            ? Build.unless(
+                Build.or(
+                    Comparisons.equal(Intervals.reinterpret(type, count), Literal.of("infinity")),
+                    Comparisons.equal(Intervals.reinterpret(type, count), Literal.of("-infinity"))),
+                "A quantile cannot lie between a time and infinity. Filter such rows out, or use quantile_disc.",
+                count)
+            : count;
+  }
+
+  /**
+   * @param checked applied to the two values between which the quantile lies, if they differ
+   */
+  private static Expr continuous(
+      Expr value, BigDecimal fraction, Accumulator group, UnaryOperator<Expr> checked) {
     if (value.type().nanos()) {
       Type count = Type.decimal(value.type().precision(), 0);
-      Expr nanos = continuous(Intervals.reinterpret(count, value), fraction, group);
+      Expr nanos =
+          continuous(Intervals.reinterpret(count, value), fraction, group, finite(value.type()));
       return Intervals.reinterpret(value.type(), Coercion.to(count, nanos));
     }
     if (isTime(value.type())) {
       Type type = value.type().equals(Type.TIME) ? Type.TIME : value.type().inMicros();
       Expr micros = Intervals.reinterpret(Type.BIGINT, Coercion.to(type, value));
       return Intervals.reinterpret(
-          type, Coercion.to(Type.BIGINT, continuous(micros, fraction, group)));
+          type, Coercion.to(Type.BIGINT, continuous(micros, fraction, group, finite(type))));
     }
     UnaryOperator<Expr> placeAmong =
         count ->
@@ -92,9 +114,9 @@ final class Quantiles {
     Expr between =
         type.floating()
             ? Arithmetic.add(
-                Arithmetic.multiply(low, Arithmetic.subtract(Build.real(1), share)),
-                Arithmetic.multiply(high, share))
-            : interpolateDecimals(low, high, share, shareDigits);
+                Arithmetic.multiply(checked.apply(low), Arithmetic.subtract(Build.real(1), share)),
+                Arithmetic.multiply(checked.apply(high), share))
+            : interpolateDecimals(checked.apply(low), checked.apply(high), share, shareDigits);
     return Build.ifElse(
         Comparisons.equal(low, high), Coercion.to(type, low), Coercion.to(type, between));
   }

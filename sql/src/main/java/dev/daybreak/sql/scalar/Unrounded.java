@@ -7,6 +7,7 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -48,6 +49,35 @@ public final class Unrounded {
       return cast;
     }
     return guard(cast, value, Exprs.TRUE, cast);
+  }
+
+  /**
+   * The casts of values that are ordered. A decimal whose hundredths a FLOAT cannot keep is ordered
+   * as a DOUBLE. A smaller one is still rounded, so that 0.1 is not less than the FLOAT 0.1.
+   */
+  static List<Expr> ordered(List<Expr> casts, List<Expr> values) {
+    List<Expr> wide = new ArrayList<>();
+    boolean widens = false;
+    for (int i = 0; i < casts.size(); i++) {
+      Expr cast = casts.get(i);
+      Expr value = values.get(i);
+      if (!cast.type().equals(Type.FLOAT)) {
+        return casts;
+      }
+      double limit = limit(cast, value);
+      boolean rounds =
+          value.type().scale() > 0
+              && mayRound(cast, value)
+              && !values.stream()
+                  .allMatch(each -> each.equals(value) || isConstantBelow(each, limit));
+      Expr rounded = Coercion.to(Type.DOUBLE, cast);
+      wide.add(
+          rounds
+              ? Build.ifElse(reaches(value, limit), Coercion.to(Type.DOUBLE, value), rounded)
+              : rounded);
+      widens |= rounds;
+    }
+    return widens ? wide : casts;
   }
 
   private static Expr guard(Expr cast, Expr value, Expr matters, Expr result) {

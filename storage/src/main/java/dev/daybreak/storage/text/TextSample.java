@@ -22,10 +22,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,7 @@ public record TextSample(
     FirstLines.@Nullable Line firstLine) {
   /** A name that is also the value of one row in so many is likely a value itself. */
   private static final int ROWS_PER_ECHO = 100;
+
   private static final int ROWS_FOR_COMMAS = 100;
 
   private static final int MAX_BLOCK_BYTES = 8 << 20;

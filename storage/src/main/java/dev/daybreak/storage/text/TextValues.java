@@ -69,8 +69,8 @@ public final class TextValues {
   }
 
   /**
-   * Hears of a value with a point in it. Where semicolons or another column show that the comma is the decimal
-   * mark, 1.200 may be twelve hundred, unless another number shows what points mean.
+   * Hears of a value with a point in it. Where semicolons or another column show that the comma is
+   * the decimal mark, 1.200 may be twelve hundred, unless another number shows what points mean.
    */
   void addPoint(String value, boolean decimalCommas, String url) {
     if (pointIsDecimal || !decimalCommas || !Spelling.GROUPED_BY_POINT.matcher(value).matches()) {
