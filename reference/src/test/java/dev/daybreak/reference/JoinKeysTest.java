@@ -76,6 +76,9 @@ class JoinKeysTest extends StagedQueries {
   void aKeyOfFewValuesIsNotTheOnlyOne() {
     assertThat(
             joins(run("SELECT count(*) AS n FROM a JOIN b ON a.kind = b.kind AND a.id = b.wide")))
+        // The check of the key's cast adds joins, and none of them compares pairs.
+        .allMatch(join -> join.residual().isEmpty())
+        .allMatch(join -> !join.keys().isEmpty() || join.kind() == JoinKind.ANTI)
         .filteredOn(join -> join.kind() == JoinKind.INNER)
         .singleElement()
         .matches(join -> join.keys().size() == 2);
