@@ -4,12 +4,16 @@ import static dev.daybreak.scheduler.core.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Rig.Held;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskTurnsTest {
   /** What the rig's workers say that their disks hold. */
@@ -104,6 +108,119 @@ class DiskTurnsTest {
     refuse(rig, "job", Map.of("job", DISK));
 
     assertThat(rig.sent("w0", ToWorker.DropRuns.class)).isEmpty();
+  }
+
+  /** Each holds too little to be stopped at first, and none can go on. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 2})
+  void smallJobsThatAreStuckBesideALargeOneMakeWayForIt(int percent) {
+    Rig rig = new Rig(1, 8);
+    giveTurn(rig, "large", Rig.scan(0, 3));
+    rig.finish(rig.tasks.getFirst(), DISK / 100 * (100 - 2 * percent));
+    for (String job : List.of("a", "b")) {
+      rig.submit(job, Rig.scan(0, 2));
+      rig.finish(rig.tasks.getLast(), DISK / 100 * percent);
+    }
+    rig.forEachTask(
+        120,
+        task -> {
+          if (rig.disks.get("w0").stream().allMatch(run -> run.stage().job().equals(task.job()))) {
+            rig.finish(task);
+            rig.commands(Command.StageComplete.class)
+                .forEach(complete -> rig.tell(new Event.JobEnded(complete.job())));
+          } else if (task.job().equals("large") || percent > 2) {
+            rig.refuse(task, Map.of());
+          }
+        });
+
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+    assertThat(rig.commands(Command.StageComplete.class))
+        .extracting(Command.StageComplete::job)
+        .containsExactly("large", "a", "b");
+  }
+
+  /** Its upload cannot be opened or completed, say. */
+  @ParameterizedTest
+  @ValueSource(longs = {DISK / 2, 1})
+  void aJobThatOnlyWaitsForTheLeaderLosesItsTurn(long otherBytes) {
+    Rig rig = new Rig(1, 4);
+    giveTurn(rig, "stuck", Rig.scan(0, 1));
+    rig.finish(rig.tasks.getFirst(), DISK / 2);
+    rig.submit("other", Rig.scan(0, 4));
+    Consumer<Held> needsRoom =
+        task -> {
+          if (rig.disks.get("w0").stream().anyMatch(run -> run.stage().job().equals("stuck"))) {
+            rig.refuse(task, Map.of("other", otherBytes));
+          } else {
+            rig.finish(task);
+          }
+        };
+    rig.forEachTask(25, needsRoom);
+    assertThat(rig.finished).hasSize(1);
+
+    rig.forEachTask(15, needsRoom);
+    assertThat(rig.commands(Command.StageComplete.class))
+        .extracting(Command.StageComplete::job)
+        .containsExactly("stuck", "other");
+  }
+
+  @Test
+  void aJobWhoseUploadsAreDroppedOneAfterAnotherLosesItsTurn() {
+    Rig rig = new Rig(1, 4);
+    Stage upload = Rig.upload();
+    giveTurn(rig, "stuck", upload);
+    rig.submit("other", Rig.scan(0, 40));
+    refuse(rig, "other", Map.of("stuck", DISK / 2, "other", DISK / 2));
+    for (int id = 1; id < 9; id++) {
+      rig.tasks.stream()
+          .filter(task -> task.job().equals("stuck"))
+          .toList()
+          .forEach(task -> rig.finish(task, DISK / 2));
+      rig.pass(5 * SECOND);
+      rig.tell(Rig.stages("stuck", new Stage(id, "", upload.program(), upload.splits(), 1, 0)));
+    }
+    assertThat(rig.tasks).extracting(Held::job).containsOnly("other");
+  }
+
+  @Test
+  void aJobKeepsItsTurnThroughManyShortWaitsForItsNextStage() {
+    Rig rig = new Rig(1, 4);
+    giveTurn(rig, "deep", Rig.scan(0, 1));
+    rig.submit("other", Rig.scan(0, 40));
+    refuse(rig, "other", Map.of("deep", DISK / 2, "other", DISK / 2));
+    for (int id = 1; id < 9; id++) {
+      rig.finish(rig.tasks.getFirst(), DISK / 2);
+      rig.pass(20 * SECOND);
+      rig.tell(Rig.stages("deep", Rig.scan(id, 1)));
+      rig.pass(SECOND);
+    }
+    assertThat(rig.tasks).extracting(Held::job).containsOnly("deep");
+  }
+
+  @Test
+  void aJobGetsItsTurnThoughShorterOnesKeepComing() {
+    Rig rig = new Rig(1, 4);
+    giveTurn(rig, "short0", Rig.scan(0, 1));
+    rig.submit("long", Rig.scan(0, 40));
+    refuse(rig, "long", Map.of("short0", DISK / 2, "long", DISK / 2));
+    for (int i = 1; i <= Tuning.STRIKES + 1; i++) {
+      String last = "short" + (i - 1);
+      rig.submit("short" + i, Rig.scan(0, 1));
+      refuse(rig, "short" + i, Map.of(last, DISK / 2, "short" + i, DISK / 2));
+      rig.pass(SECOND);
+      assertThat(rig.tasks).extracting(Held::job).containsOnly(last);
+      rig.tell(new Event.JobEnded(last));
+    }
+    assertThat(rig.tasks).extracting(Held::job).containsOnly("long");
+  }
+
+  /** Submits a job, which wins a turn from one that then ends. */
+  private static void giveTurn(Rig rig, String job, Stage stage) {
+    rig.submit(job, stage);
+    rig.submit("loser", Rig.scan(0, 40));
+    refuse(rig, "loser", Map.of(job, DISK / 2, "loser", DISK / 2));
+    assertThat(rig.scheduler.job("loser").orElseThrow().waitingFor()).contains("its turn");
+    rig.tell(new Event.JobEnded("loser"));
   }
 
   private static void refuse(Rig rig, String job, Map<String, Long> bytes) {

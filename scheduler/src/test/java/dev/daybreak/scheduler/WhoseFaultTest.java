@@ -10,7 +10,10 @@ import dev.daybreak.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a job's own fault fails it, and its own trouble holds up no other job. */
 class WhoseFaultTest {
@@ -101,6 +104,65 @@ class WhoseFaultTest {
     assertThat(rig.commands(Command.StageFailed.class))
         .extracting(Command.StageFailed::code)
         .containsExactly(ErrorCode.DISK_FULL);
+  }
+
+  @Test
+  void aJobThatFitsNowhereFailsBesideAWorkerThatIsCutOffFromTheStore() {
+    Rig rig = new Rig(3, 1);
+    rig.submit("job", Rig.scan(0, 100));
+    rig.forEachTask(
+        120,
+        task -> {
+          if (task.worker().equals("w0")) {
+            rig.fail(task, ErrorCode.STORE_UNAVAILABLE);
+          } else {
+            rig.refuse(task, Map.of("job", DISK));
+          }
+        });
+    assertThat(rig.commands(Command.StageFailed.class))
+        .extracting(Command.StageFailed::code)
+        .containsExactly(ErrorCode.DISK_FULL);
+  }
+
+  @Test
+  void anOutageOfTheStoreDoesNotWriteOffTheOneDiskWithRoom() {
+    Rig rig = new Rig(2, 1);
+    rig.submit("job", Rig.scan(0, 100));
+    Consumer<Rig.Held> fitsOnlyOnW0 =
+        task -> {
+          if (task.worker().equals("w1")) {
+            rig.refuse(task, Map.of("job", DISK));
+          }
+        };
+    rig.forEachTask(10, fitsOnlyOnW0);
+    rig.forEachTask(90, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
+    rig.forEachTask(90, fitsOnlyOnW0);
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 11, 12, 13, 14, 15})
+  void theOneTaskOfAThrottledJobIsTriedElsewhereIfItHangs(int throttledSeconds) {
+    Rig rig = new Rig(2, 2);
+    rig.submit("job", Rig.scan(0, 8));
+    rig.forEachTask(throttledSeconds, task -> rig.fail(task, ErrorCode.STORE_UNAVAILABLE));
+    rig.pass(5 * SECOND);
+    assertThat(rig.tasks).hasSize(1);
+    Rig.Held hung = rig.tasks.getFirst();
+    rig.begin(hung);
+    rig.forEachTask(120, _ -> rig.finishWhile(task -> !task.worker().equals(hung.worker())));
+    assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
+  }
+
+  @Test
+  void aLeaderWhoseOnlyWorkerHangsOffersToHandOver() {
+    Rig rig = new Rig(1, 1);
+    rig.submit("job", Rig.scan(0, 1));
+    rig.begin(rig.tasks.getFirst());
+    rig.pass(610 * SECOND);
+    assertThat(rig.commands(Command.HandOver.class))
+        .isNotEmpty()
+        .allMatch(Command.HandOver::useless);
   }
 
   @Test

@@ -35,6 +35,11 @@ public final class StoreAccess {
   /** Those whose try showed nothing, since they failed in another way, and when they first did. */
   final Map<Worker, Long> unable = new HashMap<>();
 
+  /** By worker: when the store last gave it no answer, and since when it has given it none. */
+  private final Map<Worker, Long> lastUnserved = new HashMap<>();
+
+  private final Map<Worker, Long> firstUnserved = new HashMap<>();
+
   public int mostTasks = Integer.MAX_VALUE;
   long lastFailure;
 
@@ -57,12 +62,36 @@ public final class StoreAccess {
     return unservedSince != null && lastFailure - unservedSince >= Tuning.RETURN_MICROS;
   }
 
+  void unserved(Worker worker, long now) {
+    firstUnserved.putIfAbsent(worker, now);
+    lastUnserved.put(worker, now);
+  }
+
+  void served(Worker worker) {
+    firstUnserved.remove(worker);
+  }
+
+  /**
+   * Whether the store has for long failed all of the worker's tries and none of the other's, and
+   * has done so since that time too.
+   */
+  public boolean isCutOff(Worker worker, Worker other, long lately) {
+    if (!(firstUnserved.get(worker) instanceof Long first)) {
+      return false;
+    }
+    long last = lastUnserved.getOrDefault(worker, first);
+    long since = Math.max(first, lastUnserved.getOrDefault(other, first));
+    return last >= lately && last - since >= Tuning.RETURN_MICROS;
+  }
+
   public boolean admits(Worker worker) {
     return faults.isEmpty() || !(passedOver.contains(worker) || isDenied(worker));
   }
 
   public void forget(Worker worker) {
     faults.remove(worker);
+    firstUnserved.remove(worker);
+    lastUnserved.remove(worker);
   }
 
   /** Call once there are no faults. */

@@ -54,6 +54,7 @@ public final class StoreBlame {
       narrow(job);
     }
     if (!denied) {
+      access.unserved(worker, state.now);
       access.passedOver.add(worker);
       access.unservedSince = Objects.requireNonNullElse(access.unservedSince, state.now);
     }
@@ -94,6 +95,7 @@ public final class StoreBlame {
     if (!usesStore(attempt)) {
       return;
     }
+    access.served(worker);
     worker.member.badKeys = false;
     worker.member.storeSuspectUntil = Long.MIN_VALUE;
     access.lastFault = null;
@@ -148,6 +150,7 @@ public final class StoreBlame {
     for (Job job : state.jobs.all()) {
       StoreAccess access = job.store;
       access.faults.values().removeIf(StoreBlame::isOver);
+      lookPastHungTasks(job);
       if (job.disk.waitsForTurn) {
         access.unservedSince = null;
       } else if (access.isHeldUp()) {
@@ -167,6 +170,24 @@ public final class StoreBlame {
       }
     }
     return verdicts;
+  }
+
+  /**
+   * What holds a job back is lifted by its tries' results, and a task that hangs has none. So one
+   * more try may go to any worker.
+   */
+  private void lookPastHungTasks(Job job) {
+    StoreAccess access = job.store;
+    if ((access.mostTasks == Integer.MAX_VALUE && access.passedOver.isEmpty())
+        || state.now - access.lastFailure < Tuning.PATIENCE_MICROS) {
+      return;
+    }
+    int writtenOff = job.stages.values().stream().mapToInt(stage -> stage.writtenOff).sum();
+    if (writtenOff > 0) {
+      access.mostTasks = Math.max(access.mostTasks, writtenOff + 1);
+      access.passedOver.clear();
+      access.lastFault = null;
+    }
   }
 
   /** A new leader does not know of the workers that left just before it came. */

@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler.disks;
 
+import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.membership.Worker;
@@ -24,11 +25,18 @@ public final class DiskAccess {
   /** The turns that it has lost because the store held it up. */
   int turnsLost;
 
+  /** For how long its turn has waited on the leader, since it last had more to do than upload. */
+  long unusedTurnMicros;
+
   /** The workers whose disks it may not add to, and until when. */
   final Map<Worker, Long> fullUntil = new HashMap<>();
 
-  /** Since it last got on: its failures, and when it first was all that filled a disk. */
+  /**
+   * Since it last got on: its failures, the first, and when it first was all that filled a disk.
+   */
   int failures;
+
+  private long failingSince;
 
   @Nullable Long aloneSince;
 
@@ -68,6 +76,17 @@ public final class DiskAccess {
     int tasks = limit == null ? Math.min(worker.slots, tasksOn(worker) + 1) : limit.mostTasks;
     narrowed.put(worker, new Narrowed(Math.max(1, tasks / 2), newId));
     return true;
+  }
+
+  void failed(long now) {
+    if (failures++ == 0) {
+      failingSince = now;
+    }
+  }
+
+  /** Whether room has not come by itself, as it does when other jobs get on. Ask at a failure. */
+  boolean isStuck(long now) {
+    return now - failingSince >= Tuning.STALE_MICROS;
   }
 
   /** The next stage has other needs. */

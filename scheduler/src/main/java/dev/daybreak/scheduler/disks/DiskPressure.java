@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -96,7 +97,8 @@ public final class DiskPressure {
     if (worker.runs.isEmpty() && use.total <= Tuning.MINOR * largest) {
       quarantine.impose(worker, "its disk is full, and not of runs");
     }
-    if (++job.disk.failures <= Tuning.STRIKES && fullDisksAreRare()) {
+    job.disk.failed(state.now);
+    if (job.disk.failures <= Tuning.STRIKES && fullDisksAreRare()) {
       keepOff(worker, job, Tuning.RETRY_MICROS);
       return true;
     }
@@ -108,10 +110,18 @@ public final class DiskPressure {
       return true;
     }
     if (use.of(job) < (1 - Tuning.MINOR) * use.total) {
-      contend(worker, job, use);
+      if (!tryContendWithLarge(job, use)) {
+        var _ = tryContendWithAll(job, use);
+      }
+      makeRoomOrKeepOff(worker, job);
       return true;
     }
     if (job.disk.tryNarrow(attempt, state.newId())) {
+      return true;
+    }
+    // The little that others hold may be just what it lacks.
+    if (use.of(job) < (1 - Tuning.NEGLIGIBLE) * use.total && tryContendWithAll(job, use)) {
+      makeRoomOrKeepOff(worker, job);
       return true;
     }
     keepOff(worker, job, Tuning.RETRY_MICROS);
@@ -123,15 +133,29 @@ public final class DiskPressure {
     long aloneSince = Objects.requireNonNullElse(job.disk.aloneSince, state.now);
     job.disk.aloneSince = aloneSince;
     return !((filledAlone && surelyTooLarge(worker, job, use))
-        || fitsNowhereSince(job, aloneSince));
+        || fitsNowhereSince(worker, job, aloneSince));
   }
 
-  private void contend(Worker worker, Job job, Use use) {
+  private boolean tryContendWithLarge(Job job, Use use) {
+    return turns.tryContend(
+        contenders(job, use, use::isLarge), use.isLarge(job) ? Set.of() : Set.of(job));
+  }
+
+  /** Small jobs are spared only for a while, since they may be as stuck as this one. */
+  private boolean tryContendWithAll(Job job, Use use) {
+    return job.disk.isStuck(state.now)
+        && turns.tryContend(contenders(job, use, other -> use.of(other) > 0), Set.of());
+  }
+
+  private static Set<Job> contenders(Job job, Use use, Predicate<Job> holdsEnough) {
     Set<Job> contenders = new HashSet<>(Set.of(job));
     use.bytes.keySet().stream()
-        .filter(other -> !other.disk.waitsForTurn && use.isLarge(other))
+        .filter(other -> !other.disk.waitsForTurn && holdsEnough.test(other))
         .forEach(contenders::add);
-    turns.contend(contenders, use.isLarge(job) ? Set.of() : Set.of(job));
+    return contenders;
+  }
+
+  private void makeRoomOrKeepOff(Worker worker, Job job) {
     if (!job.disk.waitsForTurn && !tryEvictWaiting(worker)) {
       keepOff(worker, job, Tuning.PING_MICROS);
     }
@@ -185,7 +209,7 @@ public final class DiskPressure {
    * Other programs may be what fills the disks, so this takes a while to conclude. Room is of no
    * use on a worker that cannot read the input.
    */
-  private boolean fitsNowhereSince(Job job, long since) {
+  private boolean fitsNowhereSince(Worker full, Job job, long since) {
     // A worker that was full only at first may since have been at work on a long task.
     long lately = since + Tuning.PATIENCE_MICROS / 2 + Tuning.RETRY_MICROS;
     return state.now - since >= Tuning.PATIENCE_MICROS
@@ -195,6 +219,7 @@ public final class DiskPressure {
                     w.member.draining
                         || w.member.badKeys
                         || job.store.isDenied(w)
+                        || job.store.isCutOff(w, full, lately)
                         || job.disk.fullUntil.getOrDefault(w, Long.MIN_VALUE) >= lately);
   }
 

@@ -26,6 +26,7 @@ public final class Liveness {
   /** When a task last finished, or none had been waiting for a while. */
   private long lastProgress;
 
+  private long lastFinished;
   private int largestPool;
   private @Nullable Long cutOffSincePing;
 
@@ -34,6 +35,7 @@ public final class Liveness {
     this.nextPing = state.now;
     this.lastWaiting = state.now;
     this.lastProgress = state.now;
+    this.lastFinished = state.now;
     // A new leader must have the time to find that an upload is damaged, and to replace it.
     this.nextOffer = state.now + Tuning.PATIENCE_MICROS + Tuning.RETURN_MICROS;
   }
@@ -74,13 +76,24 @@ public final class Liveness {
     }
     if (state.jobs.all().stream().anyMatch(job -> job.store.isHeldUp())) {
       offer("The store does not serve its workers");
-    } else if (state.now - lastProgress >= Tuning.PATIENCE_MICROS && !runsLongTask()) {
+    } else if ((state.now - lastProgress >= Tuning.PATIENCE_MICROS && !runsLongTask())
+        || mayHang()) {
       offer("Its workers get no task done");
     }
   }
 
   public void taskFinished() {
     lastProgress = state.now;
+    lastFinished = state.now;
+  }
+
+  /** A task on a disk that hangs looks like a long one, so this takes far longer to suspect. */
+  private boolean mayHang() {
+    long longAgo = state.now - Tuning.MEMORY_MICROS;
+    return lastFinished <= longAgo
+        && state.pool.live.stream()
+            .flatMap(worker -> worker.attempts.stream())
+            .anyMatch(attempt -> attempt.sinceMicros <= longAgo);
   }
 
   private boolean runsLongTask() {

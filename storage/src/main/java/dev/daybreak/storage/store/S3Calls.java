@@ -32,7 +32,12 @@ final class S3Calls {
       Set.of(WrongClock.CODE, "ExpiredToken", "TokenRefreshRequired");
 
   private static final Set<String> ABOUT_THE_KEYS =
-      Set.of("InvalidAccessKeyId", "SignatureDoesNotMatch");
+      Set.of(
+          "InvalidAccessKeyId",
+          "SignatureDoesNotMatch",
+          "InvalidSecurity",
+          "InvalidToken",
+          "InvalidTokenId");
 
   /** These judge the request itself, so they last even if a gateway sends them. */
   private static final Set<Integer> ABOUT_THE_REQUEST = Set.of(400, 411, 413, 414, 431, 501);

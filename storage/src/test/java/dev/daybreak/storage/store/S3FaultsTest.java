@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointParams;
@@ -346,6 +347,13 @@ class S3FaultsTest {
     assertThat(requests).hasValue(2);
     play(bare);
     assertThat(failureOf(() -> store.head(URL))).isEqualTo(Kind.TRY_AGAIN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"403,InvalidTokenId", "400,InvalidToken", "403,InvalidSecurity"})
+  void aSessionTokenThatTheStoreRefusesIsTheFaultOfTheKeys(int status, String code) {
+    play(error(status, code));
+    assertThatThrownBy(() -> store.delete(URL)).hasMessageContaining(JobException.BAD_KEYS);
   }
 
   @Test
