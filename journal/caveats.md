@@ -22,9 +22,9 @@ The other caveats that were tried held.
 | `strptime('31/01/26', '%d/%m/%Y')` is in the year 26 | The query states the format |
 | `INTERVAL (1.5) HOUR` and `INTERVAL '1.5' HOUR` are one hour | It is DuckDB's meaning of that form. `INTERVAL '1.5 hours'` keeps the half |
 | `month = trim($m)`, `$a < '10'`, and `max` of `VALUES ($a), ($b)` compare text | The first two ask for text. The last was not mended |
-| `count(trim(x))` counts `N/A`, where `count(x)` is refused | Not mended |
+| `count(substr(x, 1))` counts `N/A`, where `count(x)` is refused | The query takes the text apart |
 | JSON strings `"9"` and `"10"` are ordered as text | The file says that they are text |
-| A last row labelled `Summe` is a row | Only English labels are known |
+| A last row whose label is a total in another language is a row | Six languages are known |
 | `1.200` is 1.2 in a file with no semicolons and no decimal commas | Nothing speaks against it |
 
 ## Variants of sample files

@@ -131,6 +131,9 @@ class MisreadTextTest {
         "Oslo;   2\\nLyon;  40\\nTotal;  42|",
         "Oslo;2\\nBern;\\N\\nLyon;4\\nTotal;6|",
         "Oslo;5\\nTotal;5|",
+        "Oslo;2\\nLyon;4\\nSumme;6|",
+        "Oslo;2\\nLyon;4\\nGesamtergebnis;6|",
+        "Oslo;2\\nLyon;4\\nTotal général;6|",
         "Oslo;3.33\\nLyon;3.33\\nRome;3.33\\nTotal;10.00|",
         "Oslo;5\\nOslo;1\\nOslo Total;6\\nLyon;2\\nLyon Total;2\\nGrand Total;8|",
         "Oslo;5\\nSubtotal;5\\nLyon;2\\nSubtotal;2\\nTotal;7|",
@@ -277,6 +280,8 @@ class MisreadTextTest {
       strings = {
         "count(kg) FILTER (hub = 'Oslo')",
         "count(DISTINCT kg) FILTER (hub = 'Oslo')",
+        "count(trim(kg))",
+        "count(DISTINCT upper(kg))",
         "count(CASE WHEN hub = 'Oslo' THEN kg END)",
         "count(if(hub = 'Oslo', kg, NULL)) OVER ()"
       })

@@ -168,6 +168,12 @@ final class DoubtfulColumns {
           refuse(doubt, READING);
         }
       }
+      // A stand-in for null is still one after these.
+      case TRIM, LTRIM, RTRIM, UPPER, LOWER -> {
+        if (call.args().size() == 1) {
+          return doubt;
+        }
+      }
       case CASE -> {
         if (call.type().equals(Type.VARCHAR) && !testsDoubtfulText(call)) {
           return doubt;

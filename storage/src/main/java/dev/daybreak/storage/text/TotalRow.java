@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one column, to tell whether a spreadsheet's last row is the sum of those above. */
 final class TotalRow {
-  private static final Pattern LABEL = Pattern.compile("(?i)(grand |sub)?(totals?|sum):?");
+  /** As spreadsheets write it in English, German, French, Spanish, Italian and Dutch. */
+  private static final Pattern LABEL =
+      Pattern.compile(
+          "(?i)((grand |sub)?(totals?|sum)|(gesamt)?summe|gesamt(ergebnis)?|somme|suma|totale?( g[eé]n[eé]ral| complessivo)?|(eind)?totaal):?");
+
   private static final Pattern SUBTOTAL = Pattern.compile("(?i).+ total|total .+|sub-?total.*");
   private static final Pattern ROW_COUNT =
       Pattern.compile(
