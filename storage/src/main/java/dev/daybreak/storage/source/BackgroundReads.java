@@ -26,6 +26,9 @@ public final class BackgroundReads {
   private static final long BRIEF_WAIT_MILLIS = 3;
   private static final long CANCEL_CHECK_MILLIS = 50;
 
+  /** For so long a caller's reads may keep later callers from every thread. */
+  private static final long LONG_BUSY_NANOS = 5_000_000_000L;
+
   /** Of two series of reads, the one that began a second earlier has a start of a thousand. */
   private static final long NANOS_PER_READ_OF_SERIES = 1_000_000;
 
@@ -38,7 +41,7 @@ public final class BackgroundReads {
   private BackgroundReads() {}
 
   private static Executor start() {
-    var threads = new ReadThreads(THREADS);
+    var threads = new ReadThreads(THREADS, LONG_BUSY_NANOS);
     return work -> threads.execute(Caller.current(), askedNanos(), work);
   }
 

@@ -1,5 +1,9 @@
 package dev.daybreak.storage.source;
 
+import dev.daybreak.storage.store.Caller;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -12,6 +16,7 @@ public final class ReadBudget {
   private final int allKiB;
   private final long freeBytes;
   private final Semaphore leftKiB;
+  private final Map<Caller, CompletableFuture<Boolean>> lastInLine = new ConcurrentHashMap<>();
 
   /** A read of up to {@code freeBytes} is not counted, and never waits. */
   public ReadBudget(long bytes, long freeBytes) {
@@ -25,6 +30,22 @@ public final class ReadBudget {
     return new Share();
   }
 
+  /** Only one read of a caller is in the common queue, so callers take turns. */
+  private void acquireInTurn(int kiB) {
+    Caller caller = Caller.current();
+    var served = new CompletableFuture<Boolean>();
+    CompletableFuture<Boolean> earlier = lastInLine.put(caller, served);
+    try {
+      if (earlier != null) {
+        earlier.join();
+      }
+      leftKiB.acquireUninterruptibly(kiB);
+    } finally {
+      lastInLine.remove(caller, served);
+      served.complete(true);
+    }
+  }
+
   /** What one read holds. */
   public final class Share implements AutoCloseable {
     private int heldKiB;
@@ -35,7 +56,7 @@ public final class ReadBudget {
     public void take(long bytes) {
       if (heldKiB == 0 && bytes > freeBytes) {
         heldKiB = Math.clamp(bytes >> 10, 1, allKiB);
-        leftKiB.acquireUninterruptibly(heldKiB);
+        acquireInTurn(heldKiB);
       }
     }
 

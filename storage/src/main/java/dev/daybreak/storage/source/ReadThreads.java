@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs reads on a bounded number of threads, the earliest first. Its threads end when they are
- * idle.
+ * idle. While a caller that has long been busy has reads queued, threads are shared evenly instead.
  *
  * <p>Invariant: a read that hangs counts only against its own caller. So others always get threads,
  * and the reads of a caller that the store does not answer wait in its queue, and hold none.
@@ -30,7 +30,11 @@ final class ReadThreads {
   private static final Comparator<Read> EARLIEST =
       (a, b) -> Long.signum(a.askedNanos - b.askedNanos);
 
+  private static final Comparator<Read> EVENLY =
+      Comparator.<Read>comparingInt(read -> read.share.running).thenComparing(EARLIEST);
+
   private static final class Share {
+    final long busySinceNanos = System.nanoTime();
     final Caller caller;
     final Queue<Read> queued = new PriorityQueue<>(EARLIEST);
     int running;
@@ -53,13 +57,15 @@ final class ReadThreads {
   }
 
   private final int usual;
+  private final long longBusyNanos;
   private final Executor threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("store-read-", 0).factory());
   private final Map<Caller, Share> shares = new HashMap<>();
   private final Map<Read, Long> startedNanos = new HashMap<>();
   private boolean reviewIsDue;
 
-  ReadThreads(int usual) {
+  ReadThreads(int usual, long longBusyNanos) {
+    this.longBusyNanos = longBusyNanos;
     this.usual = usual;
   }
 
@@ -116,10 +122,11 @@ final class ReadThreads {
       return null;
     }
     int most = startedNanos.size() < CROWD * usual ? usual : FEW;
+    Comparator<Read> order = isAnyLongBusy(now) ? EVENLY : EARLIEST;
     Read next = null;
     for (Share share : shares.values()) {
       Read head = share.running < most ? share.queued.peek() : null;
-      if (head != null && (next == null || EARLIEST.compare(head, next) < 0)) {
+      if (head != null && (next == null || order.compare(head, next) < 0)) {
         next = head;
       }
     }
@@ -129,5 +136,10 @@ final class ReadThreads {
       startedNanos.put(next, now);
     }
     return next;
+  }
+
+  private boolean isAnyLongBusy(long now) {
+    return shares.values().stream()
+        .anyMatch(share -> !share.queued.isEmpty() && now - share.busySinceNanos >= longBusyNanos);
   }
 }

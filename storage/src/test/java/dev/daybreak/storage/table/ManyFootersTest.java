@@ -13,6 +13,7 @@ import dev.daybreak.storage.DuckFiles;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +72,22 @@ class ManyFootersTest {
     var spec = new TableSpec(TABLE, null, List.of(new Field("k", Type.BIGINT)), List.of());
 
     assertThat(pin(spec, 1L << 30).schema().unusable()).isEmpty();
+  }
+
+  @Test
+  void noTurnIsHeldWhileTheStoreIsRead() {
+    for (int file = 0; file < FILES; file++) {
+      put(file + ".json", "{\"k\": 1}".getBytes(UTF_8));
+    }
+    var readsInTurn = new AtomicInteger();
+    store.beforeRead = () -> readsInTurn.addAndGet(turns.get());
+
+    pin(TableSpec.of(TABLE), 1);
+
+    KnownIssue.shows(
+        "slow-pins-take-all-turns",
+        "reads in a turn",
+        () -> assertThat(readsInTurn.get()).as("reads in a turn").isZero());
   }
 
   private void putKeysThatAreIds(int files) {
