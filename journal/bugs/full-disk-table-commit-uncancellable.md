@@ -11,4 +11,4 @@ A disk had room for a job's data file, but not for its manifest. The job stayed 
 A local write that failed counted as one that might have had an effect, even before the file had its name.
 
 ## Fix
-A failure to stage a file leaves no doubt. A full disk then declines the commit, as a refusal does. The job tries again until there is room, and after 20 s a cancellation makes it fail as `DISK_FULL`.
+A lack of room to stage a file leaves no doubt. (The first fix said so of any failure, against `ObjectStoresTest`.) A full disk then declines the commit, as a refusal does. The job tries again until there is room, and after 20 s a cancellation makes it fail as `DISK_FULL`.

@@ -227,12 +227,12 @@ final class LocalStore implements ObjectStore {
     }
   }
 
-  /** No reader sees this file, so a failure leaves no doubt. */
+  /** No reader sees this file, so a lack of room for it leaves no doubt. */
   private void stage(String url, Path staged, Iterable<ByteBuffer> content) {
     try {
       LocalFiles.write(creator, staged, content);
     } catch (IOException e) {
-      throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
+      throw LocalFailures.of(url, e, LocalFailures.isFull(e) ? Kind.TRY_AGAIN : Kind.DOUBTFUL);
     }
   }
 
