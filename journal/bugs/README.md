@@ -7,6 +7,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A cleared task succeeded with its old job](airflow-clear-runs-nothing.md)
 - [A DAG run that was made again ran nothing](airflow-new-run-runs-nothing.md)
+- [A leader without the shared mount read its bare mount point as an empty table](bare-mount-point-is-empty-table.md)
 - [A bucket's folder with brackets in its name was read as a glob](bucket-folder-taken-for-glob.md)
 - [lake.hubs@test overwrote lake.hubs](catalog-at-sign-overwrites.md)
 - [A gateway's 404 failed commits, and could delete a committed snapshot's files](catalog-gateway-404.md)
@@ -26,6 +27,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One team's large jobs erased another team's key](history-evicts-keys.md)
 - [A late commit landed after its job had failed and deleted its files](late-commit-after-new-location.md)
 - [A late copy of a command brought back a revoked grant](late-retry-undoes-setting.md)
+- [A late commit broke a table of format 1 that had been rolled back](late-try-after-rollback.md)
 - [Two `team limit` commands at once lost one limit](limits-undo-each-other.md)
 - [A link that failed for want of room gave success with no output](local-full-ext4-succeeds.md)
 - [A failed link and a chmod gave success with no output](local-success-without-file.md)
@@ -40,8 +42,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Overwriting partitions put back rows that pyiceberg had deleted](pyiceberg-delete-undone.md)
 - [The Python client sent an enum's name for its value](python-enum-parameter.md)
 - [A refused look at a data file counted as a free name](refused-look-overwrites-data-file.md)
+- [A remount during a commit left a table unreadable](remount-breaks-table.md)
 - [A commit that was repeated unseen, after a rename, deleted the table's live files](renamed-after-retried-commit.md)
 - [Overwriting partitions put back rows that CREATE OR REPLACE had removed](replaced-table-unnoticed.md)
+- [A restored job succeeded on the catalog's old reply, with no table](restored-creation-succeeds-without-table.md)
 - [After a restore, a job overwrote its own committed file](restored-job-destroys-table.md)
 - [After a restore, a job committed the file of its earlier input](restored-job-keeps-old-file.md)
 - [After a restore, a job deleted a renamed table's files, or committed a second time](restored-job-sweeps-renamed-table.md)
@@ -54,23 +58,34 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job that started over filtered a scan by its abandoned plan's keys](stale-key-filter.md)
 - [The first leader deleted a stranger's files under `plans` in its state folder](state-deletes-plans-folder.md)
 - [A failed job's sweep deleted files that an older snapshot had](sweep-deletes-tagged-files.md)
+- [A job succeeded though a sync of its table's folder had failed](table-names-not-synced.md)
 - [An unfinished table's files were read as plain Parquet](uncommitted-table-is-read.md)
 - [A leader without the mount made its bare mount point look mounted](unmounted-leader-fills-mount-point.md)
 - [A leader without the shared mount read a table as empty](unmounted-leader-reads-nothing.md)
+- [A disk that no job had used was not missed](unnoted-disk-loses-output.md)
+- [A local output could succeed before its name was durable](unsynced-output-succeeds.md)
 - [`up` on a copied or renamed folder used the original's state and credentials](up-on-copy.md)
 - [A job that was uploading during an upgrade succeeded with a cut or unreadable output](upgrade-cuts-output.md)
 - [In format 1, a lost reply and an expiry committed rows twice, or deleted live files](v1-lost-reply.md)
 - [A window broke its ties on fewer columns once the job was planned again](window-ties-after-replanning.md)
+- [A worker that woke after a restore overwrote a committed data file](woken-worker-overwrites-restored-file.md)
+- [A new worker deleted strangers' files that were named like its own](worker-deletes-strangers-runs.md)
 - [A worker without the shared mount wrote a table's files to its own disk, and the commit succeeded](worker-without-mount.md)
 
 ## Wrong answers
 
 - [A value after the sample was changed by its column's type](after-the-sample.md)
+- [Clearing a deferred task left its job running beside the new one](airflow-clear-deferred-keeps-job.md)
+- [A doubled slash hid a task's job from its retry](airflow-output-spelling-appends-twice.md)
+- [A retry in a run that was queued again started a second job](airflow-requeued-run-appends-twice.md)
 - [An alias hid its column inside a repeated key](alias-over-a-key.md)
+- [An amount lost its hundredths when it was ordered beside a FLOAT](amount-ordered-as-float.md)
+- [ARRAY of a subquery was a list of one item](array-of-subquery-has-one-item.md)
 - [EXCEPT ALL BY NAME was a union](by-name.md)
+- [A late column's namesake kept its table from being read](captured-name-skips-its-scan.md)
 - [Tables before a comma took part in a later join](comma-before-a-lateral.md)
 - [Two uses of a correlated WITH kept different rows](correlated-with.md)
-- [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md) (open)
+- [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md)
 - [strptime took day 366 of a common year](day-366.md)
 - [`decimal_mark` made numbers of addresses, and merged versions](decimal-mark.md)
 - [DECIMAL '0.0825' was rounded](decimal-of-trino.md)
@@ -78,19 +93,24 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A part with no header was split by the wrong delimiter](delimiter.md)
 - [Parentheses right after DISTINCT ON were lost](distinct-on.md)
 - [In any case, i matched the dotless i](dotless-i.md)
+- [A date such as 1/2/2026 matched no date that came from a WITH](doubtful-date-through-with.md)
 - [Four clauses were accepted and then dropped](dropped-clauses.md)
-- [Arrow's durations lose their unit](durations-lose-their-unit.md) (open)
+- [A new table that was dropped after a lost reply was made again](dropped-new-table-returns.md) (open)
+- [Arrow's durations lose their unit](durations-lose-their-unit.md)
 - [An empty folder with brackets in its name was read as a glob](empty-folder-taken-for-glob.md)
 - [An empty .parquet.gzip part was skipped](empty-part.md)
 - [A spreadsheet's empty rows at the end counted as rows](empty-rows.md)
 - [A string with escapes changed later strings](escaped-string.md)
 - [A job succeeded alone, and failed beside other jobs](fails-beside-other-jobs.md)
 - [False bounds from fastparquet hid rows](fastparquet-categorical-bounds.md)
+- [fastparquet's NaT in an INT96 was read as a time in 1677](fastparquet-int96-nat.md)
 - [fastparquet's missing time was read as a day in 1677](fastparquet-missing-time.md)
 - [fastparquet's timedeltas were read as times of day](fastparquet-timedelta.md)
 - [format ignored a field's fill](fill-of-a-format.md)
+- [A FILTER or CASE counted N/A as a value](filter-counts-doubtful-nulls.md)
 - [A filter hid a finer type in a file that was not examined](finer-type.md)
 - [A record above an empty column was taken for a header](first-line.md)
+- [A job succeeded though it could not move the table's hint](first-refused-hint-stays-behind.md)
 - [A partition folder overrode other values in its file](folder.md)
 - [A chunk of another physical type than its schema's was read as garbage](footer.md)
 - [A computed fraction picked the next row](fraction-of-a-quantile.md)
@@ -102,18 +122,22 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A function read a key that the query did not name](hidden-key.md)
 - [An imported Iceberg file lost a column when another took its old name](imported-file-after-rename.md)
 - [Trino's instants were times on a clock](instant-of-trino.md)
-- [A join loses the order of a list's items](join-loses-list-order.md) (open)
+- [A join lost the order of a list's items](join-loses-list-order.md)
 - [A null hid a key that came twice](json.md)
+- [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
 - [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
+- [LIKE ANY dropped its ESCAPE](like-any-drops-escape.md)
 - [(?m)^ missed the last, empty line](line-after-the-last-line-feed.md)
 - [LISTAGG WITHIN GROUP had commas](listagg-without-separator.md)
 - [A loop that can match nothing ended a match early](loop-that-matches-nothing.md)
 - [A byte-order mark in a name made its column null](mark-in-a-name.md)
+- [The median of a date and infinity was in the year 148133](median-beside-infinity.md)
 - [TRY_CAST gave null for an interval with months](months-in-text.md)
 - [ORDER BY took the later of two output columns with one name](name-in-order-by.md)
 - [Trino's formats read only one length of a month's name](name-of-a-month.md)
 - [An interval with a null number of months was only half null](null-months.md)
-- [A number parameter misses 09 in other text than folders of one width](number-parameter-is-text.md) (open)
+- [1.200 between semicolons was compared as 1.2](number-beside-doubtful-text.md)
+- [A number parameter missed 09 in other text than folders of one width](number-parameter-is-text.md)
 - [A number as a parameter was compared as text with folders such as month=09](number-parameter-misses-month-folders.md)
 - [strptime read +530 as 53 hours](offset.md)
 - [A CSV file of only empty rows made a group for its partition](only-padding-counts.md)
@@ -123,15 +147,23 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An output below the name of an object was hidden from listings](output-hidden-below-object.md)
 - [Two parameters were compared as text beside a number](parameter-between-compares-text.md)
 - [A parameter was compared as a number with a text column that only had a folder's name](parameter-meets-namesake.md)
+- [A number parameter missed 09 in an optional filter, and two were ordered as text](parameter-misses-09-still.md)
+- [A number parameter missed month=09 in set operations and ASOF joins](parameter-misses-month-in-joins-and-sets.md)
 - [A number parameter still missed month=09 one step away](parameter-still-misses-month.md)
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
 - [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
 - [PIVOT dropped its aggregate's FILTER](pivot.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
+- [A remount during a listing dropped a disk's rows](remount-drops-rows.md)
 - [A renamed table that failed to load counted as absent](renamed-table-fails-to-load.md)
 - [A repeated header was read as a row](repeated-header.md)
 - [Files that Databricks or Hudi had replaced were read](replaced.md)
+- [After a restore, a job that had waited added its rows again to a rebuilt table](restored-append-doubles-rebuilt-table.md)
+- [A restored first append added its rows to a rebuilt table](restored-first-append-doubles.md)
+- [After a restore, a job could still add its rows twice](restored-job-commits-twice.md)
+- [After a restore, a job failed with its output in place](restored-job-fails-though-published.md)
 - [The last second before a zone changed had the new offset, before 1970](second-before-a-zone-changes.md)
+- [A second mount of one disk was not missed](second-mount-of-disk-drops-rows.md)
 - [A window in a series was never computed](series-of-a-window.md)
 - [31/01/26 became the year 31](short-year.md)
 - [ORDER BY +1 was a position](signed-position.md)
@@ -140,16 +172,25 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A filter pushed through long sums overflowed the planner's stack](stack.md)
 - [False statistics in a Parquet footer blanked columns and hid rows](statistics.md)
 - [A file that shared no column with its table added rows of nulls](stranger.md)
+- [A version that landed after its table was dropped stayed in the folder](stray-version-stays.md) (open)
+- [Subtotals named Total were summed, and a column of one year passed for a total](subtotals-named-total.md)
+- [A last row labelled Summe was summed with the rest](summe-row-counts-twice.md)
+- [1.200 was read as 1.2 beside a column of decimal commas](thousands-points-between-tabs.md)
 - [`1.000` between semicolons was read as 1](thousands.md)
 - [Hive's timestamps were shifted, and pandas' last nanosecond was infinity](time.md)
+- [A total below one row, rounded rows or subtotals was summed with them](total-row-counts-twice.md)
 - [A last row of totals doubled a sum](total.md)
+- [trim and upper hid a stand-in for null](trim-counts-doubtful-nulls.md)
 - [TRIM with FROM left other spaces](trim-with-from.md)
 - [try_divide of a sum had only six places](try-divide-of-a-sum.md)
+- [The order of two equal output columns changed a grouping set's rows](twin-alias-order.md)
 - [Beside an alias of it, a key's own name meant the alias](twin-key-means-the-alias.md)
 - [Two keys of a ROLLUP with one value became one key](twin-keys.md)
+- [UNION BY NAME blanked a column that the sample missed](union-by-name-drops-late-key.md)
 - [A unit after ::INTERVAL became an alias](unit-after-a-cast.md)
 - [INTERVAL '2' dow counted seconds](unit-that-is-a-keyword.md)
 - [UNPIVOT took a column once that was named twice](unpivot.md)
+- [A column that the sample missed was taken for an alias or an outer query's column](unsampled-column-captured.md)
 - [A WHERE without FROM hid an outer column](where-without-from.md)
 - [Parts with no header and different widths were read by position](widths.md)
 
@@ -158,23 +199,33 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Queued jobs filled the coordinators' heaps](backlog-kills-coordinators.md)
 - [Coordinators exited with 2 at every start after a backup was unpacked over their folders](backup-over-folder-stops-coordinators.md)
 - [A reader of standard error that stopped also stopped the leader](blocked-log-stalls-leader.md)
+- [A job could publish just after its grant was revoked](commit-after-revoke.md)
 - [Metadata that was added after planning killed leaders at the commit](commit-reads-unbounded-metadata.md)
+- [Large commits of Databricks ran the leader out of heap](databricks-commits-kill-leader.md)
 - [Odd spellings in `denied` closed nothing](denied-closes-nothing.md)
 - [A leader that woke from a pause served a revoked token](deposed-leader-serves-revoked-token.md)
 - [A coordinator exited as stuck while its disk stalled](disk-stall-ends-coordinators.md)
 - [Two survivors never elected a leader after one failed write](election-dies.md)
+- [After one slow election, every later failover waited 4 or 16 s](election-wait-stays-long.md)
+- [JSON files whose keys are ids ran the leader out of heap](endless-keys-kill-leader.md)
 - [A coordinator that started behind a gateway's 404 exited for good](gateway-404-ends-coordinator.md)
 - [A glob with many stars stopped the API](glob-stalls-api.md)
 - [One unfinished job stopped all trimming of the history](history-never-trimmed.md)
 - [A small gzip file of metadata killed each leader in turn](iceberg-metadata-kills-leaders.md)
 - [A batch of large jobs passed the size of a Raft entry](large-batch-deposes-leader.md)
-- [A new coordinator that started before `state` was mounted founded a pool of its own](late-mount-founds-own-pool.md) (open)
+- [A new coordinator that started before `state` was mounted founded a pool of its own](late-mount-founds-own-pool.md)
 - [A leader that alone could not reach S3 led on, if its state was a folder](leader-without-store-stays.md)
+- [One team's long polls shut everyone out of the API](long-polls-take-all-connections.md)
+- [Sampling JSON files of one long line ran the leader out of heap](long-records-kill-leader.md)
+- [One table of long records below a slow prefix held up other teams' submissions](long-records-wait-for-slow-prefix.md)
 - [Delete files multiplied the plan beyond the heap](many-deletes-crash.md)
 - [Many dependents stalled the leader's loop for minutes](many-dependents-stall-leader.md)
 - [Many listings at once filled the leader's heap](many-listings-kill-leader.md)
 - [A node that started while DNS was away was never restarted](name-lookup-ends-nodes.md)
 - [Named tables filled the coordinators' heaps](named-tables-kill-coordinators.md)
+- [Jackson kept users' names outside every budget](names-kept-without-budget.md)
+- [New credentials left the lost operator's token in force, and had none of their own](new-credentials-keep-lost-token.md)
+- [A new generation held every testimony since the last checkpoint at once](new-generation-holds-all-testimonies.md)
 - [One unreadable plan stopped all scheduling](one-plan-stops-all.md)
 - [One submission stopped every coordinator for good](poison-record.md)
 - [A gateway's redirect was taken for success](redirect-revokes-nothing.md)
@@ -182,6 +233,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A submission was refused, and its first try ran](refused-submission-runs.md)
 - [A replaced coordinator that woke ended a generation every ten seconds](replaced-coordinator-wakes.md)
 - [A coordinator that had not joined took the replaced operator token](replaced-operator-token-returns.md)
+- [A restore brought back coordinators that had been removed](restore-keeps-retired-coordinators.md)
 - [Running workers ignored a restored leader for good](restore-loses-workers.md)
 - [A retired coordinator put its old list back in force](retired-coordinator-returns.md)
 - [A waiting job read a file that was written after its grant was revoked](revoked-grant-still-pins.md)
@@ -189,21 +241,31 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A second pool on the same state took over the first's jobs and tokens](second-pool-takes-state.md)
 - [A silent bucket held up first uploads to any other](silent-bucket-holds-first-uploads.md)
 - [One folder's unanswered reads stopped another team's job](silent-prefix-stops-others.md)
+- [Pins below a slow prefix keep the turns that tables with many footers need](slow-pins-take-all-turns.md) (open)
+- [Two tables below a slow prefix took all the threads that read footers](slow-prefix-takes-read-threads.md)
 - [No leader was elected while the coordinators' disks took a second to sync](slow-sync-no-leader.md)
 - [One slow table held up every commit](slow-table-stalls-others.md)
 - [A state that was restored from plain files could not be read](state-backup-unreadable.md)
+- [Thousands of jobs that ended together deposed one leader after another](sweeps-depose-leaders.md)
 - [A few seconds without threads stopped all planning for good](thread-limit-stops-planning.md)
 - [Seconds at the limit of threads left live coordinators with no leader](thread-limit-wedges-coordinators.md)
+- [Two workers of one name kept a new leader from running any job](twin-worker-stops-jobs.md)
 - [A state folder that was unmounted for seconds left a gap that later stopped the pool](unmounted-state-tears-witness.md)
 - [Coordinators that were removed during the upgrade stayed in the list for good](upgrade-ignores-new-list.md)
 - [Submissions that waited for their turn filled the leader's heap](waiting-requests-kill-leader.md)
 - [A few watches held up every request](watch-stalls-leader.md)
+- [Pinning a wide Parquet table ran the leader out of heap](wide-footers-kill-leader.md)
 
 ## A job hangs, kills a worker, or fails for no fault of its own
 
 - [A subquery that used another's alias was an internal error](alias-of-a-subquery.md)
 - [A split that had to run alone waited for ever, or shut other jobs out for ever](alone-behind-long-task.md)
+- [A worker without the shared mount called an upload gone](bare-mount-point-loses-upload.md)
+- [A disk that was away for a moment failed its readers](brief-unmount-fails-jobs.md)
 - [After a change of leader, disks that were full for a moment failed a job](briefly-full.md)
+- [A committing job could not be cancelled, even while nothing could be published](cancel-loses-between-uploads.md)
+- [Searches of cancelled jobs piled up](cancelled-regexes-pile-up.md)
+- [Two cast keys made a join store all pairs of a key with few values](cast-keys-store-all-pairs.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
 - [Writes failed as BAD_DATA if any writer's clock had been ahead of the leader's](clock-behind-fails-tables.md)
 - [A jump of the wall clock failed jobs for `--time`](clock-jump-passes-time-limit.md)
@@ -211,6 +273,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A local output that did not fit twice filled the disk for ever](committing-disk-full.md)
 - [A name of over 255 bytes stayed committing](committing-for-ever.md)
 - [An output onto a named pipe was uploaded anew for ever](committing-onto-a-pipe.md)
+- [A compaction failed a job that overwrites, though no row had changed](compaction-fails-overwrite.md)
 - [A coordinator exited with the code that is never retried, for a fault that would pass](coordinator-gives-up-on-temp-folder.md)
 - [A column of Parquet dates and CSV numbers broke every query of its table](crash.md)
 - [An empty 200 to the opening of an upload left the job running for ever](cut-create-hangs.md)
@@ -218,65 +281,103 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A deposed leader aborted its successor's upload](deposed-leader-aborts-upload.md)
 - [A fetch never ended after the worker had been out of descriptors](descriptors-fetch.md)
 - [A worker that was out of descriptors never reconnected to a coordinator](descriptors-link.md)
+- [A task that hung on a draining worker was never tried on the only other](drained-hung-disk-stalls-job.md)
+- [A healthy duplicate was stopped because the task that it replaced still ran](duplicate-stopped-for-hung-twin.md)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
+- [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
+- [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
-- [A hot `string_agg` beside another aggregate kills a small worker](hot-string-agg-exhausts-heap.md) (open)
+- [A part that the store takes in late can leave its upload open](held-part.md) (open)
+- [A hot `string_agg` beside another aggregate killed a small worker](hot-string-agg-exhausts-heap.md)
 - [A cut window that reached over 2,048 rows failed as INTERNAL_ERROR](hot-window-long-offset.md)
 - [A healthy worker was blamed for ever for another's hung disk](hung-disk.md)
 - [A join on a cast tried every pair if a subquery was written before it](join-key-after-subquery.md)
 - [A join of an integer to a double tried every pair](join-of-integer-and-double.md)
 - [A join's table copied a repeated text once for each row](join-unpacks-repeated-text.md)
 - [A large output of wide rows failed after its scan, for the size of its plan](large-output-plan-limit.md)
+- [A late column failed a query that could not mean it](late-key-fails-unrelated-query.md)
 - [A late second PUT changed a data file's ETag under KMS, and failed a reader](late-put-changes-kms-etag.md)
+- [A leader whose only worker hung never handed over](leader-among-hung-disks.md)
 - [The leader kept only workers that lacked the store](leader-among-the-cut-off.md)
+- [A leader whose workers could do nothing kept the lead](leader-among-useless-workers.md)
+- [A worker of 256 MiB could not write a full row group](least-worker-cannot-write-row-group.md)
 - [A disk that was full for a moment failed a job as ACCESS_DENIED](local-open-denied.md)
+- [A split that had to run alone waited for as long as every worker had a long task](lone-split-waits-for-long-tasks.md)
+- [A stream of short jobs kept a long one from its turn at the disks](long-job-never-gets-turn.md)
 - [A table of groups doubled its text unforeseen](long-keys.md)
+- [Aggregates of values of 10 MiB killed workers](long-values-aggregate-exhausts-heap.md)
+- [Coordinators that brought a lost state up to date could not bring back its plans](lost-state-loses-plans.md) (open)
 - [A window over 1,000 large, even partitions needed more than 2,000 stages](many-hot-partitions.md)
 - [A table of 3,000 wide partitions ran its worker out of heap](many-partitions-crash-worker.md)
+- [A split that drew the kernel's out-of-memory killer was tried for ever](memory-killer-never-blamed.md)
+- [A sound table whose totals were too high was refused once its history had expired](miscounted-list-refused.md)
 - [Names such as interval, div and range were taken for syntax](name-as-syntax.md)
+- [The guard of a subquery inside another paired all rows](nested-cast-subquery-crosses.md)
 - [A new leader charged a shared exchange to each of its readers](new-leader-bills-shared-exchange.md)
 - [A cast failed on a zone's name in a row that a join removes](objection-on-a-removed-row.md)
+- [Keys that the store did not know failed jobs, if `state` was local](old-keys-fail-jobs-with-local-state.md)
 - [One worker with a bad temporary folder failed Parquet jobs for good](one-bad-temp-folder-fails-jobs.md)
 - [A file of one column was refused for its semicolons](one-column.md)
 - [A new leader failed a job on the word of one worker with stale keys](one-stale-worker.md)
 - [A worker under another uid uploaded anew for ever](other-uid-never-uploads.md)
 - [A job with `overwrite` failed for an output that was written before it was accepted](overwrite-after-409-fails.md)
+- [One machine's own `/mnt` was taken for a shared disk](own-parent-folder-refused.md)
 - [id-$n was read as one name](parameter-after-minus.md)
+- [A condition on a number parameter stayed above joins](parameter-filter-stays-above-join.md)
 - [A Parquet dictionary was held twice, and reserved once](parquet-dictionary-exhausts-heap.md)
 - [A worker that was once out of descriptors failed every local read](poisoned-class.md)
 - [A rank of texts that begin alike grouped its rows again and again](rank-of-long-prefix.md)
+- [Reading ahead killed a small worker](read-ahead-exhausts-heap.md)
 - [Runs that were made again counted twice against `--written`](remade-runs-pass-written-limit.md)
+- [A job below a removed mount point never ended](removed-mount-point-still-blocks.md)
 - [A window's sort sized its batches by codes, not by text](repeated-text-crashes-workers.md)
-- [After a NOT IN of several columns, a join on a cast tries every pair](row-not-in-hides-pairs.md) (open)
+- [After a NOT IN of several columns, a join on a cast tried every pair](row-not-in-hides-pairs.md)
 - [NOT IN of several columns tried every pair](rows-not-in-subquery.md)
+- [A job hung after one backup was restored twice](second-restore-hangs-jobs.md)
 - [A shared exchange sized its pieces by codes, not by text](shared-exchange-crashes-workers.md)
 - [Jobs waited for a throttled folder that they all filtered out](shared-exchange-waits-for-skipped-folder.md)
 - [Readers that were uploading had their shared exchange remade for ever](shared-remade.md)
 - [A summary that was slow to cross was asked for again for ever](slow-link-summary-loop.md)
+- [A large job and a few small ones stood still on a full disk](small-jobs-lock-full-disk.md)
 - [A sort copied a repeated text once for each row, and killed its worker](sort-unpacks-repeated-text.md)
-- [Unnesting a text costs the square of its parts](split-into-many-parts.md) (open)
+- [Unnesting a text cost the square of its parts](split-into-many-parts.md)
 - [A rotation of keys failed jobs at once](stale-keys.md)
 - [Old keys on the leader alone failed a job for good](stale-leader-fails-jobs.md)
 - [Overwriting a colleague's file in a sticky folder stayed committing](sticky-folder-commits-for-ever.md)
 - [Three seconds of a gateway's 404 failed a job as INPUT_CHANGED](store-gateway-404.md)
 - [Three seconds of a gateway's 302 failed a job as ACCESS_DENIED](store-redirect-fails-job.md)
+- [A subquery's guard paired all rows of two tables](subquery-guard-crosses-tables.md)
 - [One kill during a local write failed the jobs that came after](sweep-fails-readers.md)
 - [A table failed for memory where one object succeeded](table-file-does-not-spill.md)
+- [On NFS, a local folder cannot always show that it published](taken-link-is-unknown.md) (open)
 - [A worker that could not start a thread failed a job as out of memory](thread-limit-fails-job.md)
 - [A worker that could not start a thread neither went on nor exited](thread-limit-wedges-workers.md)
-- [A job beside a throttled upload kills a small worker](throttled-heap.md) (open)
+- [A job beside a throttled upload killed a small worker](throttled-heap.md)
+- [A job that had been throttled stood still when its one task hung](throttled-job-on-hung-disk.md)
+- [A job kept its turn at the disks while the leader could not open or complete its upload](throttled-open-keeps-turn.md)
 - [A job waited for the disks behind one that the store held up](throttled-turn.md)
+- [A job that fitted nowhere never failed while one worker was cut off from the store](too-large-beside-cut-off-worker.md)
 - [A job that fitted nowhere never failed beside a worker with stale keys](too-large.md)
+- [A coordinator's trial of the store left an upload open](trial-upload-left-open.md)
 - [A task that stuck on two workers was never tried on a third](two-hung-disks-stall-job.md)
 - [A local `state` that was away for seconds failed appends for good](unmounted-state-fails-append.md)
+- [An unnest after two tables kept them from being joined by a key](unnest-hides-join-key.md)
 - [The runs of a job whose plan was unread kept other jobs off a disk](unread-plan-holds-disk.md)
+- [An unmounted disk held up jobs that could not read it](unrelated-disk-blocks-inputs.md)
+- [A summary that fitted no message was asked for again for ever](unsendable-summary-loops.md)
+- [Tasks in a full queue, and those that ran alone, were never tried elsewhere](unstarted-and-lone-tasks-never-late.md)
+- [A job that waited during the upgrade failed on a row that its join drops](upgrade-fails-guarded-cast.md) (open)
 - [A store that lost every upload was uploaded to for ever](upload-always-gone.md)
 - [A spilled part was read back a whole chunk at a time](uploads-exhaust-heap.md)
 - [A job that wrote to a view's name stayed committing for ever](view-name-hang.md)
+- [A scan of 50 columns of text, which 0.2.0 answered, fails on a worker of 512 MB](wide-dictionaries-now-fail.md) (open)
 - [550 million rows of 110 numbers failed after their scan](wide-output-bounds.md)
 - [A table of many wide partitions was written again for ever](wide-partitions-hang.md)
 - [A stage of wide rows was made again for ever, because its summary could not be sent](wide-rows-summary.md)
+- [A sort of 4,000 columns killed a small worker](wide-sort-merge-exhausts-heap.md)
 - [A subquery in ORDER BY could not read a WITH query](with-in-order-by.md)
+- [A small worker passed `--memory`](worker-passes-its-memory.md)
+- [Text from `zstd --long` took a worker far past `--memory`](zstd-window-passes-memory.md)
 
 ## False statements
 
@@ -285,41 +386,55 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [With no triggerer, a task that was marked failed still published](airflow-failed-without-triggerer.md)
 - [A retry whose parameters had changed was always refused](airflow-retry-never-runs.md)
 - [Templates in a `Table` were not rendered](airflow-table-not-templated.md)
+- [`airflow tasks test` reported an old job's success](airflow-tasks-test-runs-nothing.md)
 - [A task that timed out while submitting left its job to publish](airflow-timeout-leaves-job.md)
+- [A job that only the leader had left to publish was said to wait for workers](committing-job-awaits-workers.md)
 - [A job that was shown as committing was then cancelled](committing-then-cancelled.md)
+- [The manual said that every copy of a grant gets the first answer](copy-of-grant-gets-another-answer.md)
 - [`credentials` replaced another pool's `cluster.json`](credentials-overwrites.md)
 - [A deposed leader answered 409 for a key whose job had succeeded](deposed-leader-refuses-key.md)
 - [`down` on a copy of a folder killed the original's nodes](down-on-copy-kills-original.md)
 - [`drain --wait` exited with 0 while the worker held the only copy of needed runs](drain-wait-returns-early.md)
+- [A table that is dropped just after a commit gives `OUTCOME_UNKNOWN`, with no lost reply](drop-before-look-is-unknown.md) (open)
+- [After a restore, the only advice was to lose what intact folders held](empty-folder-outruns-restore.md)
 - [A sound job was refused when a column had no value](empty-night-refused.md)
 - [An ended job's page stayed open after its token was revoked](ended-page-outlives-token.md)
 - [An EXISTS that cast an outer column failed unless the query selected that column](exists-casts-outer-column.md)
 - [`find("")` gave the newest job](find-of-empty-key.md)
+- [A job failed with its output in place, after a whole folder was put back](folder-restore-fails-published.md)
+- [A gateway's code, or a 401 after a leader fell, was reported as the refusal of a job that ran](gateway-code-after-lost-reply.md)
 - [A gateway's JSON error was taken for the pool's refusal, so a job was run twice](gateway-json-is-refusal.md)
 - [A late job turned green after a failover](green-after-failover.md)
 - [A job that would be late turned green as it started](green-as-chained-job-starts.md)
 - [Hadoop's temporary file made a table unusable](hadoop-temp-file.md)
 - [After `up` was stopped, `down` left nodes running](interrupted-up-orphans-nodes.md)
 - [A cast became the key of a large join ahead of the subquery that guarded it](key-passes-its-guard.md)
-- [A job does not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md) (open)
+- [A job did not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md)
 - [A plain 409 ended as OUTCOME_UNKNOWN](lost-race-unknown.md)
+- [A submission with no answer could not be tried again safely](lost-submission-hides-key.md)
 - [The median of two tasks was the longer one](median-of-two-tasks.md)
 - [A file's name that is not UTF-8 was reported as a replaced input](message.md)
+- [Two odd partitions were reported as damage to the table](odd-partition-called-damage.md)
 - [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
-- [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md) (open)
+- [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
 - [Work that the next leader redid was not counted as redone](redone-work-uncounted-after-failover.md)
 - [A job failed though a copy of its commit had landed](refused-commit-rejected-unseen.md)
 - [A revocation that worked was reported as refused](repeated-revoke-reports-refusal.md)
 - [After a restore, a job that found its own object left its second upload open](restored-job-leaves-upload.md)
 - [A chain of NOT INs of three columns was refused as too large](row-in-chain-too-large.md)
 - [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
-- [A job's and the pool's slot time fell](slot-time-falls.md) (open)
+- [A job's and the pool's slot time fell](slot-time-falls.md)
 - [A wait for slots was shown as running](slot-wait-shown-as-running.md)
 - [An upload that the store opened as it answered SlowDown stayed open](slowdown-leaves-upload.md)
 - [Four kinds of valid query were newly refused](small-new-refusals.md)
 - [Snappy manifests were called damaged](snappy-manifests.md)
+- [A session token that the store refused failed jobs](stale-session-token-fails-jobs.md)
+- [The manual promised a way out of a stuck commit that a new leader does not give for 15 minutes](stuck-commit-uncancellable-after-failover.md)
+- [A table's job ended as `OUTCOME_UNKNOWN` in ways that the promise rules out](table-unknown-without-cause.md)
 - [`up` took the nodes of a deleted folder for a new cluster's](up-adopts-deleted-pool.md)
 - [A job from 0.1.0 failed on a `\N` that it used to take for text](upgrade-fails-backslash-n.md)
+- [A job of 0.1.0 on a TIME of nanoseconds failed after the upgrade](upgrade-fails-nanosecond-time.md)
 - [A job from 0.1.0 failed on nanoseconds that it used to drop](upgrade-fails-nanoseconds.md)
 - [A local `--overwrite` job from 0.1.0 failed as `OUTPUT_EXISTS`](upgrade-fails-overwrite.md)
+- [An upgrade to fewer coordinators was taken for a restore](upgrade-with-new-list-is-unknown.md)
 - [Commands exited with 0 when their result was lost, and `wait` with 2 on a terminal](wrong-exit-codes.md)
