@@ -245,7 +245,9 @@ public final class KnownDisks {
       Path folder = Path.of(sighting.folder());
       if (folder.startsWith(top) && overlaps(folder, place.real(), glob)) {
         FolderView view = folder.equals(top) ? topView : viewOf(folder);
-        if (view.inode() == FolderView.NO_FOLDER && !allowed.contains(view.real())) {
+        if (view.inode() == FolderView.NO_FOLDER
+            && !allowed.contains(view.real())
+            && seesFolderAbove(folder, known)) {
           // A mount point outlasts its disk, so one that has gone was removed on purpose.
           left.remove(sighting);
         } else {
@@ -278,10 +280,19 @@ public final class KnownDisks {
     }
   }
 
+  /** In a folder of this machine's own, a mount point may never have been made. */
+  private boolean seesFolderAbove(Path folder, List<Sighting> known) throws IOException {
+    Optional<Sighting> above =
+        known.stream()
+            .filter(
+                each -> folder.startsWith(each.folder()) && !folder.equals(Path.of(each.folder())))
+            .max(Comparator.comparing(Sighting::folder));
+    return above.isEmpty() || viewOf(Path.of(above.get().folder())).inode() == above.get().inode();
+  }
+
   private static boolean overlaps(Path folder, Path place, String glob) {
     return place.startsWith(folder)
-        || (folder.startsWith(place)
-            && (glob.isEmpty() || Mounts.reaches(glob, place.relativize(folder) + "/")));
+        || (folder.startsWith(place) && Mounts.isListed(glob, place.relativize(folder) + "/"));
   }
 
   private void judge(Sighting sighting, FolderView view, List<Sighting> known, Need need)

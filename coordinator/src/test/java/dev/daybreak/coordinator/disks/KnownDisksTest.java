@@ -184,6 +184,32 @@ class KnownDisksTest {
   }
 
   @Test
+  void aMachineThatNeverHadAMountPointDoesNotForgetItsDisk() throws IOException {
+    Path disk = shared.resolve("scans");
+    Path second = Files.createDirectory(shared.resolve("second"));
+    Files.createFile(second.resolve("a.csv"));
+    KnownDisks first = nodeWith(shared, disk, second);
+    first.lookAround();
+    first.noteMounts(new HashSet<>());
+    swapDisk();
+    Files.move(root.resolve("bare/shared/scans"), disk);
+    KnownDisks other = nodeWith(disk);
+    assertMissed(other, () -> other.requireMounted(shared + "/*/a.csv"));
+    assertMissed(other, () -> other.requireMounted(second.toString(), List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".snapshot/daily", "_staging"})
+  void aDiskBelowAHiddenFolderIsNoPartOfTheTable(String name) throws IOException {
+    Path hidden = Files.createDirectories(shared.resolve("scans").resolve(name));
+    remember(new Sighting(hidden.toString(), 1, hidden.getNameCount(), Instant.EPOCH));
+    KnownDisks disks = node();
+    disks.requireMounted(shared + "/scans");
+    disks.requireMounted(shared + "/**/*.csv");
+    assertMissed(disks, () -> disks.requireMounted(hidden.toString()));
+  }
+
+  @Test
   void aFolderOfMountPointsMayBeEachMachinesOwn() throws IOException {
     Path disk = shared.resolve("scans");
     KnownDisks first = nodeWith(shared, disk);

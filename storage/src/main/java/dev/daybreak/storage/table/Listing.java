@@ -302,7 +302,7 @@ record Listing(String root, List<PinnedFile> files) {
     }
   }
 
-  private static boolean isHidden(String url, int from) {
+  static boolean isHidden(String url, int from) {
     return startOfHidden(url, from) >= 0;
   }
 

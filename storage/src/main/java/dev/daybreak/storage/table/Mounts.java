@@ -40,8 +40,16 @@ public final class Mounts {
     }
   }
 
+  /** Whether a listing, of a glob or of everything, takes files from a folder below its start. */
+  public static boolean isListed(String glob, String folder) {
+    // A glob that begins with a name such as "scans [2026]" may start below a hidden folder.
+    boolean mayNameHidden = glob.contains("/.") || glob.contains("/_");
+    return (mayNameHidden || !Listing.isHidden("/" + folder, 1))
+        && (glob.isEmpty() || reaches(glob, folder));
+  }
+
   /** Whether a glob can name a file below a folder, whose path ends in a slash. */
-  public static boolean reaches(String glob, String folder) {
+  private static boolean reaches(String glob, String folder) {
     // A name such as "scans [2026]" may stand for itself, and the glob begin further down.
     int name = folder.indexOf('/') + 1;
     if (name > 0 && glob.startsWith(folder.substring(0, name))) {
