@@ -11,6 +11,7 @@ import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,6 +152,34 @@ class JoinKeysTest extends StagedQueries {
     String from = "a WHERE EXISTS (FROM b WHERE b.id = a.id AND %s)".formatted(inner);
     assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
     joinsOfCount(from, count);
+  }
+
+  @Test
+  void aCastAndASubqueryBeforeTheKeyDoNotPairAllRows() {
+    String key = "i.code::INT = c.id";
+    String others =
+        "c.code::INT > 3 AND c.kind < (SELECT max(p.code::INT) FROM b p WHERE p.id = i.id)";
+    String from = "b i, b c WHERE %s AND %s";
+    assertThat(explain(from.formatted(key, others))).doesNotContainPattern(TOO_MANY_ROWS);
+    String plan = explain(from.formatted(others, key));
+    KnownIssue.shows(
+        "guard-before-cast-key-pairs",
+        TOO_MANY_ROWS,
+        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+  }
+
+  @Test
+  void anExistsThatReadsTheOutermostRowDoesNotPairAllRows() {
+    String flat =
+        "a WHERE EXISTS (FROM b, b c WHERE b.id = a.id AND c.id = b.id AND c.kind > a.kind)";
+    assertThat(explain(flat)).doesNotContainPattern(TOO_MANY_ROWS);
+    String plan =
+        explain(
+            "a WHERE EXISTS (FROM b WHERE b.id = a.id AND EXISTS (FROM b c WHERE c.id = b.id AND c.kind > a.kind))");
+    KnownIssue.shows(
+        "nested-exists-pairs",
+        TOO_MANY_ROWS,
+        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -157,6 +158,23 @@ class MisreadTextTest {
     options = options(null, null, null);
     write("a.csv", "kg\tstops\n1.250\t4,5\n9\t1,2,3\n");
     assertThat(run("SELECT sum(kg) FROM t")).isEqualTo("10.25");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"100|4,55", "0|4,55 €"})
+  void decimalCommasAreSeenInLateRowsAndBeforeAUnit(int emptyRows, String discount)
+      throws IOException {
+    String rows =
+        "discount,n\n" + ",1.200\n".repeat(emptyRows) + "\"%s\",1.200\n".formatted(discount);
+    write("a.csv", "discount,n\n\"4,55\",1.200\n");
+    assertRefused("SELECT sum(n) FROM t", "decimal_mark");
+    write("a.csv", rows);
+    KnownIssue.shows(
+        "decimal-commas-unseen",
+        "Expecting code to raise a throwable",
+        () -> assertRefused("SELECT sum(n) FROM t", "decimal_mark"));
   }
 
   @Test
