@@ -87,6 +87,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two uses of a correlated WITH kept different rows](correlated-with.md)
 - [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md)
 - [strptime took day 366 of a common year](day-366.md)
+- [`1.200` is read as 1.2 beside decimal commas that come late or have a unit](decimal-commas-unseen.md) (open)
 - [`decimal_mark` made numbers of addresses, and merged versions](decimal-mark.md)
 - [DECIMAL '0.0825' was rounded](decimal-of-trino.md)
 - [The default of lag or lead was rounded if it was text](default-as-text.md)
@@ -145,6 +146,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Ties of arg_max and mode ignored a subquery's order](order-of-a-subquery.md)
 - [An aggregate of the outer query was computed in the subquery](outer-aggregate.md)
 - [An output below the name of an object was hidden from listings](output-hidden-below-object.md)
+- [A machine that never had a mount point forgot its disk](own-parent-without-mount-point.md)
 - [Two parameters were compared as text beside a number](parameter-between-compares-text.md)
 - [A parameter was compared as a number with a text column that only had a folder's name](parameter-meets-namesake.md)
 - [A number parameter missed 09 in an optional filter, and two were ordered as text](parameter-misses-09-still.md)
@@ -263,8 +265,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker without the shared mount called an upload gone](bare-mount-point-loses-upload.md)
 - [A disk that was away for a moment failed its readers](brief-unmount-fails-jobs.md)
 - [After a change of leader, disks that were full for a moment failed a job](briefly-full.md)
+- [After a restart, a cancel of an older job waits without limit for a look at its output](cancel-after-restart-waits-for-output.md) (open)
 - [A committing job could not be cancelled, even while nothing could be published](cancel-loses-between-uploads.md)
 - [Searches of cancelled jobs piled up](cancelled-regexes-pile-up.md)
+- [A cast key between two subqueries pairs all rows](cast-key-between-subqueries-pairs.md) (open)
 - [Two cast keys made a join store all pairs of a key with few values](cast-keys-store-all-pairs.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
 - [Writes failed as BAD_DATA if any writer's clock had been ahead of the leader's](clock-behind-fails-tables.md)
@@ -285,9 +289,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A healthy duplicate was stopped because the task that it replaced still ran](duplicate-stopped-for-hung-twin.md)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
+- [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md) (open)
 - [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
 - [A part that the store takes in late can leave its upload open](held-part.md) (open)
+- [A mount below a hidden folder blocked its table for good](hidden-mount-blocks-table.md)
 - [A hot `string_agg` beside another aggregate killed a small worker](hot-string-agg-exhausts-heap.md)
 - [A cut window that reached over 2,048 rows failed as INTERNAL_ERROR](hot-window-long-offset.md)
 - [A healthy worker was blamed for ever for another's hung disk](hung-disk.md)
@@ -297,6 +303,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A large output of wide rows failed after its scan, for the size of its plan](large-output-plan-limit.md)
 - [A late column failed a query that could not mean it](late-key-fails-unrelated-query.md)
 - [A late second PUT changed a data file's ETag under KMS, and failed a reader](late-put-changes-kms-etag.md)
+- [A lateral cast fails on a row that a comma join drops](lateral-cast-below-comma-join.md) (open)
 - [A leader whose only worker hung never handed over](leader-among-hung-disks.md)
 - [The leader kept only workers that lacked the store](leader-among-the-cut-off.md)
 - [A leader whose workers could do nothing kept the lead](leader-among-useless-workers.md)
@@ -313,6 +320,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A sound table whose totals were too high was refused once its history had expired](miscounted-list-refused.md)
 - [Names such as interval, div and range were taken for syntax](name-as-syntax.md)
 - [The guard of a subquery inside another paired all rows](nested-cast-subquery-crosses.md)
+- [An `EXISTS` two levels down pairs its table with all the outermost rows](nested-exists-pairs.md) (open)
 - [A new leader charged a shared exchange to each of its readers](new-leader-bills-shared-exchange.md)
 - [A cast failed on a zone's name in a row that a join removes](objection-on-a-removed-row.md)
 - [Keys that the store did not know failed jobs, if `state` was local](old-keys-fail-jobs-with-local-state.md)
@@ -328,6 +336,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker that was once out of descriptors failed every local read](poisoned-class.md)
 - [A rank of texts that begin alike grouped its rows again and again](rank-of-long-prefix.md)
 - [Reading ahead killed a small worker](read-ahead-exhausts-heap.md)
+- [A folder that is made where a mount point was removed still blocks jobs](remade-mount-point-still-blocks.md) (open)
 - [Runs that were made again counted twice against `--written`](remade-runs-pass-written-limit.md)
 - [A job below a removed mount point never ended](removed-mount-point-still-blocks.md)
 - [A window's sort sized its batches by codes, not by text](repeated-text-crashes-workers.md)
@@ -409,6 +418,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Hadoop's temporary file made a table unusable](hadoop-temp-file.md)
 - [After `up` was stopped, `down` left nodes running](interrupted-up-orphans-nodes.md)
 - [A cast became the key of a large join ahead of the subquery that guarded it](key-passes-its-guard.md)
+- [Jobs fail instead of waiting when a link in their table leads to a disk that is away](links-in-table-fail-on-unmount.md) (open)
 - [A job did not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md)
 - [A plain 409 ended as OUTCOME_UNKNOWN](lost-race-unknown.md)
 - [A submission with no answer could not be tried again safely](lost-submission-hides-key.md)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.stream.Collectors;
@@ -61,6 +62,16 @@ class GuardLimitsTest extends StagedQueries {
       })
   void otherGuardsHoldToo(String sql) {
     check(sql.formatted(GREATEST));
+  }
+
+  @Test
+  void aCommaJoinsKeyGuardsALaterLateral() {
+    String parts = "LATERAL (SELECT CAST(p AS INT) n FROM unnest(string_split(code, ',')) u(p)) z";
+    check("SELECT sum(n)::BIGINT AS x FROM b JOIN a ON a.id = b.id, " + parts);
+    KnownIssue.shows(
+        "lateral-cast-below-comma-join",
+        "n/a",
+        () -> check("SELECT sum(n)::BIGINT AS x FROM b, a, %s WHERE a.id = b.id".formatted(parts)));
   }
 
   @ParameterizedTest

@@ -169,6 +169,19 @@ class JoinKeysTest extends StagedQueries {
   }
 
   @Test
+  void aCastKeyBetweenTwoSubqueriesDoesNotPairAllRows() {
+    String key = "o.code::INT = c.id";
+    String in = "c.id IN (SELECT id FROM a)";
+    String from = "b o, b c WHERE %s AND %s AND EXISTS (FROM b i WHERE i.id = o.id AND i.code::INT > 3)";
+    assertThat(explain(from.formatted(key, in))).doesNotContainPattern(TOO_MANY_ROWS);
+    String plan = explain(from.formatted(in, key));
+    KnownIssue.shows(
+        "cast-key-between-subqueries-pairs",
+        TOO_MANY_ROWS,
+        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+  }
+
+  @Test
   void anExistsThatReadsTheOutermostRowDoesNotPairAllRows() {
     String flat =
         "a WHERE EXISTS (FROM b, b c WHERE b.id = a.id AND c.id = b.id AND c.kind > a.kind)";

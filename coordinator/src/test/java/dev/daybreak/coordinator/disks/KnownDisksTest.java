@@ -7,6 +7,7 @@ import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,6 +138,19 @@ class KnownDisksTest {
     node().requireMounted(gone + "/out.csv");
     Files.createDirectory(gone);
     node().requireMounted(gone + "/out.csv");
+  }
+
+  @Test
+  void aMountPointThatWasRemovedAndMadeAgainUnaskedIsAPlainFolder() throws IOException {
+    Path gone = shared.resolve("d1");
+    remember(new Sighting(gone.toString(), 1, gone.getNameCount(), Instant.EPOCH));
+    KnownDisks disks = nodeWith();
+    disks.noteMounts(new HashSet<>());
+    Files.createDirectory(gone);
+    KnownIssue.shows(
+        "remade-mount-point-still-blocks",
+        "Check its mounts",
+        () -> disks.requireMounted(gone + "/out.csv"));
   }
 
   @Test
