@@ -447,4 +447,5 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job from 0.1.0 failed on nanoseconds that it used to drop](upgrade-fails-nanoseconds.md)
 - [A local `--overwrite` job from 0.1.0 failed as `OUTPUT_EXISTS`](upgrade-fails-overwrite.md)
 - [An upgrade to fewer coordinators was taken for a restore](upgrade-with-new-list-is-unknown.md)
+- [A worker's periodic report failed a test now and then](writing-report-fails-test.md)
 - [Commands exited with 0 when their result was lost, and `wait` with 2 on a terminal](wrong-exit-codes.md)

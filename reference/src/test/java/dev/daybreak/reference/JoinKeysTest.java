@@ -172,7 +172,8 @@ class JoinKeysTest extends StagedQueries {
   void aCastKeyBetweenTwoSubqueriesDoesNotPairAllRows() {
     String key = "o.code::INT = c.id";
     String in = "c.id IN (SELECT id FROM a)";
-    String from = "b o, b c WHERE %s AND %s AND EXISTS (FROM b i WHERE i.id = o.id AND i.code::INT > 3)";
+    String from =
+        "b o, b c WHERE %s AND %s AND EXISTS (FROM b i WHERE i.id = o.id AND i.code::INT > 3)";
     assertThat(explain(from.formatted(key, in))).doesNotContainPattern(TOO_MANY_ROWS);
     String plan = explain(from.formatted(in, key));
     KnownIssue.shows(
