@@ -13,6 +13,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A gateway's 404 failed commits, and could delete a committed snapshot's files](catalog-gateway-404.md)
 - [Behind a 301 or 302, every write succeeded and committed nothing](catalog-redirect-loses-commit.md)
 - [Two files with one version's number lost a succeeded job's rows](compression-forks-version.md)
+- [A container's bare mount point is taken for the disk once it is written to](container-remount.md) (open)
 - [A coordinator deleted other programs' files, and another coordinator's live log](coordinator-deletes-raft-folder.md)
 - [A new table that was renamed after a lost reply was created again, or lost its files](created-then-renamed.md)
 - [After a cut read of its list, the sweep deleted a job's live manifest](cut-list-tidies-live-manifest.md)

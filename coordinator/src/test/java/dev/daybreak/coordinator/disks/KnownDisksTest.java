@@ -154,6 +154,23 @@ class KnownDisksTest {
   }
 
   @Test
+  void aBareMountPointOfAContainerIsStillMissedOnceItHasBeenWrittenTo() throws IOException {
+    node().lookAround();
+    swapDisk();
+    KnownDisks bare = node();
+    assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
+    // A file system's clock is coarser than the one that dated the sighting.
+    Instant noted = Instant.now();
+    while (!Files.getLastModifiedTime(shared).toInstant().isAfter(noted)) {
+      Files.createTempDirectory(shared, ".upload-");
+    }
+    KnownIssue.shows(
+        "container-remount",
+        "Expecting code to raise a throwable",
+        () -> assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv")));
+  }
+
+  @Test
   void aDiskThatNoNameCanReachIsNotMissed() throws IOException {
     Path archive = Files.createDirectory(shared.resolve("archive"));
     remember(new Sighting(archive.toString(), 1, archive.getNameCount(), Instant.EPOCH));
