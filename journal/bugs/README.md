@@ -442,6 +442,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A session token that the store refused failed jobs](stale-session-token-fails-jobs.md)
 - [The manual promised a way out of a stuck commit that a new leader does not give for 15 minutes](stuck-commit-uncancellable-after-failover.md)
 - [A table's job ended as `OUTCOME_UNKNOWN` in ways that the promise rules out](table-unknown-without-cause.md)
+- [The browser tests' pool lost a port now and then](ui-pool-port-taken.md)
 - [`up` took the nodes of a deleted folder for a new cluster's](up-adopts-deleted-pool.md)
 - [A job from 0.1.0 failed on a `\N` that it used to take for text](upgrade-fails-backslash-n.md)
 - [A job of 0.1.0 on a TIME of nanoseconds failed after the upgrade](upgrade-fails-nanosecond-time.md)
