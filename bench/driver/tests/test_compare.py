@@ -14,7 +14,7 @@ class CompareTest(unittest.TestCase):
     def test_a_workload_is_loaded_run_struck_metered_and_checked(self) -> None:
         work = Path(self.enterContext(tempfile.TemporaryDirectory()))
         cores = ",".join(map(str, os.sched_getaffinity(0)))
-        pool = ["--workers=2", "--memory=1g", f"--pool-cores={cores}", f"--control-cores={cores}", "--port=17950"]
+        pool = ["--workers=2", "--memory=1g", f"--pool-cores={cores}", f"--control-cores={cores}", "--port=7950"]
         runs = ["--workload=deep", "--scale=0.002", "--rounds=1", "--faults", "wipe@0s"]
         subprocess.run([CHECKOUT / "bench/compare", "daybreak", f"--work={work}", *pool, *runs], check=True)
 

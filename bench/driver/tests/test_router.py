@@ -19,7 +19,7 @@ FILES = 25
 
 
 class RouterTest(unittest.TestCase):
-    pool = Pool(Layout.SEPARATE, "127.0.0.11", ["127.0.0.12", "127.0.0.13"], [], [], 1, "1g", 17900, "test-secret")
+    pool = Pool(Layout.SEPARATE, "127.0.0.11", ["127.0.0.12", "127.0.0.13"], [], [], 1, "1g", 7900, "test-secret")
     authority = f"127.0.0.1:{pool.port(Port.ROUTER)}"
 
     @classmethod

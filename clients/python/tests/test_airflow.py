@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import sqlite3
 import subprocess
 from collections.abc import Iterator
@@ -12,6 +11,7 @@ from pathlib import Path
 import httpx
 import pytest
 from conftest import Cluster, until
+from tls_pool import free_ports
 
 from daybreak import Job, State
 
@@ -22,8 +22,7 @@ SERVICES = ["api-server", "dag-processor", "scheduler", "triggerer"]
 class Airflow:
     def __init__(self, cluster: Cluster) -> None:
         self.home = cluster.folder / "airflow"
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
+        [port] = free_ports(1)
         self.url = f"http://127.0.0.1:{port}"
         self.environment = os.environ | {
             "AIRFLOW_HOME": str(self.home),

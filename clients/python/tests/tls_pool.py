@@ -19,10 +19,10 @@ SLOTS = 2
 
 
 def free_ports(count: int) -> list[int]:
-    """They lie below those that the kernel hands out, one of which a connection could take before its node starts."""
+    """They lie below those of the kernel and of `up`, either of which could take one before its node starts."""
     ports: list[int] = []
     while len(ports) < count:
-        port = random.randrange(20_000, 32_000)
+        port = random.randrange(8000, 10_000)
         with suppress(OSError), socket.create_server(("127.0.0.1", port)):
             ports += [port] * (port not in ports)
     return ports

@@ -26,6 +26,7 @@ final class LightPool implements AutoCloseable {
 
   final LightWorker.Totals totals = new LightWorker.Totals();
 
+  private final FreePorts free = new FreePorts();
   private final Path outputs;
   private final PoolConfig config;
   private final Client client;
@@ -37,7 +38,7 @@ final class LightPool implements AutoCloseable {
     Path dir = folder.toAbsolutePath();
     NodeCredentials credentials = NodeCredentials.create(dir.resolve("credentials"), List.of());
     outputs = Files.createDirectories(dir.resolve("outputs"));
-    Iterator<Integer> ports = FreePorts.find(3 * COORDINATORS).iterator();
+    Iterator<Integer> ports = free.reserve(3 * COORDINATORS).iterator();
     List<Member> members = new ArrayList<>();
     for (int i = 0; i < COORDINATORS; i++) {
       members.add(new Member("c" + i, "127.0.0.1", ports.next(), ports.next(), ports.next()));
@@ -93,8 +94,9 @@ final class LightPool implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     coordinators.values().forEach(ShapeCoordinator::close);
     transport.close();
+    free.close();
   }
 }

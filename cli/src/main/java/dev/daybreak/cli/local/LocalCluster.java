@@ -61,6 +61,12 @@ public final class LocalCluster {
 
   /** Starts the nodes that are not running, waits for them, and returns them. */
   public List<Node> up(Shape shape) throws IOException, InterruptedException {
+    try (var ports = new FreePorts()) {
+      return up(shape, ports);
+    }
+  }
+
+  private List<Node> up(Shape shape, FreePorts ports) throws IOException, InterruptedException {
     boolean first = !Files.exists(clusterFile());
     if (!first && nodes().isEmpty()) {
       throw invalid("%s is for another pool. Use another --dir.".formatted(clusterFile()));
@@ -77,7 +83,7 @@ public final class LocalCluster {
     List<Node> started;
     try (FileChannel lock = FileChannel.open(dir.resolve("lock"), CREATE, WRITE)) {
       lock.lock(); // Two restarts at once must not both start the same node.
-      started = startMissing(shape);
+      started = startMissing(shape, ports);
     }
     Readiness readiness = new Readiness(this, started);
     if (!first) {
@@ -114,7 +120,7 @@ public final class LocalCluster {
     return Files.exists(clusterFile()) ? ClusterFile.read(clusterFile()).nodes() : List.of();
   }
 
-  private List<Node> startMissing(Shape shape) throws IOException {
+  private List<Node> startMissing(Shape shape, FreePorts ports) throws IOException {
     List<Node> before = nodes();
     int had = (int) before.stream().filter(node -> node.role() == Role.WORKER).count();
     int workers = shape.workers() == null ? had : shape.workers();
@@ -123,7 +129,7 @@ public final class LocalCluster {
           "--workers must be from %d to %d here.".formatted(Math.max(1, had), MAX_WORKERS));
     }
     List<Node> running = RunningNodes.in(dir);
-    PoolConfig asked = configure(shape, !running.isEmpty());
+    PoolConfig asked = configure(shape, !running.isEmpty(), ports);
     PoolConfig pool = asked.with(NodeJvm.fit(asked.workers(), workers));
     List<Node> wanted = new ArrayList<>();
     pool.coordinators().forEach(member -> wanted.add(unstarted(member.name(), Role.COORDINATOR)));
@@ -195,12 +201,12 @@ public final class LocalCluster {
     return pool.moved(former, dir);
   }
 
-  private PoolConfig configure(Shape shape, boolean running) throws IOException {
+  private PoolConfig configure(Shape shape, boolean running, FreePorts ports) throws IOException {
     if (running && !Files.exists(poolFile())) {
       throw invalid(
           "A cluster that was deleted from %s still runs. Run down first.".formatted(dir));
     }
-    PoolConfig pool = Files.exists(poolFile()) ? read(running) : create(shape);
+    PoolConfig pool = Files.exists(poolFile()) ? read(running) : create(shape, ports);
     if ((shape.state() != null && !shape.state().equals(pool.state()))
         || (shape.coordinators() != null && shape.coordinators() != pool.coordinators().size())) {
       throw invalid(
@@ -221,11 +227,11 @@ public final class LocalCluster {
     return changed;
   }
 
-  private PoolConfig create(Shape shape) throws IOException {
+  private PoolConfig create(Shape shape, FreePorts free) throws IOException {
     int count = shape.coordinators() == null ? DEFAULT_COORDINATORS : shape.coordinators();
     PoolConfig.checkCoordinatorCount(count);
     PoolConfig.Workers workers = DEFAULT_WORKERS.with(shape.slots(), shape.memory());
-    Iterator<Integer> ports = FreePorts.find(3 * count).iterator();
+    Iterator<Integer> ports = free.reserve(3 * count).iterator();
     List<Member> members = new ArrayList<>();
     for (int i = 1; i <= count; i++) {
       members.add(new Member("coordinator-" + i, HOST, ports.next(), ports.next(), ports.next()));
