@@ -2,7 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** an independent tester (a model), in a browser
-- **Test:** `TrueFiguresTest.aLateJobStaysLateThroughFailovers`
+- **Test:** `TrueFiguresTest.aLateJobStaysLateThroughFailovers`, `test_ui.py::test_a_job_that_will_be_late_stays_late_at_every_moment_of_a_failover`
 
 ## How it showed
 

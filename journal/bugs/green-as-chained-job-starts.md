@@ -2,7 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** an independent tester (a model), in a browser
-- **Test:** `TrueFiguresTest.aJobWhoseLastRunDoesNotFitStaysLateAsItStarts`, `TrueFiguresTest.thePlannersGuessAloneIsNoAllClear`
+- **Test:** `TrueFiguresTest.aJobWhoseLastRunDoesNotFitStaysLateAsItStarts`, `TrueFiguresTest.thePlannersGuessAloneIsNoAllClear`, `test_ui.py::test_a_chain_that_will_be_late_is_never_green`
 
 ## How it showed
 

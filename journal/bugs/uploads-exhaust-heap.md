@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), lineage
-- **Test:** `PartContentTest.aChunkThatThePoolRefusedIsReadBackInSmallBlocks`
+- **Test:** `PartContentTest.aChunkThatThePoolRefusedIsReadBackInSmallBlocks`, `scripts/check-known-issues uploads-exhaust-heap`
 
 ## How it showed
 

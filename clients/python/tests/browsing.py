@@ -72,6 +72,19 @@ class Tab:
         self.sees(*texts, within="main h1")
         return str(self.run("return document.querySelector('main h1').className"))
 
+    def record_verdicts(self) -> None:
+        """From now on, note each heading that the page draws, however briefly."""
+        self.run(
+            """const heading = document.querySelector("main h1");
+            window.verdicts = [];
+            new MutationObserver(() => verdicts.push([heading.className, heading.textContent]))
+              .observe(heading, {attributes: true, childList: true, characterData: true, subtree: true});"""
+        )
+
+    def verdicts(self) -> list[tuple[str, str]]:
+        """The colours and words since `record_verdicts`."""
+        return [(colour, text) for colour, text in self.run("return verdicts")]
+
     def fact(self, label: str) -> str:
         script = "return [...document.querySelectorAll('dt')].find((dt) => dt.innerText === arguments[0])"
         return str(until(lambda: self.run(script + "?.nextSibling.innerText", label)))

@@ -3,7 +3,7 @@
 import json
 import re
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from typing import Any
@@ -50,6 +50,24 @@ class Night:
         outlook = json.loads(self.pool.command("status", "--since", self.since, "--json"))
         tab.sees(outlook["summary"], within="main h1")
         return outlook
+
+    def watch_until_missed(self, tab: Tab) -> list[Any]:
+        """What the API and the command line say, asked without a pause until the page shows a missed deadline."""
+
+        def ask(outlook: Callable[[], Any]) -> list[Any]:
+            said = [outlook()]
+            while not said[-1]["totals"]["missed"]:
+                said.append(outlook())
+            return said
+
+        sources = [
+            lambda: self.pool.api(f"/v1/outlook?since={self.since}"),
+            lambda: json.loads(self.pool.command("status", "--since", self.since, "--json")),
+        ]
+        with ThreadPoolExecutor() as threads:
+            said = [outlook for answers in threads.map(ask, sources) for outlook in answers]
+        assert tab.verdict("Missed the deadline: 1 job.") == RED
+        return said
 
     def cancel_all(self) -> None:
         while unfinished := [job for state in ("waiting", "running") for job in self.listed(state)]:
@@ -126,6 +144,42 @@ def test_a_chain_is_forecast_from_its_last_runs_or_is_said_not_to_be(night: Nigh
 
     night.submit("publish", after=[second], deadline=soon(minutes=5))
     assert tab.verdict("Will be late: 3 jobs.", "Unfinished: 4 jobs.") == AMBER
+
+
+def test_a_chain_that_will_be_late_is_never_green(night: Night, tab: Tab) -> None:
+    for name in ("fetch", "tidy"):
+        night.run(name)
+    for worker in WORKERS:
+        night.pool.api(f"/v1/nodes/{worker}/drain", "PUT", {})
+    second = night.submit("tidy", after=[night.submit("fetch")])
+    last = night.submit("crunch", UNDERESTIMATED, after=[second], deadline=soon(seconds=18))
+    assert tab.verdict("Unfinished: 3 jobs.") != GREEN
+    tab.record_verdicts()
+    for worker in WORKERS:
+        night.pool.api(f"/v1/nodes/{worker}/drain", "DELETE")
+
+    said = night.watch_until_missed(tab)
+    until(lambda: used(night.job(last)) > 1)
+    assert {outlook["verdict"] for outlook in said} <= {"warning", "failing"}
+    assert {colour for colour, _ in tab.verdicts()} <= {AMBER, RED}
+
+
+def test_a_job_that_will_be_late_stays_late_at_every_moment_of_a_failover(night: Night, tab: Tab) -> None:
+    night.submit("slog", UNDERESTIMATED, deadline=soon(seconds=40))
+    until(lambda: re.search("Will be late|Missed the deadline", tab.text("main h1")))
+    tab.record_verdicts()
+    # The leader logs each second how jobs stand, and a later job's end shows that the log has taken that.
+    tab.refreshes()
+    tab.refreshes()
+    night.run("witness")
+    leader = night.pool.leader()
+    night.pool.kill(leader)
+
+    said = night.watch_until_missed(tab)
+    until(lambda: tab.fact("Leader") != leader)
+    assert all(outlook["totals"]["at_risk"] + outlook["totals"]["missed"] == 1 for outlook in said)
+    assert all(re.search("Will be late|Missed the deadline", text) for _, text in tab.verdicts())
+    assert {colour for colour, _ in tab.verdicts()} <= {AMBER, RED}
 
 
 def test_a_task_counts_while_it_runs(night: Night, tab: Tab) -> None:
