@@ -37,6 +37,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The stager's choices, each with its answer checked against DuckDB's. */
 class StagingTest extends StagedQueries {
   @Test
+  void aLongChainOfUnionsByNameIsPlanned() {
+    run("SELECT * FROM tags" + " UNION ALL BY NAME SELECT label, tag FROM tags".repeat(90));
+  }
+
+  @Test
   void aSmallQueryIsOneSplit() {
     assertThat(run("SELECT label, count(*) AS n FROM tags GROUP BY label", Sizing.DEFAULT))
         .singleElement()

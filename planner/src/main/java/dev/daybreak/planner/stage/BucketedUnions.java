@@ -1,5 +1,7 @@
 package dev.daybreak.planner.stage;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -52,8 +54,12 @@ final class BucketedUnions {
 
   /** The flow of a union that has been prepared, or else null. */
   @Nullable Flow flowOf(Node.Union union, List<Flow> branches) {
+    return flowOf(union, branches, passedOn(union.inputs().getFirst()));
+  }
+
+  private static @Nullable Flow flowOf(Node.Union union, List<Flow> branches, Flow ofFirst) {
     List<Symbol> first = union.inputs().getFirst().outputs();
-    List<Symbol> keys = lyingBy(union.inputs().getFirst(), first);
+    List<Symbol> keys = ofFirst.hashedAmong(first).stream().map(first::get).toList();
     boolean alike =
         !keys.isEmpty()
             && IntStream.range(0, branches.size())
@@ -169,9 +175,10 @@ final class BucketedUnions {
       case Node.Filter n -> passedOn(n.input());
       case Node.KeyFilter n -> passedOn(n.input());
       case Node.Aggregate n when n.partial() -> passedOn(n.input());
-      case Node.Union n
-          when flowOf(n, n.inputs().stream().map(this::passedOn).toList()) instanceof Flow flow ->
-          flow;
+      case Node.Union n -> {
+        List<Flow> branches = n.inputs().stream().map(this::passedOn).toList();
+        yield requireNonNullElse(flowOf(n, branches, branches.getFirst()), Flow.spread(n));
+      }
       default -> Flow.spread(node);
     };
   }
