@@ -11,6 +11,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.storage.parquet.page.Windows;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.FolderValue;
 import dev.daybreak.storage.source.MalformedException;
@@ -58,7 +59,9 @@ record ParquetFolderCheck(List<Symbol> columns, ChunkShelf shelf, TaskContext ta
     List<Footer.Chunk> chunk = List.of(plan.group().chunks().get(position));
     int[] others = new int[BATCH_ROWS];
     try (Reservation buffers = task.newReservation()) {
-      var column = new ScannedColumn(stored, false, false, shelf, task, buffers, BATCH_ROWS);
+      var windows = new Windows(buffers, task.pool().capacityBytes(), 1);
+      var column =
+          new ScannedColumn(stored, false, false, shelf, task, buffers, windows, BATCH_ROWS);
       column.start(footer, new GroupPlan(plan.file(), plan.group(), chunk, false, null));
       for (long left = plan.group().rows(); left > 0; ) {
         task.checkCancelled();

@@ -9,6 +9,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.storage.parquet.page.Windows;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.RowSource;
@@ -50,6 +51,7 @@ public final class ParquetSource implements RowSource {
     buffers.resize(SCRATCH_BYTES_PER_VALUE * request.columns().size() * batchRows);
     chunks = task.newReservation();
     folders = new ParquetFolderCheck(request.checked(), readAhead.shelf(), task);
+    var windows = new Windows(buffers, task.pool().capacityBytes(), request.columns().size());
     columns =
         request.columns().stream()
             .map(
@@ -61,6 +63,7 @@ public final class ParquetSource implements RowSource {
                         readAhead.shelf(),
                         task,
                         buffers,
+                        windows,
                         batchRows))
             .toList();
   }

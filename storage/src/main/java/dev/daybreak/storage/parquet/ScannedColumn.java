@@ -25,6 +25,7 @@ import dev.daybreak.storage.parquet.page.LoadedChunk;
 import dev.daybreak.storage.parquet.page.PageReader;
 import dev.daybreak.storage.parquet.page.Pages;
 import dev.daybreak.storage.parquet.page.Storage;
+import dev.daybreak.storage.parquet.page.Windows;
 import dev.daybreak.storage.source.ConstantColumns;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.Widening;
@@ -41,6 +42,7 @@ final class ScannedColumn {
   private final int batchRows;
   private final ChunkShelf shelf;
   private final TaskContext task;
+  private final Windows windows;
   private final Buffer window;
   private final Buffer decompressed;
   private final Buffer transcoded;
@@ -67,6 +69,7 @@ final class ScannedColumn {
       ChunkShelf shelf,
       TaskContext task,
       Reservation buffers,
+      Windows windows,
       int batchRows) {
     this.batchRows = batchRows;
     this.symbol = symbol;
@@ -75,6 +78,7 @@ final class ScannedColumn {
     this.dropsNanos = dropsNanos;
     this.shelf = shelf;
     this.task = task;
+    this.windows = windows;
     window = new Buffer(buffers);
     decompressed = new Buffer(buffers);
     transcoded = new Buffer(buffers);
@@ -160,7 +164,7 @@ final class ScannedColumn {
         held instanceof Held.Stored(var bytes)
             ? ChunkInput.of(bytes)
             : ChunkInput.streaming(
-                shelf.store(), plan.file(), chunk.offset(), chunk.length(), window);
+                shelf.store(), plan.file(), chunk.offset(), chunk.length(), window, windows);
     return new PageReader(
         column, chunk.codec(), input, () -> decompressed, () -> transcoded, dictionaryText);
   }

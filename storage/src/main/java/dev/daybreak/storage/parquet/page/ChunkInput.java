@@ -7,9 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored bytes of a column chunk: all at hand, or read through a window as they are used. */
 public final class ChunkInput {
-  private static final int WINDOW_BYTES = 1 << 20;
-
-  private record Origin(ObjectStore store, PinnedFile file, Buffer buffer) {}
+  private record Origin(ObjectStore store, PinnedFile file, Buffer buffer, Windows windows) {}
 
   private final @Nullable Origin origin;
   private final long end;
@@ -28,8 +26,14 @@ public final class ChunkInput {
   }
 
   public static ChunkInput streaming(
-      ObjectStore store, PinnedFile file, long offset, long length, Buffer buffer) {
-    return new ChunkInput(new Origin(store, file, buffer), Bytes.EMPTY, offset, offset + length);
+      ObjectStore store,
+      PinnedFile file,
+      long offset,
+      long length,
+      Buffer buffer,
+      Windows windows) {
+    return new ChunkInput(
+        new Origin(store, file, buffer, windows), Bytes.EMPTY, offset, offset + length);
   }
 
   long remaining() {
@@ -38,24 +42,42 @@ public final class ChunkInput {
 
   /** At least so many of the next bytes. They stay as they are until the next call. */
   Bytes peek(long length) {
-    MalformedException.require(
-        length >= 0 && length <= remaining(), "a page passes the end of its column chunk");
+    requireWithin(length);
     if (origin != null && length > window.length()) {
-      long size = Math.min(remaining(), length + WINDOW_BYTES);
-      byte[] array = origin.buffer.ensure(size);
-      int kept = window.length();
-      System.arraycopy(window.array(), window.start(), array, 0, kept);
-      int more = (int) size - kept;
-      origin.store.read(origin.file.url(), origin.file.etag(), windowEnd, array, kept, more);
-      windowEnd += more;
-      window = new Bytes(array, 0, (int) size);
+      long size = Math.min(remaining(), length + origin.windows.aheadBytes);
+      Bytes longer = extended(origin, origin.buffer, size);
+      windowEnd += longer.length() - window.length();
+      window = longer;
     }
     return window;
   }
 
-  void skip(int length) {
+  /** Like {@link #peek}, but the next call for any column of the scan may overwrite them. */
+  Bytes borrow(long length) {
+    requireWithin(length);
+    return origin != null
+            && origin.windows.areCut()
+            && length > Math.max(window.length(), origin.windows.aheadBytes)
+        ? extended(origin, origin.windows.shared, length)
+        : peek(length);
+  }
+
+  /** The window and what follows it, in the buffer. */
+  private Bytes extended(Origin from, Buffer buffer, long size) {
+    byte[] array = buffer.ensure(size);
+    int kept = window.length();
+    System.arraycopy(window.array(), window.start(), array, 0, kept);
+    from.store.read(from.file.url(), from.file.etag(), windowEnd, array, kept, (int) size - kept);
+    return new Bytes(array, 0, (int) size);
+  }
+
+  private void requireWithin(long length) {
     MalformedException.require(
         length >= 0 && length <= remaining(), "a page passes the end of its column chunk");
+  }
+
+  void skip(int length) {
+    requireWithin(length);
     windowEnd += Math.max(0, length - window.length());
     window = window.after(Math.min(length, window.length()));
   }

@@ -98,14 +98,14 @@ public final class PageReader extends Pages {
       Bytes plain =
           column.type().bytes()
               ? keptBody()
-              : decompress(body(), header.getUncompressed_page_size());
+              : decompress(body(false), header.getUncompressed_page_size());
       dictionary = PageDictionary.decode(column, plain, size, dictionaryText);
     }
   }
 
   /** The page, in a reserved array of its own. It may be too large to be held twice. */
   private Bytes keptBody() {
-    Bytes stored = body();
+    Bytes stored = body(false);
     if (codec != CompressionCodec.UNCOMPRESSED) {
       return Decompressor.decompress(
           codec, stored, header.getUncompressed_page_size(), dictionaryText);
@@ -135,7 +135,9 @@ public final class PageReader extends Pages {
   }
 
   private Page loadV1(DataPageHeader about) {
-    Bytes values = decompress(body(), header.getUncompressed_page_size());
+    Bytes values =
+        decompress(
+            body(codec == CompressionCodec.UNCOMPRESSED), header.getUncompressed_page_size());
     Bytes levels = Bytes.EMPTY;
     if (column.optional()) {
       if (about.getDefinition_level_encoding() != Encoding.RLE) {
@@ -149,7 +151,7 @@ public final class PageReader extends Pages {
   }
 
   private Page loadV2(DataPageHeaderV2 about) {
-    Bytes body = body();
+    Bytes body = body(true);
     Bytes rest = body.after(about.getRepetition_levels_byte_length());
     Bytes levels = rest.first(about.getDefinition_levels_byte_length());
     Bytes values = rest.after(levels.length());
@@ -172,9 +174,10 @@ public final class PageReader extends Pages {
     return new Page(rows, levels, plain, false, checked);
   }
 
-  private Bytes body() {
+  /** The stored page. Unless it must last until the next, it is good only for copying at once. */
+  private Bytes body(boolean lasting) {
     int size = header.getCompressed_page_size();
-    Bytes body = input.peek(size).first(size);
+    Bytes body = (lasting ? input.peek(size) : input.borrow(size)).first(size);
     if (header.isSetCrc()) {
       CRC32 checksum = new CRC32();
       checksum.update(body.array(), body.start(), size);
