@@ -49,7 +49,8 @@ public final class EmbeddedS3 implements AutoCloseable {
     properties.setProperty("jclouds.filesystem.basedir", folder.toString());
     proxy =
         S3Proxy.builder()
-            .blobStore(new Gated(BlobStores.create("filesystem", properties)))
+            .blobStore(
+                new Gated(new WholeVersions(BlobStores.create("filesystem", properties), folder)))
             .endpoint(URI.create("http://127.0.0.1:0"))
             .awsAuthentication(AuthenticationType.AWS_V2_OR_V4, accessKey(), secretKey)
             .v4MaxNonChunkedRequestSize(1L << 30)

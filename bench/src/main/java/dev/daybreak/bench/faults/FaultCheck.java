@@ -190,6 +190,7 @@ public final class FaultCheck implements Callable<Integer> {
       for (Violation violation : Promises.brokenBy(history.events())) {
         if (violations.add(violation)) {
           System.out.println(violation);
+          violation.storyIn(history.events()).forEach(event -> System.out.println("  " + event));
         }
       }
       Terminal.note(Totals.of(history.events()).brief() + "; violations: " + violations.size());

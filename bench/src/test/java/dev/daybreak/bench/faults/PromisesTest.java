@@ -68,6 +68,18 @@ class PromisesTest {
   }
 
   @Test
+  void aViolationTellsWhatChangedOfItsOutputAndNoOther() {
+    Fact fault = new Fact.Injected("CRASH", "the leader");
+    Fact later = new Fact.Read(OUTPUT, "right", "later");
+    Fact other = new Fact.Read(INPUT, null, null);
+    List<Event> history = inTurn(PLANNED, RIGHT, other, RIGHT, fault, WON, later, RIGHT, fault);
+
+    assertThat(Promises.brokenBy(history).getFirst().storyIn(history))
+        .extracting(Event::fact)
+        .containsExactly(PLANNED, RIGHT, fault, WON, later, RIGHT);
+  }
+
+  @Test
   void anOverwriteGoesFromOldToNewWithNoGap() {
     Fact placed = new Fact.Placed(OUTPUT, "old");
 
