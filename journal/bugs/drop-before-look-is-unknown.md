@@ -14,3 +14,6 @@ That a version's name was free does not prove that it became current: a clean-up
 ## Fix
 None. The same replies come if the version was current, and if it took a freed number and nobody ever saw it. Success would be false in the second case, and
 a plain failure in the first. If the table is only unreadable the job could wait, but for ever if it stays so.
+
+If the table's rows were surely destroyed, success would be harmless: the commit could be said to have come just before the drop. But a drop looks the same as a move of the
+folder, and a moved table lives on without the job's rows. No further call helps, since the table can go before any that follows the write.

@@ -25,3 +25,5 @@ None. Each of these was worked through, and not built, since it trades this stat
 | Look at the name, and then rename | It replaces another writer's file, for as long as NFS caches a missing name |
 | Reserve the name by a link that leads nowhere, and then rename | Every reader of the folder sees that link, and Daybreak's own listings refuse one |
 | Publish again | The reader gets the output twice |
+| Count the staged file's links | It is 1 again once the output is deleted. It is 2 after a reader's `mv`, and after a backup by `cp -al` of a file that was never linked |
+| Note the folder's time before the link | Any other file that comes or goes there changes it too |
