@@ -12,4 +12,4 @@ Only the codes for a wrong key or signature were taken for the node's fault.
 
 ## Fix
 `InvalidTokenId`, and AWS's `InvalidToken` and `InvalidSecurity`, are too. The latter two were tried only on a scripted server.
-A 400 to a HEAD has no code, so it is still a plain refusal.
+A 400 to a HEAD has no code, and is [a bug of its own](refused-token-fails-look.md).

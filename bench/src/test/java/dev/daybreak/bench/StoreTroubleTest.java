@@ -161,6 +161,39 @@ class StoreTroubleTest {
     assertSucceeds(submit(code));
   }
 
+  /** The job that waits looks at its output only once the first has ended. */
+  @ParameterizedTest
+  @CsvSource({"InvalidToken", "ExpiredToken"})
+  void aJobOutlastsATokenThatIsRefusedForAWhile(String code) throws Exception {
+    Submission plain = total("s3://home", code);
+    assertSucceeds(submit(code));
+    var refusals = new AtomicInteger();
+    String job;
+    try (var _ = s3.holdParts()) {
+      List<String> after = List.of(submit("before-" + code));
+      var waiting =
+          new Submission(
+              plain.sql(),
+              plain.tables(),
+              Map.of(),
+              plain.output(),
+              true,
+              null,
+              null,
+              null,
+              null,
+              after);
+      job = cluster.client().submit(waiting).id();
+      proxy.follow(
+          request ->
+              request.target().startsWith("/home/" + code) && refusals.incrementAndGet() <= 12
+                  ? request.error(400, code, "x-amz-request-id: 1")
+                  : request.pass());
+    }
+    assertSucceeds(job);
+    assertThat(refusals).hasValueGreaterThan(12);
+  }
+
   @Test
   void aLockedBucketInAnotherRegionIsReadAndWrittenByHadoopsName() throws Exception {
     proxy.follow(

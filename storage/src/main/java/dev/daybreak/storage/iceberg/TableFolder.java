@@ -263,7 +263,7 @@ final class TableFolder implements TableHome {
       hint.raiseTo(coverStrays(committed));
     } catch (StoreException e) {
       // With no hint, readers list the folder or fail. None is led to an old version.
-      if (e.kind() != StoreException.Kind.REFUSED || hint.exists()) {
+      if (!e.refusesTheCall() || hint.exists()) {
         throw e;
       }
     }
@@ -276,7 +276,7 @@ final class TableFolder implements TableHome {
     try {
       announce(current);
     } catch (StoreException e) {
-      if (e.kind() != StoreException.Kind.REFUSED) {
+      if (!e.refusesTheCall()) {
         throw e;
       }
     }

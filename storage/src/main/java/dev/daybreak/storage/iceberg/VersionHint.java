@@ -39,7 +39,7 @@ final class VersionHint {
         asRead = new Condition.IfMatch(hint.etag());
       }
     } catch (StoreException e) {
-      if (e.kind() != StoreException.Kind.REFUSED) {
+      if (!e.refusesTheCall()) {
         throw e;
       }
     }

@@ -60,7 +60,7 @@ public record JudgedFiles(ObjectStore store, Consumer<String> check) {
       delete(trialUrl, "\"" + "0".repeat(32) + "\"");
       return store.head(trialUrl).isPresent();
     } catch (StoreException e) {
-      if (e.kind() != StoreException.Kind.REFUSED) {
+      if (!e.refusesTheCall()) {
         throw e;
       }
       return false;

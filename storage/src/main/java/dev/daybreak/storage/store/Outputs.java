@@ -85,7 +85,7 @@ public final class Outputs {
       return look.getAsBoolean();
     } catch (StoreException e) {
       // A place may be open to writes alone.
-      if (e.kind() != Kind.REFUSED) {
+      if (!e.refusesTheCall()) {
         throw e;
       }
       return false;

@@ -24,7 +24,7 @@ final class S3Calls {
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long GIVE_UP_AFTER_NANOS = 20_000_000_000L;
 
-  /** A reply to a HEAD has no code to say whether its 400 will pass. */
+  /** A 400 with no code does not say whether it will pass. */
   private static final int ATTEMPTS_WITHOUT_CODE = 3;
 
   /** The fault of one machine's clock or credentials, not of the job. */
@@ -37,7 +37,9 @@ final class S3Calls {
           "SignatureDoesNotMatch",
           "InvalidSecurity",
           "InvalidToken",
-          "InvalidTokenId");
+          "InvalidTokenId",
+          "ExpiredToken",
+          "TokenRefreshRequired");
 
   /** These judge the request itself, so they last even if a gateway sends them. */
   private static final Set<Integer> ABOUT_THE_REQUEST = Set.of(400, 411, 413, 414, 431, 501);

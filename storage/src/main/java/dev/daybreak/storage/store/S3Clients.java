@@ -117,11 +117,7 @@ final class S3Clients implements AutoCloseable {
     try {
       return sendIn(region, purpose, url, request);
     } catch (S3Exception e) {
-      String named =
-          e.awsErrorDetails()
-              .sdkHttpResponse()
-              .firstMatchingHeader("x-amz-bucket-region")
-              .orElse("");
+      String named = S3Replies.regionOf(e);
       // The name becomes part of a host's.
       if (!ELSEWHERE.contains(e.statusCode())
           || !named.matches("[\\w-]+")

@@ -65,6 +65,12 @@ final class S3Replies {
     return codeOf(failure).equals("NoSuchUpload");
   }
 
+  /** The bucket's region, or nothing if the reply names none. */
+  static String regionOf(AwsServiceException failure) {
+    SdkHttpResponse head = failure.awsErrorDetails().sdkHttpResponse();
+    return head.firstMatchingHeader("x-amz-bucket-region").orElse("");
+  }
+
   /** The SDK makes up a code for a 404 to a HEAD, whoever sent it. */
   static String codeOf(AwsServiceException failure) {
     var details = failure.awsErrorDetails();

@@ -140,7 +140,7 @@ final class S3Store implements ObjectStore {
       return head;
     } catch (S3Exception e) {
       boolean unexplained =
-          e.statusCode() == 403
+          e.statusCode() == 400 || e.statusCode() == 403
               ? S3Replies.codeOf(e).isEmpty()
               : e.statusCode() == 404 && !S3Replies.isStoresOwn(e);
       if (!unexplained) {
@@ -152,7 +152,13 @@ final class S3Store implements ObjectStore {
             .getObject(call -> call.bucket(at.bucket()).key(at.key()).versionId(version))
             .abort();
       } catch (S3Exception explained) {
-        throw e.statusCode() == 404 && S3Replies.isMissingBucket(explained) ? e : explained;
+        boolean elsewhere =
+            e.statusCode() == 400
+                && !S3Replies.regionOf(e).isEmpty()
+                && !S3Calls.isAboutTheKeys(explained);
+        throw elsewhere || (e.statusCode() == 404 && S3Replies.isMissingBucket(explained))
+            ? e
+            : explained;
       }
       throw new IOException("the store answered " + e.statusCode() + ", but has the object");
     }
@@ -528,7 +534,7 @@ final class S3Store implements ObjectStore {
             return false;
           });
     } catch (StoreException e) {
-      if (e.kind() != Kind.REFUSED) {
+      if (!e.refusesTheCall()) {
         throw e;
       }
       return false;

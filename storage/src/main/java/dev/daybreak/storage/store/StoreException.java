@@ -43,6 +43,11 @@ public final class StoreException extends RuntimeException {
     return kind;
   }
 
+  /** Whether it is this call that is refused. Keys that the store rejects say nothing of a call. */
+  public boolean refusesTheCall() {
+    return kind == Kind.REFUSED && !String.valueOf(getMessage()).contains(JobException.BAD_KEYS);
+  }
+
   /** The same failure as a job sees it. */
   public JobException asJobException() {
     ErrorCode code =

@@ -208,7 +208,7 @@ record Listing(String root, List<PinnedFile> files) {
     try {
       return look.get();
     } catch (StoreException e) {
-      if (e.kind() != StoreException.Kind.REFUSED || ObjectStores.isLocal(url)) {
+      if (!e.refusesTheCall() || ObjectStores.isLocal(url)) {
         throw e;
       }
       return otherwise;

@@ -245,7 +245,7 @@ final class TableLogs {
   }
 
   static void rethrowUnlessRefused(StoreException e) {
-    if (e.kind() != StoreException.Kind.REFUSED) {
+    if (!e.refusesTheCall()) {
       throw e;
     }
   }

@@ -356,6 +356,30 @@ class S3FaultsTest {
     assertThatThrownBy(() -> store.delete(URL)).hasMessageContaining(JobException.BAD_KEYS);
   }
 
+  /** AWS answers 400 to both, and the reply to a HEAD has no body. */
+  @ParameterizedTest
+  @CsvSource({"InvalidToken,REFUSED", "ExpiredToken,TRY_AGAIN"})
+  void aTokenThatAHeadIsRefusedForIsTheFaultOfTheKeysAndAnOutage(String code, Kind kind) {
+    play(
+        exchange ->
+            (exchange.getRequestMethod().equals("HEAD") ? reply(400, "", -1, "") : error(400, code))
+                .handle(exchange));
+    assertThatThrownBy(() -> store.head(URL)).hasMessageContaining(JobException.BAD_KEYS);
+    assertThat(failureOf(() -> store.head(URL))).isEqualTo(kind);
+    assertThat(store.outage().length()).isPositive();
+  }
+
+  @Test
+  void refusedKeysAreNotTakenForALookThatAPolicyDenies() {
+    play(error(400, "InvalidToken"));
+    assertThatThrownBy(() -> store.hasVersionOf(URL, "job"))
+        .hasMessageContaining(JobException.BAD_KEYS);
+    assertThatThrownBy(() -> Outputs.requireRoomFor(store, URL))
+        .hasMessageContaining(JobException.BAD_KEYS);
+    play(error(403, "AccessDenied"));
+    assertThat(store.hasVersionOf(URL, "job")).isFalse();
+  }
+
   @Test
   void keysThatTheStoreDoesNotKnowAreNamedEvenByAHeadAndCountAsAnOutage() {
     play(error(403, "InvalidAccessKeyId"));

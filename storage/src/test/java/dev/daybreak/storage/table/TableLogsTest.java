@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.Reading;
@@ -91,6 +92,19 @@ class TableLogsTest {
     assertThatThrownBy(() -> readRemote("lake/t")).hasMessageContaining("Hudi");
     failListsAbove(StoreException.Kind.TRY_AGAIN);
     assertThatThrownBy(() -> readRemote("lake/t")).hasMessageContaining("TRY_AGAIN");
+  }
+
+  @Test
+  void keysThatAreRefusedForAMomentHideNoLog() {
+    write("lake/t/a.csv");
+    write("lake/_delta_log/00000000000000000007.json");
+    store.beforeList =
+        url -> {
+          if (!url.startsWith("s3://b/lake/t/")) {
+            throw new StoreException(StoreException.Kind.REFUSED, JobException.BAD_KEYS);
+          }
+        };
+    assertThatThrownBy(() -> readRemote("lake/t")).hasMessageContaining(JobException.BAD_KEYS);
   }
 
   private void failListsAbove(StoreException.Kind kind) {
