@@ -2,8 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** an independent tester (a model), trying the later fixes to the coordinator
-- **Test:** `LinkToAbsentDiskTest.theLinkIsNotRefusedForGood`
-- **Open:** not tried
+- **Test:** `RemountTest.aTableWithALinkToTheDiskIsNeitherPinnedNorFailedWithoutIt`, `KnownDisksTest.onlyLinksThatATeamsListingWouldFollowNeedTheirDisks`
 
 ## How it showed
 A table's folder held a link to a known disk. With the disk away for 20 s, a pinned job failed as `INPUT_CHANGED`, one that pinned meanwhile as `ACCESS_DENIED`, and submissions got 403, not 503. Jobs on the disk itself waited and succeeded.
@@ -12,4 +11,11 @@ A table's folder held a link to a known disk. With the disk away for 20 s, a pin
 f89a336e is incomplete. `Staging.someInputs` names only the first file of each table, not the missing one, and `PathGuard` refuses the dangling link before any disk is judged.
 
 ## Fix
-None yet. The test shows only the refusal by `PathGuard`, with no real mount. A link that leads nowhere on a disk that is present must stay an error, so a fix that judges the disk before it asks the guard needs a test at that level instead.
+
+Before it pins a table, and when no worker finds a file, the leader looks for the links that the listing would follow, and holds the disks that they lead to
+as it holds the table's own. It enters no folder outside the team's grants. A link that leads nowhere on a disk that is there is still refused.
+
+To judge only the link that `PathGuard` refuses would have missed [a link to the mount point itself](link-to-bare-mount-point-drops-rows.md).
+The earlier test of `PathGuard` alone is replaced, since the guard rightly still refuses.
+
+It costs a second walk over a local table's folders. An output whose own path passes through such a link is still refused at submission.

@@ -14,15 +14,49 @@ import java.util.Map;
  *
  * @param real the path with its links followed, even one that leads nowhere
  * @param inode the same on every node that has the disk, or {@link #NO_FOLDER}
+ * @param above the same of the folder that it lies in
  * @param mountDepth the number of names in the path of its file system's mount point
+ * @param layers as in {@link MountPoints.Mount}
  * @param mountId this node's number for that mount
  */
-record FolderView(Path real, long inode, int mountDepth, long mountId, Instant changed) {
+record FolderView(
+    Path real,
+    long inode,
+    long above,
+    int mountDepth,
+    int layers,
+    long mountId,
+    Instant born,
+    Instant written,
+    Instant changed) {
   static final long NO_FOLDER = -1;
 
   private static final int MAX_LINKS = 40;
 
   static FolderView of(Path named, Path mountinfo) throws IOException {
+    Path real = realPath(named);
+    Path folder = real;
+    while (!Files.isDirectory(folder)) {
+      folder = requireNonNull(folder.getParent());
+    }
+    Map<String, Object> status = statusOf(folder);
+    Path parent = real.getParent();
+    MountPoints mounts = MountPoints.read(mountinfo);
+    MountPoints.Mount mount = mounts.holding(folder.toString());
+    return new FolderView(
+        real,
+        folder.equals(real) ? inodeIn(status) : NO_FOLDER,
+        parent != null && folder.startsWith(parent) ? inodeIn(statusOf(parent)) : NO_FOLDER,
+        mounts.of(folder).getNameCount(),
+        mount.layers(),
+        mount.id(),
+        timeIn(status, "creationTime"),
+        timeIn(status, "lastModifiedTime"),
+        timeIn(status, "ctime"));
+  }
+
+  /** Follows every link, even one that leads nowhere. */
+  static Path realPath(Path named) throws IOException {
     Path path = named;
     Path nearest = path;
     for (int links = 0; !Files.isDirectory(nearest); ) {
@@ -35,21 +69,27 @@ record FolderView(Path real, long inode, int mountDepth, long mountId, Instant c
         nearest = above;
       }
     }
-    Path folder = nearest.toRealPath();
-    Map<String, Object> status = statusOf(folder);
-    MountPoints mounts = MountPoints.read(mountinfo);
-    Path mountPoint = mounts.of(folder);
-    return new FolderView(
-        folder.resolve(nearest.relativize(path)),
-        nearest.equals(path) ? (Long) requireNonNull(status.get("ino")) : NO_FOLDER,
-        mountPoint.getNameCount(),
-        mounts.ids().getOrDefault(mountPoint.toString(), 0L),
-        ((FileTime) requireNonNull(status.get("ctime"))).toInstant());
+    return nearest.toRealPath().resolve(nearest.relativize(path));
   }
 
   /** Only a look inside it makes an automounter mount a folder. */
   private static Map<String, Object> statusOf(Path folder) throws IOException {
-    return Files.readAttributes(folder.resolve("."), "unix:ino,ctime");
+    return Files.readAttributes(
+        folder.resolve("."), "unix:ino,creationTime,lastModifiedTime,ctime");
+  }
+
+  private static long inodeIn(Map<String, Object> status) {
+    return (Long) requireNonNull(status.get("ino"));
+  }
+
+  private static Instant timeIn(Map<String, Object> status, String name) {
+    return ((FileTime) requireNonNull(status.get(name))).toInstant();
+  }
+
+  /** Whether a second look finds the same folder on the same mount. */
+  boolean isUnmoved(Path mountinfo) throws IOException {
+    FolderView now = of(real, mountinfo);
+    return now.inode == inode && now.mountId == mountId;
   }
 
   Path mountPoint() {

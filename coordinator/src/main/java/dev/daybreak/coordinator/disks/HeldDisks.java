@@ -46,8 +46,7 @@ public final class HeldDisks implements AutoCloseable {
     }
     try {
       for (FolderView before : folders) {
-        FolderView now = FolderView.of(before.real(), mountinfo);
-        if (now.inode() != before.inode() || now.mountId() != before.mountId()) {
+        if (!before.isUnmoved(mountinfo)) {
           throw new StoreException(
               StoreException.Kind.TRY_AGAIN,
               "The disk at %s was unmounted while the leader used it.".formatted(before.real()));

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.disks;
 
+import dev.daybreak.api.Grants;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
@@ -16,18 +17,21 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +39,31 @@ import org.jspecify.annotations.Nullable;
  * Remembers, in the state store, the allowed folders and the disks that are mounted below them. By
  * itself a node cannot tell a bare mount point from an empty folder.
  *
+ * <p>Invariant: a place is used only while this node sees each noted folder that it lies in or
+ * reaches. A note is replaced or dropped only on a sign that no missing or hidden disk can give.
+ *
  * <p>Calls block, and fail with a {@link StoreException} that a later try may not meet.
  */
 public final class KnownDisks {
   private static final Duration KEPT_FOR = Duration.ofSeconds(1);
   private static final Duration WATCH_EVERY = Duration.ofSeconds(1);
+  private static final Duration WATCHER_KEEPS_FOR = Duration.ofSeconds(30);
   private static final Pattern FROM_WILDCARD = Pattern.compile("(?s)(?<=/)[^/]*[*?\\[{].*");
 
   /** What is stored. */
   record Sightings(List<Sighting> all) {}
 
   private record Copy(List<Sighting> sightings, Condition unchanged, long readNanos) {}
+
+  /** Where a listing starts, and a glob below that, or nothing for all that is there. */
+  private record Reach(Path start, String glob) {
+    static Reach of(String path) {
+      // A name such as "scans [2026]" stands for itself if there is such a file or folder.
+      String start =
+          Files.exists(Path.of(path)) ? path : FROM_WILDCARD.matcher(path).replaceFirst("");
+      return new Reach(Path.of(start), path.substring(start.length()));
+    }
+  }
 
   private enum Need {
     /** Nobody waits for it, so a miss is no reason to hand over. */
@@ -60,6 +78,10 @@ public final class KnownDisks {
   private final StateFolder state;
   private final Path mountinfo;
   private final AtomicBoolean missed = new AtomicBoolean();
+
+  /** The noted folders that this process has had, mounted or bare. */
+  private final Set<String> hadHere = ConcurrentHashMap.newKeySet();
+
   private volatile @Nullable Copy copy;
 
   /** Takes the allowed folders by their real paths. */
@@ -84,7 +106,7 @@ public final class KnownDisks {
     }
   }
 
-  /** Notes each disk that comes to be mounted among the allowed folders, until interrupted. */
+  /** Notes new disks among the allowed folders, and drops removed ones, until interrupted. */
   public void watchMounts() {
     Set<String> noted = new HashSet<>();
     try {
@@ -97,24 +119,57 @@ public final class KnownDisks {
     }
   }
 
+  /** Takes the mounts that have been dealt with, each with the record that it went into. */
   void noteMounts(Set<String> noted) {
-    Set<String> mounts;
     try {
-      mounts = MountPoints.read(mountinfo).ids().keySet();
-    } catch (IOException _) {
-      return;
+      MountPoints mounts = MountPoints.read(mountinfo);
+      List<String> shared = mounts.visible().keySet().stream().filter(this::isShared).toList();
+      Copy stored =
+          shared.isEmpty() && copy instanceof Copy kept ? kept : stored(WATCHER_KEEPS_FOR);
+      dropRemoved(stored, mounts);
+      Set<String> before = Set.copyOf(noted);
+      noted.clear();
+      for (String mount : shared) {
+        // So a disk is noted again once an operator has deleted the record.
+        String done = mount + mounts.holding(mount) + stored.unchanged();
+        if (before.contains(done) || tryToNote(mount)) {
+          noted.add(done);
+        }
+      }
+    } catch (IOException | StoreException | InvalidPathException _) {
+      // The next look may fare better.
     }
-    noted.retainAll(mounts);
-    for (String mount : mounts) {
-      // A pool that may use every folder is one machine's, and most mounts are not its business.
-      boolean shared =
-          allowed.stream()
-              .anyMatch(
-                  folder -> folder.getParent() != null && (mount + "/").startsWith(folder + "/"));
-      if (shared && !noted.contains(mount) && tryToNote(mount)) {
-        noted.add(mount);
+  }
+
+  /** A pool that may use every folder is one machine's, and most mounts are not its business. */
+  private boolean isShared(String mount) {
+    return allowed.stream()
+        .anyMatch(folder -> folder.getParent() != null && Grants.holds(folder.toString(), mount));
+  }
+
+  private void dropRemoved(Copy stored, MountPoints mounts) {
+    List<Sighting> left = new ArrayList<>(stored.sightings());
+    for (Sighting sighting : stored.sightings()) {
+      Path folder = Path.of(sighting.folder());
+      if (mounts.has(folder)) {
+        hadHere.add(sighting.folder());
+      } else if (isAllowed(folder) && !mounts.holding(sighting.folder()).isAutomounter()) {
+        try {
+          if (wasRemoved(sighting, viewOf(folder), stored.sightings())) {
+            left.remove(sighting);
+          }
+        } catch (IOException _) {
+          // A faulty disk stays known, and keeps no other from being noted.
+        }
       }
     }
+    if (!left.equals(stored.sightings())) {
+      var _ = tryToReplace(stored, left);
+    }
+  }
+
+  private boolean isAllowed(Path real) {
+    return allowed.stream().anyMatch(real::startsWith);
   }
 
   private boolean tryToNote(String folder) {
@@ -132,6 +187,42 @@ public final class KnownDisks {
    */
   public <T> T using(List<String> places, Function<HeldDisks, T> call) {
     return using(places, Need.JOB, call);
+  }
+
+  /** The same for tables, whose links may lead to further disks. An operator has no grants. */
+  public <T> T reading(List<String> tables, @Nullable Grants grants, Supplier<T> call) {
+    return using(tables, _ -> using(linkedFrom(tables, grants), _ -> call.get()));
+  }
+
+  /** One place for each set of known disks that a link leads to. */
+  private List<String> linkedFrom(List<String> tables, @Nullable Grants grants) {
+    List<String> local = tables.stream().filter(table -> table.startsWith("/")).toList();
+    if (local.isEmpty() || allowed.isEmpty()) {
+      return List.of();
+    }
+    List<Path> known =
+        stored(KEPT_FOR).sightings().stream().map(each -> Path.of(each.folder())).toList();
+    Predicate<Path> open =
+        real ->
+            !known.isEmpty()
+                && isAllowed(real)
+                && (grants == null || Grants.anyHolds(grants.read(), real.toString()));
+    Map<List<Path>, String> byDisks = new LinkedHashMap<>();
+    for (String table : local) {
+      Reach reach = Reach.of(table);
+      try {
+        for (Path target : Links.below(FolderView.realPath(reach.start()), reach.glob(), open)) {
+          byDisks.putIfAbsent(
+              known.stream().filter(folder -> overlaps(folder, target, "")).toList(),
+              target.toString());
+        }
+      } catch (AccessDeniedException _) {
+        // The job's own call is refused too, and names the file.
+      } catch (IOException e) {
+        throw cannotLook(table, e);
+      }
+    }
+    return List.copyOf(byDisks.values());
   }
 
   /** The same for a sweep, which can wait for the disk or for another leader. */
@@ -211,10 +302,8 @@ public final class KnownDisks {
       return List.of();
     }
     try {
-      String root = FROM_WILDCARD.matcher(path).replaceFirst("");
-      // A name such as "scans [2026]" stands for itself if there is such a file or folder.
-      root = Files.exists(Path.of(path)) ? path : root;
-      return check(viewOf(Path.of(root)), path.substring(root.length()), need);
+      Reach reach = Reach.of(path);
+      return check(viewOf(reach.start()), reach.glob(), need);
     } catch (AccessDeniedException _) {
       // The job's own call is refused too, and names the file.
       return List.of();
@@ -238,17 +327,14 @@ public final class KnownDisks {
     Path top = place.mountPoint().startsWith(open.get()) ? place.mountPoint() : open.get();
     FolderView topView = viewOf(top);
     List<FolderView> seen = new ArrayList<>(List.of(topView));
-    Copy stored = stored();
+    Copy stored = stored(KEPT_FOR);
     List<Sighting> known = stored.sightings();
     List<Sighting> left = new ArrayList<>(known);
     for (Sighting sighting : known) {
       Path folder = Path.of(sighting.folder());
       if (folder.startsWith(top) && overlaps(folder, place.real(), glob)) {
         FolderView view = folder.equals(top) ? topView : viewOf(folder);
-        if (view.inode() == FolderView.NO_FOLDER
-            && !allowed.contains(view.real())
-            && seesFolderAbove(folder, known)) {
-          // A mount point outlasts its disk, so one that has gone was removed on purpose.
+        if (wasRemoved(sighting, view, known)) {
           left.remove(sighting);
         } else {
           judge(sighting, view, known, need);
@@ -269,6 +355,7 @@ public final class KnownDisks {
     byte[] bytes = Stored.encode(new Sightings(sightings));
     try {
       var _ = state.call(() -> store.put(url, bytes, old.unchanged()));
+      hadHere.retainAll(sightings.stream().map(Sighting::folder).toList());
       return true;
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
@@ -280,14 +367,35 @@ public final class KnownDisks {
     }
   }
 
-  /** In a folder of this machine's own, a mount point may never have been made. */
-  private boolean seesFolderAbove(Path folder, List<Sighting> known) throws IOException {
+  /** A mount point outlasts its disk, so one that has gone was removed on purpose. */
+  private boolean wasRemoved(Sighting sighting, FolderView view, List<Sighting> known)
+      throws IOException {
+    if (view.inode() != FolderView.NO_FOLDER) {
+      hadHere.add(sighting.folder());
+      return false;
+    }
+    MountPoints mounts = MountPoints.read(mountinfo);
+    return !allowed.contains(view.real())
+        && !mounts.hidden().contains(sighting.folder())
+        && !mounts.holding(sighting.folder()).isAutomounter()
+        && seesFolderAbove(sighting, view, known)
+        && view.isUnmoved(mountinfo);
+  }
+
+  private boolean seesFolderAbove(Sighting sighting, FolderView view, List<Sighting> known)
+      throws IOException {
+    Path folder = Path.of(sighting.folder());
     Optional<Sighting> above =
         known.stream()
             .filter(
                 each -> folder.startsWith(each.folder()) && !folder.equals(Path.of(each.folder())))
             .max(Comparator.comparing(Sighting::folder));
-    return above.isEmpty() || viewOf(Path.of(above.get().folder())).inode() == above.get().inode();
+    if (above.isEmpty()) {
+      return sighting.hasParentOf(view);
+    }
+    // A machine's own folder may never have had the mount point, and a clone's has the same inode.
+    return above.get().is(viewOf(Path.of(above.get().folder())))
+        && (!above.get().isHollow() || hadHere.contains(sighting.folder()));
   }
 
   private static boolean overlaps(Path folder, Path place, String glob) {
@@ -297,7 +405,7 @@ public final class KnownDisks {
 
   private void judge(Sighting sighting, FolderView view, List<Sighting> known, Need need)
       throws IOException {
-    if (view.inode() == sighting.inode() || (sighting.isHollow() && hasDiskBelow(view, known))) {
+    if (sighting.is(view) || (sighting.isHollow() && hasDiskBelow(view, known))) {
       return;
     }
     // A new machine's mount point is new too, so only a file shows a disk for certain.
@@ -309,7 +417,8 @@ public final class KnownDisks {
           StoreException.Kind.TRY_AGAIN,
           """
           The leader does not see the disk that the pool has had at %s. Check its mounts. \
-          If that disk has gone for good, an operator can delete 'disks' in the pool's state."""
+          If that disk or folder has gone for good or been replaced, an operator can delete \
+          'disks' in the pool's state."""
               .formatted(sighting.folder()));
     }
   }
@@ -320,7 +429,7 @@ public final class KnownDisks {
       Path folder = Path.of(disk.folder());
       if (folder.startsWith(parent.real())
           && !folder.equals(parent.real())
-          && viewOf(folder).inode() == disk.inode()) {
+          && disk.is(viewOf(folder))) {
         return true;
       }
     }
@@ -332,8 +441,8 @@ public final class KnownDisks {
     String folder = real.toString();
     Sighting old =
         known.stream().filter(each -> each.folder().equals(folder)).findAny().orElse(null);
-    boolean isDeeper = old == null || view.mountDepth() > old.mountDepth();
-    boolean isKnown = old != null && old.inode() == view.inode() && !isDeeper && !old.isHollow();
+    boolean isDeeper = old == null || old.rise(view) > 0;
+    boolean isKnown = old != null && old.is(view) && !isDeeper && !old.isHollow();
     if (isKnown || real.getParent() == null) {
       return;
     }
@@ -342,10 +451,11 @@ public final class KnownDisks {
     // In a container even a bare mount point is mounted, so without a file it replaces little.
     boolean isHollowDisk =
         isDeeper && (old == null || old.isHollow()) && (mounts.has(real) || Mounts.hasFile(real));
-    if (hasFile || isHollowDisk) {
+    // What was just found there may have been on a disk that came or went meanwhile.
+    if ((hasFile || isHollowDisk) && view.isUnmoved(mountinfo)) {
       known.removeIf(each -> each.folder().equals(folder));
-      Instant at = hasFile ? Instant.now() : Sighting.NEVER;
-      known.add(new Sighting(folder, view.inode(), view.mountDepth(), at));
+      known.add(Sighting.of(view, hasFile));
+      hadHere.add(folder);
     }
   }
 
@@ -360,9 +470,9 @@ public final class KnownDisks {
     }
   }
 
-  private Copy stored() {
+  private Copy stored(Duration keptFor) {
     long now = System.nanoTime();
-    if (copy instanceof Copy kept && now - kept.readNanos() < KEPT_FOR.toNanos()) {
+    if (copy instanceof Copy kept && now - kept.readNanos() < keptFor.toNanos()) {
       return kept;
     }
     Copy read =

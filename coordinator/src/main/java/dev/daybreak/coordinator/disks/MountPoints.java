@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,27 +17,70 @@ import java.util.regex.Pattern;
 /**
  * Where this node has something mounted. Device numbers do not tell two mounts of one disk apart.
  *
- * @param ids of the uppermost mount on each folder
+ * @param visible the mount that a path to each folder leads to
+ * @param hidden the folders whose mounts lie under a later mount further up
  */
-record MountPoints(Map<String, Long> ids) {
+record MountPoints(Map<String, Mount> visible, Set<String> hidden) {
   private static final int MOUNT_POINT_FIELD = 4;
   private static final Pattern OCTAL = Pattern.compile("\\\\[0-7]{3}");
+
+  /** Paths start at the process's root, whatever is mounted under or over it. */
+  private static final Mount ROOT = new Mount(-1, 1, false);
+
+  /**
+   * The uppermost mount on a folder.
+   *
+   * @param layers how many file systems lie on each other there, without an automounter's
+   */
+  record Mount(long id, int layers, boolean isAutomounter) {}
+
+  private record Line(long id, long parent, String folder, boolean isAutomounter) {}
+
+  private record Spot(long mount, String folder) {}
 
   static MountPoints read(Path mountinfo) throws IOException {
     return parse(new String(Files.readAllBytes(mountinfo), UTF_8));
   }
 
   static MountPoints parse(String mountinfo) {
-    Map<String, Long> ids = new TreeMap<>();
-    for (String line : mountinfo.lines().toList()) {
-      String[] fields = line.split(" ", -1);
-      String folder =
-          OCTAL
-              .matcher(fields[MOUNT_POINT_FIELD])
-              .replaceAll(escape -> characterOf(escape.group().substring(1)));
-      ids.put(folder, Long.valueOf(fields[0]));
+    List<Line> lines =
+        mountinfo
+            .lines()
+            .map(MountPoints::line)
+            .filter(line -> !line.folder().equals("/"))
+            .toList();
+    Set<Long> ids = new HashSet<>();
+    lines.forEach(line -> ids.add(line.id()));
+    Map<Spot, Line> mountedOn = new HashMap<>();
+    for (Line line : lines) {
+      boolean nested = line.parent() != line.id() && ids.contains(line.parent());
+      mountedOn.put(new Spot(nested ? line.parent() : ROOT.id(), line.folder()), line);
     }
-    return new MountPoints(ids);
+    var mounts = new MountPoints(new TreeMap<>(), new HashSet<>());
+    // A folder sorts before those below it.
+    for (String folder : lines.stream().map(Line::folder).distinct().sorted().toList()) {
+      long id = mounts.holding(folder).id();
+      int layers = 0;
+      while (mountedOn.remove(new Spot(id, folder)) instanceof Line over) {
+        id = over.id();
+        layers += over.isAutomounter() ? 0 : 1;
+        mounts.visible.put(folder, new Mount(id, layers, over.isAutomounter()));
+      }
+      if (!mounts.visible.containsKey(folder)) {
+        mounts.hidden.add(folder);
+      }
+    }
+    return mounts;
+  }
+
+  private static Line line(String line) {
+    String[] fields = line.split(" ", -1);
+    String folder =
+        OCTAL
+            .matcher(fields[MOUNT_POINT_FIELD])
+            .replaceAll(escape -> characterOf(escape.group().substring(1)));
+    return new Line(
+        Long.parseLong(fields[0]), Long.parseLong(fields[1]), folder, line.contains(" - autofs "));
   }
 
   private static String characterOf(String octal) {
@@ -41,7 +88,7 @@ record MountPoints(Map<String, Long> ids) {
   }
 
   boolean has(Path folder) {
-    return ids.containsKey(folder.toString());
+    return visible.containsKey(folder.toString());
   }
 
   /** The one that holds a real path. */
@@ -51,5 +98,15 @@ record MountPoints(Map<String, Long> ids) {
       folder = above;
     }
     return folder;
+  }
+
+  /** Takes text, since another program's mount point may be no valid path in this locale. */
+  Mount holding(String real) {
+    for (int end = real.length(); end > 0; end = real.lastIndexOf('/', end - 1)) {
+      if (visible.get(real.substring(0, end)) instanceof Mount mount) {
+        return mount;
+      }
+    }
+    return ROOT;
   }
 }

@@ -1,6 +1,8 @@
 package dev.daybreak.coordinator.disks;
 
+import java.nio.file.Path;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A folder as a coordinator saw it.
@@ -8,21 +10,77 @@ import java.time.Instant;
  * @param mountDepth the number of names in the path of its file system's mount point
  * @param at when it had a file of its own, or {@link #NEVER}
  */
-record Sighting(String folder, long inode, int mountDepth, Instant at) {
+record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable Marks marks) {
   static final Instant NEVER = Instant.EPOCH;
+
+  /**
+   * What tells it from a folder on another disk.
+   *
+   * @param layers as in {@link MountPoints.Mount}
+   * @param above the inode of the folder that it lay in
+   * @param born null where the file system may keep no such time
+   */
+  record Marks(int layers, long above, @Nullable Instant born) {}
+
+  Sighting(String folder, long inode, int mountDepth, Instant at) {
+    this(folder, inode, mountDepth, at, null);
+  }
+
+  static Sighting of(FolderView view, boolean hasFile) {
+    // For want of a time of birth Java gives that of the last write, which an unused disk keeps.
+    Instant born = hasFile && view.born().equals(view.written()) ? null : view.born();
+    return new Sighting(
+        view.real().toString(),
+        view.inode(),
+        view.mountDepth(),
+        hasFile ? Instant.now() : NEVER,
+        new Marks(view.layers(), view.above(), born));
+  }
 
   /** Whether it was an empty disk, or had files only on the disks below it. */
   boolean isHollow() {
     return at.equals(NEVER);
   }
 
+  /** Positive if that is mounted further down or on more layers, as a disk on its mount point. */
+  int rise(FolderView view) {
+    return view.mountDepth() != mountDepth || marks == null
+        ? view.mountDepth() - mountDepth
+        : view.layers() - marks.layers();
+  }
+
   /**
-   * Whether that is the same folder, or has replaced it. A bare mount point lies on a file system
-   * further up. In a container it does not, but it is older than what was mounted on it.
+   * Whether that is this folder. The tops of all disks of one kind have the same inode, so one that
+   * is mounted otherwise must be of the same age too.
+   */
+  boolean is(FolderView view) {
+    return view.inode() == inode
+        && (rise(view) == 0
+            || marks == null
+            || marks.born() == null
+            || view.born().equals(marks.born()));
+  }
+
+  boolean hasParentOf(FolderView view) {
+    return marks == null || view.above() == marks.above();
+  }
+
+  /**
+   * Whether that is this folder, or has replaced it. Invariant: no write to a bare mount point
+   * makes it so, since a call that is under way when the disk goes does write there.
    */
   boolean admits(FolderView view) {
-    return view.inode() == inode
-        || view.mountDepth() > mountDepth
-        || (view.mountDepth() == mountDepth && view.changed().isAfter(at));
+    if (is(view) || view.mountDepth() > mountDepth) {
+      return true;
+    }
+    if (isHollow()) {
+      // In a container it may itself have been the bare mount point.
+      return rise(view) >= 0;
+    }
+    // Only a plain folder is made anew, and that within the folder that had the old one.
+    return rise(view) == 0
+        && Path.of(folder).getNameCount() > mountDepth
+        && hasParentOf(view)
+        && view.changed().isAfter(at);
   }
 }

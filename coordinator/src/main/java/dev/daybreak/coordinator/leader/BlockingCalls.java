@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.disks.HeldDisks;
 import dev.daybreak.coordinator.disks.KnownDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
@@ -84,7 +85,7 @@ public final class BlockingCalls {
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.SeeDisks see ->
-            disks.using(see.places(), _ -> new BlockingCall.DisksSeen());
+            disks.reading(see.places(), null, BlockingCall.DisksSeen::new);
         case BlockingCall.ListFiles list -> listFiles(list);
         case BlockingCall.Open open ->
             onDisk(
@@ -148,9 +149,11 @@ public final class BlockingCalls {
 
   /** Pins a job's tables and plans its query, if this node has the disks that they lie on. */
   public Query compile(Submission job, Instant at, @Nullable Grants grants) {
-    List<String> places = new ArrayList<>(List.of(job.output()));
-    job.tables().values().forEach(table -> places.add(table.path()));
-    Query query = disks.using(places, _ -> planning.compile(job, at, grants));
+    List<String> tables = job.tables().values().stream().map(TableDefinition::path).toList();
+    Query query =
+        onDisk(
+            job.output(),
+            _ -> disks.reading(tables, grants, () -> planning.compile(job, at, grants)));
     job.tables()
         .forEach(
             (name, table) ->

@@ -3,17 +3,19 @@ package dev.daybreak.coordinator.disks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.api.Grants;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,10 +43,24 @@ class KnownDisksTest {
     return new KnownDisks(ObjectStores.fromEnvironment(), state, List.of(shared.toString()));
   }
 
-  /** One that takes these folders for mount points. */
+  /** One that takes these folders for mount points, mounted in this order. */
   private KnownDisks nodeWith(Path... mounts) throws IOException {
-    Path mountinfo = Files.createTempFile(root, "mountinfo", "");
-    Files.write(mountinfo, Stream.of(mounts).map("7 1 7:0 / %s rw"::formatted).toList());
+    return nodeReading(Files.write(Files.createTempFile(root, "mountinfo", ""), tableOf(mounts)));
+  }
+
+  private static List<String> tableOf(Path... mounts) {
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < mounts.length; i++) {
+      int parent = i - 1;
+      while (parent >= 0 && !mounts[i].startsWith(mounts[parent])) {
+        parent--;
+      }
+      lines.add("%d %d 7:0 / %s rw".formatted(i + 2, parent + 2, mounts[i]));
+    }
+    return lines;
+  }
+
+  private KnownDisks nodeReading(Path mountinfo) {
     var state = new StateFolder(root.resolve("state").toString(), () -> {});
     return new KnownDisks(
         ObjectStores.fromEnvironment(), state, List.of(shared.toString()), mountinfo);
@@ -147,10 +163,7 @@ class KnownDisksTest {
     KnownDisks disks = nodeWith();
     disks.noteMounts(new HashSet<>());
     Files.createDirectory(gone);
-    KnownIssue.shows(
-        "remade-mount-point-still-blocks",
-        "Check its mounts",
-        () -> disks.requireMounted(gone + "/out.csv"));
+    disks.requireMounted(gone + "/out.csv");
   }
 
   @Test
@@ -159,15 +172,160 @@ class KnownDisksTest {
     swapDisk();
     KnownDisks bare = node();
     assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
-    // A file system's clock is coarser than the one that dated the sighting.
+    writeTo(shared);
+    assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
+  }
+
+  /** A file system's clock is coarser than the one that dates a sighting. */
+  private static void writeTo(Path folder) throws IOException {
     Instant noted = Instant.now();
-    while (!Files.getLastModifiedTime(shared).toInstant().isAfter(noted)) {
-      Files.createTempDirectory(shared, ".upload-");
+    while (!Files.getLastModifiedTime(folder).toInstant().isAfter(noted)) {
+      Files.createTempDirectory(folder, ".upload-");
     }
-    KnownIssue.shows(
-        "container-remount",
-        "Expecting code to raise a throwable",
-        () -> assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noStrayFileMakesTheMountUnderADiskPassForIt(boolean empty) throws IOException {
+    if (empty) {
+      Files.delete(shared.resolve("scans/a.csv"));
+    }
+    nodeWith(shared, shared).lookAround();
+    swapDisk();
+    Files.createFile(shared.resolve("stray.csv"));
+    writeTo(shared);
+    KnownDisks bare = nodeWith(shared);
+    assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
+    swapDisk();
+    nodeWith(shared, shared).requireMounted(shared + "/out.csv");
+    nodeWith(shared).requireMounted(shared + "/out.csv");
+  }
+
+  @Test
+  void aContainerThatStartsBeforeItsDiskTakesItWhenItComes() throws IOException {
+    swapDisk();
+    nodeWith(shared).lookAround();
+    swapDisk();
+    nodeWith(shared, shared).noteMounts(new HashSet<>());
+    swapDisk();
+    KnownDisks bare = nodeWith(shared);
+    assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
+  }
+
+  @Test
+  void aPlainFolderThatIsMadeAnewInItsPlaceNeedsNoStep() throws IOException {
+    node().lookAround();
+    Files.move(shared, root.resolve("old"));
+    writeTo(shared.getParent());
+    node().requireMounted(shared + "/out.csv");
+    writeTo(Files.createDirectory(shared));
+    node().requireMounted(shared + "/out.csv");
+  }
+
+  @Test
+  void aDiskThatIsReplacedIsTakenOnceTheRecordIsDeleted() throws IOException {
+    nodeWith(shared).lookAround();
+    Files.move(shared, root.resolve("old"));
+    writeTo(Files.createDirectory(shared));
+    KnownDisks other = nodeWith(shared);
+    assertMissed(other, () -> other.requireMounted(shared + "/out.csv"));
+    Files.delete(root.resolve("state/disks"));
+    nodeWith(shared).requireMounted(shared + "/out.csv");
+  }
+
+  @Test
+  void theDisksAreNotedAgainOnceTheRecordIsDeleted() throws IOException {
+    Path disk = shared.resolve("scans");
+    Set<String> noted = new HashSet<>();
+    nodeWith(disk).noteMounts(noted);
+    nodeWith(disk).noteMounts(noted);
+    Files.delete(root.resolve("state/disks"));
+    nodeWith(disk).noteMounts(noted);
+    assertThat(root.resolve("state/disks")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskThatALaterMountHidesIsMissed(boolean showsMountPoint) throws IOException {
+    Path table = shared.resolve("scans");
+    Path disk = Files.createDirectory(table.resolve("2025"));
+    Files.createFile(disk.resolve("b.csv"));
+    KnownDisks first = nodeWith(disk);
+    first.lookAround();
+    first.noteMounts(new HashSet<>());
+    Files.move(disk, root.resolve("hidden"));
+    if (showsMountPoint) {
+      writeTo(Files.createDirectory(disk));
+    }
+    KnownDisks later = nodeWith(disk, table);
+    later.noteMounts(new HashSet<>());
+    assertMissed(later, () -> later.requireMounted(table.toString()));
+  }
+
+  @Test
+  void theTopOfAnotherDiskOfItsKindDoesNotPassForIt() {
+    Instant born = Instant.ofEpochSecond(1);
+    Instant later = Instant.ofEpochSecond(2);
+    Path top = Path.of("/lake");
+    Sighting disk = Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, born, later, later), true);
+    assertThat(disk.admits(new FolderView(top, 2, 2, 1, 2, 8, later, later, later))).isFalse();
+    assertThat(disk.admits(new FolderView(top, 2, 2, 1, 2, 8, born, later, later))).isTrue();
+    Sighting ageless = Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, born, born, born), true);
+    assertThat(ageless.admits(new FolderView(top, 2, 2, 1, 2, 8, later, later, later))).isTrue();
+  }
+
+  @Test
+  void aDiskThatTheAutomounterCannotMountIsNotForgotten() throws IOException {
+    Path disk = shared.resolve("scans");
+    Path mountinfo = root.resolve("mountinfo");
+    String automounter = "2 1 0:9 / %s rw - autofs map rw\n".formatted(shared);
+    Files.writeString(mountinfo, automounter + "3 2 0:8 / %s rw - nfs a:/ rw".formatted(disk));
+    KnownDisks disks = nodeReading(mountinfo);
+    disks.noteMounts(new HashSet<>());
+    Files.move(disk, root.resolve("expired"));
+    Files.writeString(mountinfo, automounter);
+    disks.noteMounts(new HashSet<>());
+    assertMissed(disks, () -> disks.requireMounted(shared + "/*/a.csv"));
+    Files.move(root.resolve("expired"), disk);
+    disks.requireMounted(shared + "/*/a.csv");
+  }
+
+  @Test
+  void inAFolderOfMountPointsOnlyANodeThatHadOneTakesItForRemoved() throws IOException {
+    Path disk = shared.resolve("scans");
+    Path mountinfo = Files.write(root.resolve("mountinfo"), tableOf(disk));
+    KnownDisks first = nodeReading(mountinfo);
+    first.lookAround();
+    first.noteMounts(new HashSet<>());
+    Files.move(disk, root.resolve("unmounted"));
+    KnownDisks clone = nodeWith();
+    clone.noteMounts(new HashSet<>());
+    assertMissed(clone, () -> clone.requireMounted(shared + "/*/a.csv"));
+    Files.write(mountinfo, tableOf());
+    first.noteMounts(new HashSet<>());
+    Files.createDirectory(disk);
+    nodeWith().requireMounted(disk + "/out.csv");
+  }
+
+  @Test
+  void onlyLinksThatATeamsListingWouldFollowNeedTheirDisks() throws IOException {
+    Path disk = Files.createDirectory(shared.resolve("disk"));
+    remember(new Sighting(disk.toString(), 1, disk.getNameCount(), Instant.EPOCH));
+    Path table = shared.resolve("scans");
+    Path between = Files.createDirectory(shared.resolve("between"));
+    Files.createSymbolicLink(table.resolve("old"), between);
+    Files.createSymbolicLink(between.resolve("back"), table);
+    Files.createSymbolicLink(between.resolve("2024"), disk);
+    Files.createSymbolicLink(table.resolve(".latest"), disk);
+    KnownDisks disks = node();
+    for (String glob : List.of("", "/*/*/a.csv", "/old")) {
+      assertMissed(disks, () -> disks.reading(List.of(table + glob), null, () -> 1));
+    }
+    for (String glob : List.of("/*.csv", "/*/*.csv", "/a.csv")) {
+      assertThat(disks.reading(List.of(table + glob), null, () -> 1)).isOne();
+    }
+    var grants = new Grants(List.of(table.toString(), between.toString()), List.of());
+    assertThat(disks.reading(List.of(table.toString()), grants, () -> 1)).isOne();
   }
 
   @Test
@@ -280,7 +438,8 @@ class KnownDisksTest {
   @Test
   void aDiskThatIsMountedOverAKnownFolderTakesItsPlace() {
     var sighting = new Sighting("/mnt/shared", 7, 0, Instant.MAX);
-    assertThat(sighting.admits(new FolderView(shared, 2, 2, 0, Instant.EPOCH))).isTrue();
+    Instant old = Instant.EPOCH;
+    assertThat(sighting.admits(new FolderView(shared, 2, 1, 2, 1, 0, old, old, old))).isTrue();
   }
 
   @Test

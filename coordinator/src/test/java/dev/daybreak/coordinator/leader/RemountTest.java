@@ -11,6 +11,7 @@ import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.disks.KnownDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStore;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -138,6 +140,29 @@ class RemountTest {
     world.settle();
     assertThat(world.status(JOB).errorCode()).isEqualTo(error);
     assertThat(Files.exists(root.resolve("out.csv"))).isEqualTo(there);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"disk", "disk/a.csv"})
+  void aTableWithALinkToTheDiskIsNeitherPinnedNorFailedWithoutIt(String target) throws IOException {
+    Path table = Files.createDirectory(root.resolve("lake/table"));
+    Files.createSymbolicLink(table.resolve("old"), disk.resolveSibling(target));
+    var calls = new BlockingCalls(store, state, new FakePlanning(), _ -> {}, disks);
+    var job =
+        Submission.of("FROM t", Map.of("t", TableDefinition.of(table.toString())), root + "/o.csv");
+    var cause = new BlockingCall.Failed(ErrorCode.INPUT_CHANGED, "No worker finds it.");
+    var see = new BlockingCall.SeeDisks(JOB, List.of(table.toString()), 0, cause);
+    unmount();
+    assertThatThrownBy(() -> calls.compile(job, Instant.EPOCH, null))
+        .hasMessageContaining("does not see the disk");
+    assertThat(calls.run(see)).asString().contains("does not see the disk");
+    mount();
+    assertThat(calls.run(see)).isEqualTo(new BlockingCall.DisksSeen());
+    assertThatThrownBy(
+            () ->
+                disks.reading(
+                    see.places(), null, () -> unmounted(() -> store.list(table + "/", 9))))
+        .hasMessageContaining("was unmounted");
   }
 
   @Test
