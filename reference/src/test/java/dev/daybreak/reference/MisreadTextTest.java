@@ -10,7 +10,6 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -163,7 +162,15 @@ class MisreadTextTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"100|4,55", "0|4,55 €"})
+      value = {
+        "100|4,55",
+        "20000|4,55",
+        "0|4,55 €",
+        "0|€4,55",
+        "0|1 200,50 EUR",
+        "0|12,5%",
+        "0|4,5 kg"
+      })
   void decimalCommasAreSeenInLateRowsAndBeforeAUnit(int emptyRows, String discount)
       throws IOException {
     String rows =
@@ -171,10 +178,61 @@ class MisreadTextTest {
     write("a.csv", "discount,n\n\"4,55\",1.200\n");
     assertRefused("SELECT sum(n) FROM t", "decimal_mark");
     write("a.csv", rows);
-    KnownIssue.shows(
-        "decimal-commas-unseen",
-        "Expecting code to raise a throwable",
-        () -> assertRefused("SELECT sum(n) FROM t", "decimal_mark"));
+    assertRefused("SELECT sum(n) FROM t", "decimal_mark");
+  }
+
+  @Test
+  void decimalCommasAreSeenInAnotherPart() throws IOException {
+    write("a.csv", "discount,n\n,1.200\n");
+    write("b.csv", "discount,n\n\"4,55\",800\n");
+    assertRefused("SELECT sum(n) FROM t", "decimal_mark");
+    write("c.csv", "discount,n\n,0.500\n");
+    assertThat(run("SELECT sum(n) FROM t")).isEqualTo("801.7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "$1,200|$3,400.50",
+        "12,5 Main Street|Oslo, Norway",
+        "1,2-Dichloroethane|1,4 Dioxane",
+        "late, wet|1,5|torn, open",
+        "1,2|3,4|1,2,3"
+      })
+  void otherCommasCastNoDoubtOnAPoint(String notes) throws IOException {
+    write("a.csv", "kg,note\n1.250,\n,\"" + notes.replace("|", "\"\n,\"") + "\"\n");
+    assertThat(run("SELECT sum(kg) FROM t")).isEqualTo("1.25");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Total,Total", "Total,", "\"Total\",\"all, north and south\"", "Total général,"})
+  void aTotalMayShareItsLabelWithSubtotals(String labels) throws IOException {
+    for (int rows : List.of(2, 500_000)) {
+      String lines =
+          "region,hub,n\nS,Rome,4\nS,Total,4\nW,Bern,3\nW,Total,3\n%sN,Total,%d\n%s,%d\n";
+      write("a.csv", lines.formatted("N,Lyon,1\n".repeat(rows), rows, labels, rows + 7));
+      assertRefused("SELECT sum(n) FROM t", "total of the rows above");
+    }
+  }
+
+  @Test
+  void aTableOfStatisticsKeepsItsMargins() throws IOException {
+    write(
+        "a.csv",
+        """
+        sex,age,n
+        M,young,1
+        M,old,2
+        M,Total,3
+        F,young,4
+        F,old,5
+        F,Total,9
+        Total,young,5
+        Total,old,7
+        Total,Total,12
+        """);
+    assertThat(run("SELECT sum(n) FROM t WHERE sex = 'Total' AND age <> 'Total'")).isEqualTo("12");
   }
 
   @Test

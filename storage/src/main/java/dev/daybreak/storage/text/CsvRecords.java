@@ -9,7 +9,9 @@ import dev.daybreak.storage.source.MalformedException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -183,8 +185,15 @@ final class CsvRecords implements Records {
             || endsEmpty
             || file.file().size() - text.offset() <= MAX_BLANK_TAIL_BYTES)
         && TotalRow.resembles(last)) {
-      LastRow.judge(file, last);
+      LastRow.judge(file, fieldsOfLast());
     }
+  }
+
+  /** A quoted delimiter gives too many, and then the whole file is judged. */
+  private List<String> fieldsOfLast() {
+    CsvDialect dialect = header.dialect();
+    String unquoted = last.replace(Character.toString(dialect.quote()), "");
+    return List.of(unquoted.split(Pattern.quote(Character.toString(dialect.delimiter())), -1));
   }
 
   private void check(int recordEnd) {

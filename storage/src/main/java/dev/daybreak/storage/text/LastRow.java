@@ -19,13 +19,13 @@ final class LastRow {
   }
 
   /** Reads the file again from its start, for a scan that has found a likely last row. */
-  static void judge(TextFile file, String record) {
+  static void judge(TextFile file, List<String> fields) {
     try (TextWindow text = file.open(0, file.file().size(), TextFile.USUAL_BLOCK_BYTES)) {
-      judge(file, text, TotalRow.isGrand(record));
+      judge(file, text, fields);
     }
   }
 
-  private static void judge(TextFile file, TextWindow text, boolean isGrand) {
+  private static void judge(TextFile file, TextWindow text, List<String> fields) {
     long size = file.file().size();
     var cells = new Cells(0, ScanRequest.MAX_COLUMNS);
     Records records =
@@ -33,7 +33,7 @@ final class LastRow {
     var last = new LastRow(file);
     for (int rows; (rows = records.read(cells)) > 0; ) {
       last.add(cells, rows);
-      if (!isGrand && TotalRow.isCategory(last.columns)) {
+      if (TotalRow.isCategory(last.columns, fields)) {
         return;
       }
     }

@@ -22,10 +22,6 @@ final class Spelling {
 
   static final Pattern SHORT_YEAR = Pattern.compile(" *\\d\\d?([-/.])\\d\\d?\\1\\d\\d?(?:[ T].*)?");
 
-  /** A number whose comma cannot group thousands. */
-  static final Pattern WITH_DECIMAL_COMMA =
-      Pattern.compile(" *-?(\\d+|\\d{1,3}(\\.\\d{3})+),\\d\\d? *");
-
   /** Such as 1.200, which is twelve hundred where the comma is the decimal mark. */
   static final Pattern GROUPED_BY_POINT = Pattern.compile(" *-?[1-9]\\d{0,2}\\.\\d{3} *");
 

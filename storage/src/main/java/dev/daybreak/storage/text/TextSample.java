@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +49,6 @@ public record TextSample(
     FirstLines.@Nullable Line firstLine) {
   /** A name that is also the value of one row in so many is likely a value itself. */
   private static final int ROWS_PER_ECHO = 100;
-
-  private static final int ROWS_FOR_COMMAS = 100;
 
   private static final int MAX_BLOCK_BYTES = 8 << 20;
 
@@ -116,6 +113,9 @@ public record TextSample(
     if (whole) {
       sampled.last.require();
     }
+    if (sampled.showsDecimalCommas()) {
+      sampled.columns.forEach(column -> column.values.addDecimalCommas());
+    }
     double share = whole ? 1 : text.offset() / (pinned.size() * text.expansion());
     Map<String, TextValues> columns = new LinkedHashMap<>();
     sampled.columns.forEach(column -> columns.put(column.name, column.values));
@@ -140,6 +140,7 @@ public record TextSample(
     final byte[] nameBytes;
     final boolean versions;
     final TextValues values = new TextValues();
+    final Commas commas = new Commas();
 
     /** The rows of this batch that hold JSON strings. */
     final BitSet strings = new BitSet();
@@ -162,7 +163,6 @@ public record TextSample(
     private final String url;
     final boolean csv;
     private final boolean seeksTotal;
-    private boolean decimalCommas;
     final LastRow last;
     final Set<String> unlikeFolders = new HashSet<>();
     private final Set<String> folderKeys;
@@ -220,27 +220,11 @@ public record TextSample(
       return true;
     }
 
-    /** Whether a column has decimal commas, and no other commas, in its first rows. */
-    private boolean showsDecimalCommas(int rows) {
-      for (int i = 0; i < columns.size(); i++) {
-        int[] starts = cells.starts.get(i);
-        int[] lengths = cells.lengths.get(i);
-        List<String> withCommas =
-            IntStream.range(0, Math.min(rows, ROWS_FOR_COMMAS))
-                .filter(row -> lengths[row] > 0)
-                .mapToObj(row -> new String(cells.bytes, starts[row], lengths[row], UTF_8))
-                .filter(value -> value.indexOf(',') >= 0)
-                .toList();
-        if (!withCommas.isEmpty()
-            && withCommas.stream().allMatch(Spelling.WITH_DECIMAL_COMMA.asMatchPredicate())) {
-          return true;
-        }
-      }
-      return false;
+    boolean showsDecimalCommas() {
+      return cells.semicolons || columns.stream().anyMatch(column -> column.commas.areDecimal());
     }
 
     void takeIn(int rows) {
-      decimalCommas = decimalCommas || cells.semicolons || (csv && showsDecimalCommas(rows));
       for (int i = 0; i < columns.size(); i++) {
         SampledColumn column = columns.get(i);
         for (int row = 0; row < rows; row++) {
@@ -265,6 +249,9 @@ public record TextSample(
       byte[] bytes = cells.bytes;
       byte[] name = column.nameBytes;
       column.echoes += Arrays.equals(name, 0, name.length, bytes, start, start + length) ? 1 : 0;
+      if (csv) {
+        column.commas.add(bytes, start, length);
+      }
       if (csv && options.nullText().isEmpty() && Spelling.isDumpedNull(bytes, start, length)) {
         column.values.addDumpedNull(url);
       } else if (spelling.isNoValue(bytes, start, length)) {
@@ -274,7 +261,7 @@ public record TextSample(
         String mark = csv ? options.decimalMark() : null;
         column.values.add(value, string, mark, options.dateOrder(), url);
         if (mark == null && value.indexOf('.') >= 0) {
-          column.values.addPoint(value, decimalCommas, url);
+          column.values.addPoint(value, csv, url);
         }
         if (column.versions && !",".equals(mark) && VersionTwins.endsInZero(value)) {
           column.values.addVersion(value, url);

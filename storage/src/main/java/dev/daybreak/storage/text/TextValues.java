@@ -54,6 +54,7 @@ public final class TextValues {
   private @Nullable Example spoiler;
   private @Nullable Example groupedByPoint;
   private boolean pointIsDecimal;
+  private boolean besideDecimalCommas;
   private boolean sawBlank;
   private long measureCount;
   private long quotedCount;
@@ -68,16 +69,23 @@ public final class TextValues {
     dumpedNull = dumpedNull == null ? new Example(Spelling.DUMPED_NULL, url) : dumpedNull;
   }
 
-  /**
-   * Hears of a value with a point in it. Where semicolons or another column show that the comma is
-   * the decimal mark, 1.200 may be twelve hundred, unless another number shows what points mean.
-   */
-  void addPoint(String value, boolean decimalCommas, String url) {
-    if (pointIsDecimal || !decimalCommas || !Spelling.GROUPED_BY_POINT.matcher(value).matches()) {
+  /** Hears of a value with a point in it, which in JSON is always decimal. */
+  void addPoint(String value, boolean csv, String url) {
+    if (pointIsDecimal || !csv || !Spelling.GROUPED_BY_POINT.matcher(value).matches()) {
       pointIsDecimal = true;
     } else if (groupedByPoint == null) {
       groupedByPoint = new Example(value, url);
     }
+  }
+
+  /** Hears that semicolons or some column show the comma to be a file's decimal mark. */
+  void addDecimalCommas() {
+    besideDecimalCommas = true;
+  }
+
+  /** A value such as 1.200 that may be twelve hundred, as no other shows what points mean. */
+  private @Nullable Example maybeThousands() {
+    return besideDecimalCommas && !pointIsDecimal ? groupedByPoint : null;
   }
 
   public boolean sawDumpedNull() {
@@ -197,6 +205,7 @@ public final class TextValues {
     }
     groupedByPoint = groupedByPoint == null ? other.groupedByPoint : groupedByPoint;
     pointIsDecimal |= other.pointIsDecimal;
+    besideDecimalCommas |= other.besideDecimalCommas;
     sawBlank |= other.sawBlank;
     measureCount += other.measureCount;
     quotedCount += other.quotedCount;
@@ -209,8 +218,7 @@ public final class TextValues {
 
   public Type type() {
     boolean datesClear = dateSeparators.isEmpty() || dateOrder() != null;
-    boolean numbersClear =
-        (groupedByPoint == null || pointIsDecimal) && twins.shorter() == null && version == null;
+    boolean numbersClear = maybeThousands() == null && twins.shorter() == null && version == null;
     return datesClear && numbersClear && (code == null || sawNoCode) ? guess.type() : Type.VARCHAR;
   }
 
@@ -307,7 +315,7 @@ public final class TextValues {
   }
 
   private Doubt.Extent extentOfValues() {
-    return groupedByPoint == null || pointIsDecimal ? Doubt.Extent.VALUES : Doubt.Extent.READING;
+    return maybeThousands() == null ? Doubt.Extent.VALUES : Doubt.Extent.READING;
   }
 
   private boolean areMeasures() {
@@ -322,8 +330,7 @@ public final class TextValues {
   }
 
   private @Nullable Doubt doubtOfMeasures(String column) {
-    Example formatted =
-        examples.getOrDefault(Look.FORMATTED_NUMBER, pointIsDecimal ? null : groupedByPoint);
+    Example formatted = examples.getOrDefault(Look.FORMATTED_NUMBER, maybeThousands());
     if (formatted != null) {
       return doubt(
           extentOfValues(),

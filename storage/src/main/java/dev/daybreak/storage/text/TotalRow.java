@@ -3,7 +3,6 @@ package dev.daybreak.storage.text;
 import dev.daybreak.plan.table.TextOptions;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -112,24 +111,31 @@ final class TotalRow {
     return value != null && isLabel(value) && !SUBTOTAL.matcher(value.strip()).matches();
   }
 
-  /** Whether a record calls itself the total of totals, which is never a category. */
-  static boolean isGrand(String record) {
-    return record.toLowerCase(Locale.ROOT).contains("grand ");
-  }
-
   /** Whether a record's text could be that of a total or a count. */
   static boolean resembles(String record) {
     return EITHER_AS_FIELD.matcher(record).find();
   }
 
-  /** Whether the label of a total is an ordinary value here, as in tables of statistics. */
-  static boolean isCategory(List<TotalRow> columns) {
-    return columns.size() > 1 && columns.stream().anyMatch(column -> column.labels > 1);
+  /**
+   * Whether each label among the last row's fields is an ordinary value of its column, as in tables
+   * of statistics. The columns may have seen only some of the rows.
+   */
+  static boolean isCategory(List<TotalRow> columns, List<String> lastRow) {
+    int[] labelled =
+        IntStream.range(0, lastRow.size()).filter(i -> isLabel(lastRow.get(i))).toArray();
+    return columns.size() > 1
+        && columns.size() == lastRow.size()
+        && labelled.length > 0
+        && IntStream.of(labelled).allMatch(i -> columns.get(i).hasAsCategory(lastRow.get(i)));
+  }
+
+  private boolean hasAsCategory(@Nullable String label) {
+    return isBareLabel(label) && labels > 1;
   }
 
   /** Whether the last row both calls itself a total and is one. */
   static boolean ends(List<TotalRow> columns) {
-    int levels = columns.stream().anyMatch(TotalRow::hasSubtotals) ? MAX_LEVELS : 1;
+    int levels = haveSubtotals(columns) ? MAX_LEVELS : 1;
     // A column of equal values may be a year or a code that the rows share.
     boolean allAddUp =
         columns.stream().allMatch(column -> column.amounts() == 0 || column.addsUp(levels));
@@ -140,9 +146,12 @@ final class TotalRow {
                     column.addsUp(levels) && ((column.amounts() > 1 && column.varies) || allAddUp));
   }
 
-  /** A bare label is a subtotal's if the last row has another, or has its own elsewhere. */
-  private boolean hasSubtotals() {
-    return subtotals || (labels > 0 && !isBareLabel(last));
+  /** A bare label is a subtotal's if the last row has one that is no category of its column. */
+  private static boolean haveSubtotals(List<TotalRow> columns) {
+    return columns.stream().anyMatch(column -> column.subtotals)
+        || (columns.stream().anyMatch(column -> column.labels > (isBareLabel(column.last) ? 1 : 0))
+            && columns.stream()
+                .anyMatch(column -> isLabel(column.last) && !column.hasAsCategory(column.last)));
   }
 
   /** Whether the last row is the count that a database's shell prints below a result. */

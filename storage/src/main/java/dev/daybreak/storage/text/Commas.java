@@ -1,0 +1,51 @@
+package dev.daybreak.storage.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.regex.Pattern;
+
+/** Follows the values of one column that hold a comma, to tell whether it is a decimal mark. */
+final class Commas {
+  private static final int MAX_VALUES = 1_000;
+
+  /** An amount whose comma cannot group thousands, perhaps with a currency or a unit. */
+  private static final Pattern DECIMAL =
+      Pattern.compile(
+          """
+          \\h*[-+]?(?:[A-Z]?\\p{Sc}\\h?|[A-Z]{3}\\h)?-?\
+          (?:\\d+|\\d{1,3}(?:[.\\h]\\d{3}){1,20}),\\d\\d?\
+          (?:\\h?(?:[\\p{Sc}%]|°?\\p{L}{1,4}(?:[.²³]|/\\p{L}{1,3})?))?\\h*""");
+
+  /** Beside 1,2,3 the value 4,5 is a list too. */
+  private static final Pattern LIST = Pattern.compile(" *\\d+,\\d+,\\d[\\d,]* *");
+
+  private int decimals;
+  private int others;
+  private boolean sawList;
+
+  void add(byte[] bytes, int start, int length) {
+    if (decimals + others == MAX_VALUES || !holdsComma(bytes, start, start + length)) {
+      return;
+    }
+    String value = new String(bytes, start, length, UTF_8);
+    if (DECIMAL.matcher(value).matches()) {
+      decimals++;
+    } else {
+      others++;
+      sawList = sawList || LIST.matcher(value).matches();
+    }
+  }
+
+  boolean areDecimal() {
+    return decimals > others && !sawList;
+  }
+
+  private static boolean holdsComma(byte[] bytes, int start, int end) {
+    for (int at = start; at < end; at++) {
+      if (bytes[at] == ',') {
+        return true;
+      }
+    }
+    return false;
+  }
+}
