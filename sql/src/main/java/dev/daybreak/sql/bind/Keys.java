@@ -94,19 +94,22 @@ final class Keys {
   }
 
   /**
-   * An expression that several aliases have repeats the one that is a key, wherever that stands.
+   * An expression that several aliases have repeats the one that is a key, wherever that stands. If
+   * several are keys, it is one more.
    */
   private static List<Set<Key>> withTwinsMatched(List<Set<Key>> sets) {
-    Map<Integer, Key> firstNamed = new HashMap<>();
+    Map<Integer, Key> repeats = new HashMap<>();
     sets.stream()
         .flatMap(Set::stream)
         .filter(Key::isNamedByAlias)
-        .forEach(key -> firstNamed.merge(key.shape, key, (a, b) -> a.output <= b.output ? a : b));
-    UnaryOperator<Key> matched =
-        key ->
-            key.spelledOut && key.aliased && firstNamed.get(key.shape) instanceof Key named
-                ? new Key(key.shape, named.output, true, true, named.value)
-                : key;
+        .distinct()
+        .forEach(
+            key ->
+                repeats.merge(
+                    key.shape,
+                    new Key(key.shape, key.output, true, true, key.value),
+                    (_, _) -> new Key(key.shape, -1, false, false, key.value)));
+    UnaryOperator<Key> matched = key -> key.spelledOut ? repeats.getOrDefault(key.shape, key) : key;
     return sets.stream()
         .<Set<Key>>map(
             set -> set.stream().map(matched).collect(Collectors.toCollection(LinkedHashSet::new)))

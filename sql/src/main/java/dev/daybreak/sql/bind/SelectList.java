@@ -38,6 +38,9 @@ final class SelectList {
   private final List<Integer> shapes = new ArrayList<>();
   private final BitSet aliased = new BitSet();
 
+  /** Those whose alias is more than their column's own name. */
+  private final BitSet renamed = new BitSet();
+
   /** The keys of GROUP BY that are no output columns, by shape. */
   private final Map<Integer, Key> otherKeys = new HashMap<>();
 
@@ -83,6 +86,10 @@ final class SelectList {
       case SqlCall alias when alias.getKind() == SqlKind.AS -> {
         String name = ((SqlIdentifier) parts.get(1)).getSimple();
         aliased.set(columns.size());
+        renamed.set(
+            columns.size(),
+            !(parts.getFirst() instanceof SqlIdentifier column
+                && NameCase.same(column.names.getLast(), name)));
         Expr value = put(Column.of(name, exprs.bind(parts.getFirst())), parts.getFirst());
         exprs.addAlias(name, value, perRow(value));
         exprs.shapes.addAlias(name, shapes.getLast());
@@ -160,19 +167,22 @@ final class SelectList {
       return key(output);
     }
     int shape = text.at(node, () -> exprs.shapes.of(node));
-    OptionalInt named = named(node).filter(each -> shapes.get(each) == shape).findFirst();
+    // An output with no name of its own is the expression itself, wherever it stands.
+    IntStream plain = IntStream.range(0, columns.size()).filter(each -> !renamed.get(each));
+    OptionalInt named =
+        IntStream.concat(named(node), plain).filter(each -> shapes.get(each) == shape).findFirst();
     if (named.isPresent()) {
       return key(named.getAsInt());
     }
     output = shapes.indexOf(shape);
     return output >= 0
-        ? new Key(shape, output, true, aliased.get(output), columns.get(output).value())
+        ? new Key(shape, output, true, true, columns.get(output).value())
         : otherKeys.computeIfAbsent(shape, _ -> new Key(shape, -1, false, false, exprs.bind(node)));
   }
 
   Key key(int output) {
     return new Key(
-        shapes.get(output), output, false, aliased.get(output), columns.get(output).value());
+        shapes.get(output), output, false, renamed.get(output), columns.get(output).value());
   }
 
   /** The place of the output column that a number stands for, or -1 for any other node. */
