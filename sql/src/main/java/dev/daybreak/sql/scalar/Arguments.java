@@ -7,9 +7,12 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** The arguments of one call. Each accessor gives one as a kind of type, or refuses it. */
 public record Arguments(String function, List<Expr> all) {
+  private static final Pattern FRACTION = Pattern.compile(" *[-+]?\\d*\\.0*[1-9]\\d* *");
+
   public int size() {
     return all.size();
   }
@@ -44,6 +47,11 @@ public record Arguments(String function, List<Expr> all) {
   }
 
   Expr integer(int index) {
+    if (get(index) instanceof Literal.Text text && FRACTION.matcher(text.value()).matches()) {
+      throw new JobException(
+          ErrorCode.TYPE_MISMATCH,
+          "%s must be an integer, not %s. Add a CAST.".formatted(describe(index), text.value()));
+    }
     return get(index).type().integral()
         ? get(index)
         : as(index, Type.BIGINT, Type::whole, "an integer");

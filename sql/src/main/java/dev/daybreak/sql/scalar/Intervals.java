@@ -11,6 +11,7 @@ import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -107,7 +108,7 @@ public final class Intervals {
     return hasMonths(interval) ? withMonths(rest, Arithmetic.negate(monthsOf(interval))) : rest;
   }
 
-  /** So many of a unit. Only seconds and milliseconds keep a fraction. */
+  /** So many of a unit. A fraction counts, down to a microsecond. */
   static Expr of(Expr amount, DatePart unit) {
     return switch (unit) {
       case MILLENNIUM -> months(amount, 12_000);
@@ -116,10 +117,10 @@ public final class Intervals {
       case YEAR -> months(amount, 12);
       case QUARTER -> months(amount, 3);
       case MONTH -> months(amount, 1);
-      case WEEK -> reinterpret(Type.DAY_INTERVAL, scaled(whole(amount), 7 * MICROS_PER_DAY));
-      case DAY -> reinterpret(Type.DAY_INTERVAL, scaled(whole(amount), MICROS_PER_DAY));
-      case HOUR -> micros(whole(amount), MICROS_PER_HOUR);
-      case MINUTE -> micros(whole(amount), MICROS_PER_MINUTE);
+      case WEEK -> days(amount, 7);
+      case DAY -> days(amount, 1);
+      case HOUR -> micros(amount, MICROS_PER_HOUR);
+      case MINUTE -> micros(amount, MICROS_PER_MINUTE);
       case SECOND -> micros(amount, MICROS_PER_SECOND);
       case MILLISECOND -> micros(amount, 1000);
       case MICROSECOND -> micros(whole(amount), 1);
@@ -138,8 +139,28 @@ public final class Intervals {
   }
 
   private static Expr months(Expr amount, int each) {
+    if (amount.type().integral()) {
+      return withMonths(ZERO, scaled(amount, each));
+    }
+    Expr months = Arithmetic.multiply(amount, Build.bigint(each));
     return withMonths(
-        ZERO, Call.of(Function.MULTIPLY, Type.BIGINT, whole(amount), Build.bigint(each)));
+        ZERO,
+        Build.unless(
+            hasFraction(months),
+            "A fraction of a month has no fixed length. Round the amount, or write it in days.",
+            whole(months)));
+  }
+
+  private static Expr days(Expr amount, int each) {
+    boolean whole =
+        amount.type().whole() || Constants.fold(hasFraction(amount)).equals(Exprs.FALSE);
+    return reinterpret(
+        whole ? Type.DAY_INTERVAL : Type.DAY_AND_TIME_INTERVAL,
+        scaled(amount, each * MICROS_PER_DAY));
+  }
+
+  private static Expr hasFraction(Expr amount) {
+    return Functions.call("<>", amount, Functions.call("trunc", amount));
   }
 
   private static Expr micros(Expr amount, long each) {
