@@ -10,6 +10,8 @@ A model that wrote none of them read `sql.md`, `engine.md` and `files.md`, and r
 |---|---|---|
 | Two parameters are compared as text | `$a < $b` was false for 9 and 10 | [The job fails](bugs/parameter-misses-09-still.md) |
 | `least` of two parameters is checked | Not from four digits, nor with a sign or a fraction | The same |
+| Parameters that meet no other value are text | `max` of `VALUES ($a), ($b)` was 9 for 9 and 10 | [The job fails](bugs/column-of-parameters-is-text.md) |
+| Intervals are DuckDB's | `INTERVAL (1.5) HOUR` was one hour | [It keeps the half](bugs/interval-drops-fraction.md) |
 | Arithmetic on an infinite time fails | `median` gave the year 148133 | [It fails](bugs/median-beside-infinity.md) |
 | An integer in `<` is not rounded | A decimal beside a `FLOAT` was | [It keeps its hundredths](bugs/amount-ordered-as-float.md) |
 
@@ -20,12 +22,11 @@ The other caveats that were tried held.
 | Case | Why it was left |
 |---|---|
 | `strptime('31/01/26', '%d/%m/%Y')` is in the year 26 | The query states the format |
-| `INTERVAL (1.5) HOUR` and `INTERVAL '1.5' HOUR` are one hour | It is DuckDB's meaning of that form. `INTERVAL '1.5 hours'` keeps the half |
-| `month = trim($m)`, `$a < '10'`, and `max` of `VALUES ($a), ($b)` compare text | The first two ask for text. The last was not mended |
+| `month = trim($m)` and `$a < '10'` compare text | They ask for text |
 | `count(substr(x, 1))` counts `N/A`, where `count(x)` is refused | The query takes the text apart |
 | JSON strings `"9"` and `"10"` are ordered as text | The file says that they are text |
 | A last row whose label is a total in another language is a row | Six languages are known |
-| `1.200` is 1.2 in a file with no semicolons and no decimal commas | Nothing speaks against it |
+| `1.200` is 1.2 in a file with no semicolons and no decimal commas in its sample | Nothing speaks against it |
 
 ## Variants of sample files
 

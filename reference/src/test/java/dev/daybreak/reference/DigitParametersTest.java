@@ -95,8 +95,59 @@ class DigitParametersTest {
         SELECT word FROM (VALUES ('9', 'bare'), ('09', 'padded'), ('all', 'word')) u(month, word)
         WHERE month = $m AND EXISTS (FROM t)""";
     assertThat(run(sql)).isEqualTo("bare");
-    Files.writeString(folder.resolve("u.csv"), "month,word\n9,bare\n09,padded\nall,word\n");
+    Files.writeString(folder.resolve("u.csv"), "month,word\n9,bare\nall,word\n");
     assertThat(run("SELECT word FROM u WHERE month = $m AND EXISTS (FROM t)")).isEqualTo("bare");
+  }
+
+  @Test
+  void aDeclaredColumnIsCheckedAsAnyOther() throws IOException {
+    Files.writeString(folder.resolve("u.csv"), "month,word\n9,bare\n09,padded\nall,word\n");
+    assertThatThrownBy(() -> run("SELECT word FROM u WHERE month = $m"))
+        .hasMessageContaining("'09'");
+    assertThat(run("SELECT word FROM u WHERE month = $m::VARCHAR AND EXISTS (FROM t)"))
+        .isEqualTo("bare");
+    assertThat(run("SELECT word FROM u WHERE month = $padded")).isEqualTo("padded");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "max(x) FROM p | 2026",
+        "min(x) FROM p | 10",
+        "max(x) OVER () FROM p | 2026 2026",
+        "arg_max(i, x) FROM p | 1",
+        "string_agg(i, '' ORDER BY x) FROM p | 21",
+        "rank() OVER (ORDER BY x) FROM p ORDER BY i | 2 1",
+        "x FROM p ORDER BY x DESC | 2026 10",
+        "x FROM p ORDER BY x LIMIT 1 | 10"
+      })
+  void aColumnOfParametersIsNotOrderedAsTextInSilence(String query, String rows)
+      throws IOException {
+    String sql = "WITH p(i, x) AS (VALUES (1, %s), (2, %s)) SELECT " + query;
+    for (String pair : List.of("$m $last", "$rate $cap", "$year $big")) {
+      assertThatThrownBy(() -> run(sql.formatted((Object[]) pair.split(" ", -1))))
+          .hasMessageContaining("would compare differently as a number");
+    }
+    assertThat(run(sql.formatted("$year", "$last"))).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "max(x) FROM p GROUP BY i ORDER BY i | 9 10",
+        "max(x) FILTER (i = 1) FROM p | 9",
+        "max(x) FROM p WHERE i = 2 | 10",
+        "x FROM p ORDER BY i, x | 9 10",
+        "arg_max(x, i) FROM p | 10",
+        "n FROM v WHERE n < 9 AND month NOT IN (SELECT x FROM p) | 1",
+        "max(x::INT) FROM p | 10",
+        "(SELECT x FROM p WHERE i = 2) | 10"
+      })
+  void parametersThatNeverMeetHaveNoOrderToDoubt(String query, String rows) throws IOException {
+    assertThat(run("WITH p(i, x) AS (VALUES (1, $m), (2, $last)) SELECT " + query)).isEqualTo(rows);
   }
 
   @ParameterizedTest
@@ -168,6 +219,7 @@ class DigitParametersTest {
         "SELECT count(*) FROM (SELECT month FROM t EXCEPT ALL SELECT %s) | 2",
         "SELECT count(*) FROM (SELECT month FROM v UNION SELECT %s) WHERE month > '' | 3",
         "SELECT count(*) FROM (SELECT month FROM t WHERE month >= $m UNION SELECT %s) | 2",
+        "SELECT max(month) FROM (SELECT month FROM t UNION ALL SELECT %s) | 10",
         "SELECT n FROM t ASOF JOIN (SELECT %s AS m) p ON month >= m | 10",
         "SELECT n FROM t WHERE month >= least(%s, $last) | 10"
       })

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -7,12 +8,16 @@ import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Functions;
+import dev.daybreak.sql.scalar.Ordering;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -159,6 +164,23 @@ final class AmbiguousDigits {
     return doubts.isEmpty()
         ? value
         : checked(Exprs.connect(Function.OR, doubts), parameters.getLast(), value);
+  }
+
+  /** The value, unless two rows of a group have parameters whose order as numbers is another. */
+  static Expr amongRows(
+      Expr value, Symbol parameters, Relation rows, Collection<Symbol> groups, Context context) {
+    Windows windows = new Windows(context);
+    Expr number = fraction(parameters);
+    Expr greatestSoFar =
+        windows.add(
+            Windows.Request.of(AggregateFunction.MAX, List.of(number)),
+            new Windows.Spec(
+                List.copyOf(groups),
+                List.of(new Ordering(parameters, false, false)),
+                Windows.UP_TO_PEERS),
+            number.type());
+    windows.addTo(rows, List.of(), UnaryOperator.identity());
+    return checked(Exprs.test(Function.LESS, number, greatestSoFar), parameters, value);
   }
 
   private static Expr fraction(Expr text) {

@@ -1,9 +1,13 @@
 package dev.daybreak.sql.bind;
 
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.AggregateCall;
+import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -14,18 +18,25 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.WindowCall;
 import dev.daybreak.sql.bind.TextOrigins.Origin;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A parameter arrives as text whatever it was given as, so no type error shows that 9 was meant as
@@ -41,12 +52,13 @@ final class NumberParameters {
   private static final Set<Function> ORDERS =
       Set.of(Function.LESS, Function.LESS_EQUAL, Function.GREATER, Function.GREATER_EQUAL);
 
+  private final Context context;
   private final TextOrigins origins;
 
   /** The same, where a parameter may also have a sign, a fraction or leading zeros. */
   private final TextOrigins ofDecimals;
 
-  /** By a parameter's digits, where that one alone goes. */
+  /** By a parameter's text, where that one alone goes. */
   private final Map<String, TextOrigins> ofEach = new TreeMap<>();
 
   private final IdentityHashMap<Node, Node> rewritten = new IdentityHashMap<>();
@@ -55,12 +67,13 @@ final class NumberParameters {
     Predicate<Expr> isDecimal = context.numberParameters::contains;
     Predicate<Expr> isParameter =
         isDecimal.and(parameter -> DigitColumns.isNumber(((Literal.Text) parameter).value()));
+    this.context = context;
     this.origins = new TextOrigins(context, isParameter);
     this.ofDecimals = new TextOrigins(context, isDecimal);
-    for (Expr parameter : context.numberParameters.stream().filter(isParameter).toList()) {
+    for (Expr parameter : context.numberParameters) {
       ofEach.computeIfAbsent(
           ((Literal.Text) parameter).value(),
-          _ -> new TextOrigins(context, isParameter.and(parameter::equals)));
+          _ -> new TextOrigins(context, isDecimal.and(parameter::equals)));
     }
   }
 
@@ -68,8 +81,13 @@ final class NumberParameters {
     return DECIMAL.matcher(text).matches();
   }
 
-  static Node compareAsNumbers(Node root, Context context) {
-    return context.numberParameters.isEmpty() ? root : new NumberParameters(context).rewrite(root);
+  /** The order is that of the output. */
+  static Node compareAsNumbers(Node root, List<SortKey> order, Context context) {
+    if (context.numberParameters.isEmpty()) {
+      return root;
+    }
+    var parameters = new NumberParameters(context);
+    return parameters.checkOrder(parameters.rewrite(root), List.of(), order);
   }
 
   private Node rewrite(Node node) {
@@ -108,27 +126,85 @@ final class NumberParameters {
 
   /** Set operations and ASOF joins compare by grouping or sorting a column that holds both. */
   private Node withKeysChecked(Node node) {
-    List<Symbol> grouped =
-        switch (node) {
-          case Node.Aggregate n -> n.keys();
-          case Node.Window n -> n.partition();
-          default -> List.of();
-        };
-    List<SortKey> order =
-        switch (node) {
-          case Node.Window n -> n.order();
-          case Node.Sort n -> n.order();
-          default -> List.of();
-        };
+    return switch (node) {
+      case Node.Aggregate n -> {
+        Relation rows = new Relation(context, checkGroups(n.input(), n.keys()));
+        List<AggregateCall> calls =
+            n.calls().stream().map(call -> withKeyChecked(call, rows, n.keys())).toList();
+        yield new Node.Aggregate(rows.node(), n.keys(), calls, n.partial());
+      }
+      case Node.Window n -> {
+        Node rows = checkOrder(checkGroups(n.input(), n.partition()), n.partition(), n.order());
+        for (WindowCall call : n.calls()) {
+          if (call.aggregate() instanceof AggregateFunction function
+              && keyOf(function, call.args()) instanceof Symbol key) {
+            rows = checkOrder(rows, n.partition(), List.of(SortKey.ascending(key)));
+          }
+        }
+        yield Nodes.withInput(n, rows);
+      }
+      case Node.Sort n -> Nodes.withInput(n, checkOrder(n.input(), List.of(), n.order()));
+      default -> node;
+    };
+  }
+
+  private Node checkGroups(Node rows, List<Symbol> keys) {
+    return Nodes.filter(
+        rows,
+        keys.stream()
+            .map(key -> AmbiguousDigits.isNotPadded(key, parametersAmong(key)))
+            .filter(not(Exprs.TRUE::equals))
+            .toList());
+  }
+
+  /** A key's values meet only in rows of one group that tie in the earlier keys. */
+  private Node checkOrder(Node input, List<Symbol> groups, List<SortKey> order) {
+    Relation rows = new Relation(context, input);
+    Set<Symbol> tied = new LinkedHashSet<>(groups);
     List<Expr> checks = new ArrayList<>();
-    grouped.forEach(key -> checks.add(AmbiguousDigits.isNotPadded(key, parametersAmong(key))));
     for (SortKey key : order) {
-      checks.add(
-          AmbiguousDigits.ordered(
-              Exprs.TRUE, List.of(key.symbol()), parametersAmong(key.symbol())));
+      checks.add(ifOrdered(Exprs.TRUE, key.symbol(), rows, tied));
+      tied.add(key.symbol());
     }
     checks.removeIf(Exprs.TRUE::equals);
-    return checks.isEmpty() ? node : Nodes.mapInputs(node, input -> Nodes.filter(input, checks));
+    return checks.isEmpty() ? input : new Node.Filter(rows.node(), checks, input.outputs());
+  }
+
+  /** The check is in the argument, so it goes with a call that nothing reads, as under NOT IN. */
+  private AggregateCall withKeyChecked(AggregateCall call, Relation rows, List<Symbol> groups) {
+    if (!(keyOf(call.function(), call.args()) instanceof Symbol key)) {
+      return call;
+    }
+    Expr value = ifOrdered(key, key, rows, groups);
+    if (value.equals(key)) {
+      return call;
+    }
+    Symbol checked = context.symbolLike(key);
+    rows.set(Nodes.extend(rows.node(), Map.of(checked, value)));
+    List<Symbol> args = call.args().stream().map(arg -> arg.equals(key) ? checked : arg).toList();
+    return AggregateCall.of(call.output(), call.function(), args, call.distinct());
+  }
+
+  /** What an aggregate orders by. Its later keys mostly break ties, which may go either way. */
+  private static @Nullable Expr keyOf(AggregateFunction function, List<? extends Expr> args) {
+    return switch (function) {
+      case MIN, MAX -> args.getFirst();
+      case ARG_MIN, ARG_MAX -> args.get(1);
+      case STRING_AGG, STRING_AGG_DESC -> args.size() > 2 ? args.get(2) : null;
+      default -> null;
+    };
+  }
+
+  /** The value, unless the key has another order as a number. The rows gain what that reads. */
+  private Expr ifOrdered(Expr value, Symbol key, Relation rows, Collection<Symbol> groups) {
+    boolean twoOrders =
+        areParameters(ofDecimals.of(key))
+            && !groups.contains(key)
+            && !Comparators.isInOrder(
+                textsIn(key).map(BigDecimal::new).toList(), Comparator.naturalOrder());
+    return twoOrders
+        ? AmbiguousDigits.amongRows(value, key, rows, groups, context)
+        : AmbiguousDigits.ordered(value, List.of(key), parametersAmong(key));
   }
 
   /** Those that are among its values, if other digits may be too. */
@@ -137,10 +213,13 @@ final class NumberParameters {
   }
 
   private List<Expr> parametersIn(Expr value) {
+    return textsIn(value).filter(DigitColumns::isNumber).<Expr>map(Literal::of).toList();
+  }
+
+  private Stream<String> textsIn(Expr value) {
     return ofEach.entrySet().stream()
         .filter(each -> each.getValue().of(value).contains(Origin.PARAMETER))
-        .<Expr>map(each -> Literal.of(each.getKey()))
-        .toList();
+        .map(Map.Entry::getKey);
   }
 
   private Expr rewrite(Expr expr) {

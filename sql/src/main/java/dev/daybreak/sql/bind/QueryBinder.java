@@ -8,6 +8,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Select;
+import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
@@ -53,13 +54,14 @@ public final class QueryBinder {
           List<Symbol> columns = rows.compute(table.values());
           Trees.charge(rows.node(), context);
           requireClosed(rows.node());
+          List<SortKey> order = hasOrderBy(query) ? table.order() : List.of();
           var select =
               new Select(
                   WithQuery.inlineSingleUses(
-                      NumberParameters.compareAsNumbers(rows.node(), context)),
+                      NumberParameters.compareAsNumbers(rows.node(), order, context)),
                   columns,
                   Names.distinct(table.names()),
-                  hasOrderBy(query) ? table.order() : List.of(),
+                  order,
                   context.ids.next());
           return context.lateColumns.withScans(select, context);
         });

@@ -33,7 +33,7 @@ final class TextOrigins {
     PARAMETER,
     /** A constant with no digit, such as 'all'. */
     WORD,
-    /** Text by the user's own word: any other constant, or a file's declared column. */
+    /** Text by the user's own word: any other constant, or a parameter that is cast. */
     STATED,
     /** Any other column, or computed text. Its digits may be numbers or codes. */
     UNKNOWN
@@ -79,14 +79,9 @@ final class TextOrigins {
 
   private static Origin originIn(TableSchema table, String column) {
     // Of several widths, 7 and 007 may be two codes, and the column's order is in doubt.
-    if (table.digits().contains(column) && !table.text().doubts().containsKey(column)) {
-      return Origin.FOLDER;
-    }
-    boolean declared =
-        table.origin() == TableSchema.Origin.DECLARED
-            && table.fieldIds() == null
-            && !table.isPartition(column);
-    return declared ? Origin.STATED : Origin.UNKNOWN;
+    return table.digits().contains(column) && !table.text().doubts().containsKey(column)
+        ? Origin.FOLDER
+        : Origin.UNKNOWN;
   }
 
   /** Without an aggregate it is a window function, which gives one of its texts or no text. */
