@@ -65,6 +65,9 @@ final class JobRun implements Commit.Context {
 
     void run(BlockingCall call, long pauseMicros);
 
+    /** Does this on the leader's loop, after a pause. */
+    void later(long pauseMicros, Runnable action);
+
     void schedule(Event event);
 
     JobProfile profile(JobRun run);
@@ -90,6 +93,9 @@ final class JobRun implements Commit.Context {
   private static final int EAGER_SWEEPS = 100;
 
   private static final long PATIENT_SWEEP_MICROS = 300_000_000;
+
+  /** After what is most likely a plain restart, a cancellation waits only so long for a look. */
+  private static final long LOOK_PATIENCE_MICROS = 10_000_000;
 
   private final String id;
   private final Context leader;
@@ -128,6 +134,9 @@ final class JobRun implements Commit.Context {
 
   /** Each proposes a cancellation, once a call has shown whether the output is in place. */
   private final List<Runnable> heldCancels = new ArrayList<>();
+
+  /** A decision to commit that came after one of those, and must not pass it. */
+  private Change.@Nullable CommitDecided heldDecision;
 
   /** The stages that have run again for a file that was not found, since a disk was last missed. */
   private final Set<Integer> retried = new HashSet<>();
@@ -245,6 +254,19 @@ final class JobRun implements Commit.Context {
     heldCancels.add(propose);
     if (!publishable) {
       recall(job);
+      if (!mayBeRestored) {
+        leader.later(LOOK_PATIENCE_MICROS, () -> release(propose));
+      }
+    }
+  }
+
+  private void release(Runnable cancel) {
+    if (heldCancels.remove(cancel)) {
+      cancel.run();
+    }
+    if (heldCancels.isEmpty() && heldDecision instanceof Change decision) {
+      heldDecision = null;
+      log(decision);
     }
   }
 
@@ -325,8 +347,7 @@ final class JobRun implements Commit.Context {
     if (call instanceof BlockingCall.Recall
         || (Commit.settles(call) && !(result instanceof BlockingCall.MustAbort))) {
       // They follow in the log whatever the result has led to.
-      heldCancels.forEach(Runnable::run);
-      heldCancels.clear();
+      List.copyOf(heldCancels).forEach(this::release);
     }
   }
 
@@ -589,7 +610,9 @@ final class JobRun implements Commit.Context {
 
   @Override
   public void log(Change change) {
-    if (change instanceof Change.CommitDecided) {
+    if (change instanceof Change.CommitDecided decision && !heldCancels.isEmpty()) {
+      heldDecision = decision;
+    } else if (change instanceof Change.CommitDecided) {
       // A revocation may be ahead of it, on the way to the log.
       leader.propose(change, (_, _) -> lostGrantToWrite(logged()) ? Verdict.TOO_LATE : null);
     } else {

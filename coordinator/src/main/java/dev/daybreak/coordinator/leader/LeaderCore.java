@@ -51,7 +51,7 @@ public final class LeaderCore {
   /** How long all jobs wait for inherited plans, so that their running tasks are kept. */
   static final long PLANS_PATIENCE_MICROS = 5_000_000;
 
-  private record Retry(long atMicros, long order, BlockingCall call) {}
+  private record Timer(long atMicros, long order, Runnable action) {}
 
   private record HeldAnswer(long version, Effect.Answer answer) {}
 
@@ -80,15 +80,15 @@ public final class LeaderCore {
   private final Set<JobRun> awaitingWitness = new LinkedHashSet<>();
   private final Set<JobRun> awaitingPool = new LinkedHashSet<>();
   private final Deque<HeldAnswer> heldAnswers = new ArrayDeque<>();
-  private final Queue<Retry> retries =
+  private final Queue<Timer> timers =
       new PriorityQueue<>(
-          Comparator.comparingLong(Retry::atMicros).thenComparingLong(Retry::order));
+          Comparator.comparingLong(Timer::atMicros).thenComparingLong(Timer::order));
 
   /** The inherited jobs of which workers may hold runs, and whose plans are not loaded yet. */
   private final Set<JobRun> loading = new HashSet<>();
 
   private final long openAtMicros;
-  private long retriesMade;
+  private long timersMade;
   private List<Effect> effects = new ArrayList<>();
   private Moment now;
   private long witnessed;
@@ -409,8 +409,8 @@ public final class LeaderCore {
   }
 
   private void keepTime() {
-    while (!retries.isEmpty() && retries.element().atMicros() <= now.micros()) {
-      dispatch(retries.remove().call());
+    while (!timers.isEmpty() && timers.element().atMicros() <= now.micros()) {
+      timers.remove().action().run();
     }
     if (now.micros() >= limitsAtMicros && !log.settings().limits().isEmpty()) {
       limitsAtMicros = now.micros() + LIMITS_EVERY_MICROS;
@@ -527,8 +527,13 @@ public final class LeaderCore {
       if (pauseMicros == 0) {
         dispatch(call);
       } else {
-        retries.add(new Retry(now.micros() + pauseMicros, retriesMade++, call));
+        later(pauseMicros, () -> dispatch(call));
       }
+    }
+
+    @Override
+    public void later(long pauseMicros, Runnable action) {
+      timers.add(new Timer(now.micros() + pauseMicros, timersMade++, action));
     }
 
     @Override

@@ -2,37 +2,88 @@ package dev.daybreak.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that is not committing can be cancelled while calls to the store hang. */
 class CancelAfterRestartTest {
   private static final long MINUTE_MICROS = 60_000_000;
+  private static final String JOB = "older";
 
-  @Test
-  void aCancelDoesNotWaitForAnOutputThatHangs(@TempDir Path root) {
+  private World world;
+  private Path output;
+
+  @BeforeEach
+  void submit(@TempDir Path root) {
     ObjectStore store = ObjectStores.fromEnvironment();
-    var world = new World(store, store, root.resolve("state"));
+    output = root.resolve("older.csv");
+    world = new World(store, store, root.resolve("state"));
     world.workerIsUp(false);
     world.witnessesUnasked = true;
-    world.submit("older", World.job(root.resolve("older.csv")), null);
+    world.submit(JOB, World.job(output), null);
     world.runUntil(() -> world.backUp().jobs().getFirst().query() != null);
-    // With nothing done since the copy, this is a plain restart.
+  }
+
+  /** With nothing done since the copy, this is a plain restart. */
+  private void restart() {
     world.putBack(world.backUp());
+  }
+
+  private void waitAMinute() {
+    long from = world.micros();
+    world.runUntil(() -> world.micros() > from + MINUTE_MICROS);
+  }
+
+  @Test
+  void aCancelDoesNotWaitForAnOutputThatHangs() {
+    restart();
     world.hangs = _ -> true;
-    long cancel = world.askToCancel("older");
-    long asked = world.micros();
-    world.runUntil(() -> world.micros() > asked + MINUTE_MICROS);
-    boolean answered = world.answers.containsKey(cancel);
+    long cancel = world.askToCancel(JOB);
+    waitAMinute();
+    assertThat(world.answers).containsKey(cancel);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
     world.hangs = _ -> false;
-    world.answerTo(cancel);
-    KnownIssue.shows(
-        "cancel-after-restart-waits-for-output",
-        "answered while calls hang",
-        () -> assertThat(answered).as("answered while calls hang").isTrue());
+    world.settle();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobDoesNotPublishWhileItsCancelWaits(boolean restored) {
+    if (restored) {
+      world.restore(world.backUp());
+    } else {
+      restart();
+    }
+    world.hangs = BlockingCall.Recall.class::isInstance;
+    long cancel = world.askToCancel(JOB);
+    world.workerIsUp(true);
+    waitAMinute();
+    assertThat(world.worker.partsSent()).isPositive();
+    // What a restore has forgotten may be in place, so only the look can tell how the job ends.
+    assertThat(world.answers.containsKey(cancel)).isEqualTo(!restored);
+    world.hangs = _ -> false;
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(output).doesNotExist();
+  }
+
+  @Test
+  void aJobGoesOnOnceItsCancelIsRefused() {
+    restart();
+    world.hangs = BlockingCall.Recall.class::isInstance;
+    long cancel = world.askToCancel(JOB, (_, _) -> Verdict.TOO_LATE);
+    world.workerIsUp(true);
+    assertThat(world.answerTo(cancel)).isEqualTo(Verdict.TOO_LATE);
+    world.hangs = _ -> false;
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
   }
 }

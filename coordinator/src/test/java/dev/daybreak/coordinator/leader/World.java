@@ -126,7 +126,11 @@ final class World {
   }
 
   long askToCancel(String id) {
-    tell(new Input.CancelAsked(++requests, id, "Cancelled."));
+    return askToCancel(id, Precondition.NONE);
+  }
+
+  long askToCancel(String id, Precondition precondition) {
+    tell(new Input.CancelAsked(++requests, id, "Cancelled.", precondition));
     return requests;
   }
 
