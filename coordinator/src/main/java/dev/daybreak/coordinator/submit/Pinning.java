@@ -21,9 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pins jobs' tables within their grants. A long listing takes hundreds of megabytes, as do many
- * footers, so those take turns, and one team's never have them all. All count against the job's
- * share of {@link Room}.
+ * Pins jobs' tables within their grants. A long listing takes hundreds of megabytes, so those take
+ * turns, and one team's never have them all. All count against the job's share of {@link Room}.
  */
 final class Pinning {
   static final long DEFAULT_MAX_FILES = Runtime.getRuntime().maxMemory() / 2048;

@@ -13,32 +13,26 @@ import java.util.function.ToIntFunction;
 /**
  * Reads the footers and samples of one table's files, several ahead, within bounded memory.
  *
- * <p>Invariant: what it holds changes only how often a file is read, and never what is found. To
- * hold more than a little it needs a turn, for which it waits with nothing in hand.
+ * <p>Invariant: what it holds changes only how often a file is read, and never what is found. It
+ * holds so little that it needs no turn, which it would keep from others while the store is slow.
  */
 final class Examiner {
   /** One pin keeps only so many reads going, so that a huge table does not hold up the rest. */
   static final int READS_IN_FLIGHT = 48;
 
-  /** A turn lets it hold so many times more. */
-  private static final int TIMES_WITH_TURN = 4;
-
   private final IntFunction<CompletableFuture<Footer>> footers;
-  private final Runnable awaitTurn;
   private final Map<Integer, Footer> kept = new HashMap<>();
 
   /** For the footers that are kept, and as much again for what is read ahead. */
-  private long roomBytes;
+  private final long roomBytes;
 
-  private boolean hasTurn;
   private long offeredBytes;
   private long largestBytes = 1;
 
   /** {@code footers} starts to read that of the file at a position. */
-  Examiner(IntFunction<CompletableFuture<Footer>> footers, long littleBytes, Runnable awaitTurn) {
+  Examiner(IntFunction<CompletableFuture<Footer>> footers, long roomBytes) {
     this.footers = footers;
-    this.roomBytes = littleBytes;
-    this.awaitTurn = awaitTurn;
+    this.roomBytes = roomBytes;
   }
 
   /** Gives what is read of the file at each position, in order. */
@@ -49,12 +43,13 @@ final class Examiner {
       ObjIntConsumer<T> use) {
     ArrayDeque<CompletableFuture<T>> ahead = new ArrayDeque<>();
     for (int done = 0; done < positions.length; done++) {
-      int window = Math.min(READS_IN_FLIGHT, positions.length - done);
-      if (!hasTurn && Math.max(offeredBytes, window * largestBytes) > roomBytes) {
-        ahead.clear();
-        takeTurn();
+      int window =
+          Math.clamp(
+              roomBytes / largestBytes, 1, Math.min(READS_IN_FLIGHT, positions.length - done));
+      while (ahead.size() > window) {
+        ahead.removeLast();
       }
-      while (ahead.size() < Math.clamp(roomBytes / largestBytes, 1, window)) {
+      while (ahead.size() < window) {
         ahead.addLast(read.apply(positions[done + ahead.size()]));
       }
       T found = BackgroundReads.await(ahead.removeFirst(), null);
@@ -63,19 +58,13 @@ final class Examiner {
     }
   }
 
-  private void takeTurn() {
-    kept.clear();
-    offeredBytes = 0;
-    awaitTurn.run();
-    hasTurn = true;
-    roomBytes *= TIMES_WITH_TURN;
-  }
-
-  /** Keeps a footer for {@link #eachFooter}, if there is room. */
+  /** Keeps a footer for {@link #eachFooter}, as long as there is room for all. */
   void offer(int position, Footer footer) {
     offeredBytes += footer.retainedBytes();
     if (offeredBytes <= roomBytes) {
       kept.put(position, footer);
+    } else {
+      kept.clear();
     }
   }
 

@@ -43,36 +43,48 @@ final class Layout {
 
   private Layout() {}
 
-  /** Packs groups by file position, with the bounds of these columns, as far as they are longs. */
-  static String pack(Map<Integer, List<Group>> files, List<Field> all, List<Field> bounded) {
-    return pack(files, all, bounded, VERSION);
-  }
-
-  /** The same, with the bounds of text too. */
+  /** Packs groups by file position, with the bounds of these columns that are longs or text. */
   static String packWithText(
       Map<Integer, List<Group>> files, List<Field> all, List<Field> bounded) {
-    return pack(files, all, bounded, VERSION_WITH_TEXT);
+    var packer = new Packer(all, bounded, VERSION_WITH_TEXT);
+    files.forEach(packer::add);
+    return packer.packed();
   }
 
-  private static String pack(
-      Map<Integer, List<Group>> files, List<Field> all, List<Field> bounded, int version) {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    out.write(version);
-    write(out, bounded.size());
-    bounded.forEach(column -> write(out, all.indexOf(column)));
-    files.forEach(
-        (file, groups) -> {
-          write(out, file);
-          write(out, groups.size());
-          for (Group group : groups) {
-            write(out, group.offset);
-            write(out, group.rows);
-            bounded.forEach(
-                column ->
-                    write(out, group.bounds.getOrDefault(column.name(), Bounds.UNKNOWN), version));
-          }
-        });
-    return Base64.getEncoder().encodeToString(out.toByteArray());
+  /** Packs one file's groups at a time, so that the others need not be held. */
+  static final class Packer {
+    private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+    private final List<Field> bounded;
+    private final int version;
+
+    /** It takes the bounds of these columns as far as they are longs. */
+    Packer(List<Field> all, List<Field> bounded) {
+      this(all, bounded, VERSION);
+    }
+
+    private Packer(List<Field> all, List<Field> bounded, int version) {
+      this.bounded = bounded;
+      this.version = version;
+      out.write(version);
+      write(out, bounded.size());
+      bounded.forEach(column -> write(out, all.indexOf(column)));
+    }
+
+    void add(int file, List<Group> groups) {
+      write(out, file);
+      write(out, groups.size());
+      for (Group group : groups) {
+        write(out, group.offset);
+        write(out, group.rows);
+        bounded.forEach(
+            column ->
+                write(out, group.bounds.getOrDefault(column.name(), Bounds.UNKNOWN), version));
+      }
+    }
+
+    String packed() {
+      return Base64.getEncoder().encodeToString(out.toByteArray());
+    }
   }
 
   /** The groups of each file that has any recorded, by the file's position. */

@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Puts together what the examined files of a table say: its columns, size and row groups. */
@@ -272,21 +271,21 @@ final class Survey {
     Map<String, ColumnSurvey> surveys = new LinkedHashMap<>();
     schema.columns().forEach(column -> surveys.put(column.name(), new ColumnSurvey(column.type())));
 
-    Map<Integer, List<Layout.Group>> layout = new TreeMap<>();
     List<Field> bounded = stored.stream().limit(MAX_BOUNDS / Math.max(1, groupCount)).toList();
+    var layout = new Layout.Packer(stored, bounded);
     boolean inferred = schema.origin() != TableSchema.Origin.DECLARED;
     examiner.eachFooter(
         parquetFiles.stream().toArray(),
         (footer, file) -> {
           List<Layout.Group> groups = groupsOf(footer, stored, bounded.size(), surveys, inferred);
           if (laidOut.get(file)) {
-            layout.put(file, groups);
+            layout.add(file, groups);
           }
         });
     boolean ofEveryFile = parquetFiles.cardinality() == files.size();
     Map<String, ColumnStats> stats = new LinkedHashMap<>();
     surveys.forEach((name, survey) -> stats.put(name, survey.stats(rows, ofEveryFile)));
-    return new PinnedTable(schema, files, rows, stats, Layout.pack(layout, stored, bounded));
+    return new PinnedTable(schema, files, rows, stats, layout.packed());
   }
 
   /** The surveys hear of all the columns, and the groups have the bounds of the first few. */

@@ -64,7 +64,7 @@ public final class Tables {
 
   private static final int USUAL_COMPRESSION = 8;
 
-  /** A pin that holds more of footers or samples takes a turn, as one with a long listing does. */
+  /** A pin keeps so much of footers, and reads so much ahead. Many are under way at once. */
   private static final long LITTLE_BYTES = Runtime.getRuntime().maxMemory() / 256;
 
   private static final long CACHE_BYTES = 64 << 20;
@@ -77,8 +77,7 @@ public final class Tables {
 
   private record SampleKey(PinnedFile file, FileKind kind, TextDeclaration declared, int bytes) {}
 
-  /** A pin that has a turn never waits for one that may be waiting for it. */
-  private record Listed(TableSpec spec, Listing listing, boolean hasTurn) {}
+  private record Listed(TableSpec spec, Listing listing) {}
 
   /** What one file shows, and the memory that it takes. */
   private record Finding(Consumer<Survey> addTo, int bytes, @Nullable Footer footer) {}
@@ -121,10 +120,7 @@ public final class Tables {
     return pin(spec, allowed, _ -> {}, () -> {});
   }
 
-  /**
-   * The same. Before it holds over {@link #SHORT_LISTING_FILES} names, or much of its files'
-   * footers or samples, it runs a wait for room.
-   */
+  /** The same. Before it holds over {@link #SHORT_LISTING_FILES} names, it runs a wait for room. */
   public PinnedTable pin(
       TableSpec spec,
       Predicate<String> allowed,
@@ -158,9 +154,7 @@ public final class Tables {
               .formatted(spec.url(), catalogHint(spec.url())));
     }
     return BackgroundReads.await(
-        recent.get(
-            new Listed(spec, listing, hasTurn.get()), () -> describe(spec, listing, awaitTurn)),
-        null);
+        recent.get(new Listed(spec, listing), () -> describe(spec, listing)), null);
   }
 
   /** Bytes of a local name that are not UTF-8 are listed as U+FFFD, which opens no file. */
@@ -181,13 +175,11 @@ public final class Tables {
         : "";
   }
 
-  private PinnedTable describe(TableSpec spec, Listing listing, Runnable awaitTurn) {
+  private PinnedTable describe(TableSpec spec, Listing listing) {
     Runnable refuseLogged = listing.lookForLogsAbove(new TableLogs(store, looks));
     try {
       PartitionColumns partitions = new PartitionColumns(listing, spec);
-      var examiner =
-          new Examiner(
-              i -> footers.of(listing.files().get(i)), littleBytes, () -> borrow(awaitTurn));
+      var examiner = new Examiner(i -> footers.of(listing.files().get(i)), littleBytes);
       return BackgroundReads.asSeries(
           () -> {
             Survey survey = examine(listing.files(), partitions, spec, examiner);
@@ -199,15 +191,6 @@ public final class Tables {
       if (spec.format() == null) {
         TableLogs.refuseByNames(listing.files());
       }
-    }
-  }
-
-  /** Other jobs may share this look, and must not fail with the one whose turn it takes. */
-  private static void borrow(Runnable awaitTurn) {
-    try {
-      awaitTurn.run();
-    } catch (JobException _) {
-      // That job has too many files, which its other tables have found too.
     }
   }
 

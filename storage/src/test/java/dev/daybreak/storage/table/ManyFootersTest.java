@@ -13,7 +13,6 @@ import dev.daybreak.storage.DuckFiles;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.Condition;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +52,7 @@ class ManyFootersTest {
 
     assertThat(pin(TableSpec.of(TABLE), 100_000)).isEqualTo(roomy);
     assertThat(store.reads).hasValueGreaterThan(FILES);
-    assertThat(turns).hasValue(1);
+    assertThat(turns).hasValue(0);
   }
 
   @Test
@@ -84,10 +83,7 @@ class ManyFootersTest {
 
     pin(TableSpec.of(TABLE), 1);
 
-    KnownIssue.shows(
-        "slow-pins-take-all-turns",
-        "reads in a turn",
-        () -> assertThat(readsInTurn.get()).as("reads in a turn").isZero());
+    assertThat(readsInTurn.get()).as("reads in a turn").isZero();
   }
 
   private void putKeysThatAreIds(int files) {
