@@ -24,6 +24,9 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
  * <p>Invariant: a {@link Caller} whose calls go unanswered holds up others for one timeout at most.
  * An overdue call takes a place from its own caller alone. Once one has timed out, that caller
  * sends one call at a time, outside the window, until one is answered.
+ *
+ * <p>A leader's pin or commit always has one place, so that it does not queue behind another's slow
+ * prefix. A stage has none, since that would multiply the least load of a large pool.
  */
 final class CallWindow {
   static final int LEAST = 1;
@@ -129,10 +132,17 @@ final class CallWindow {
   private boolean isFullFor(Caller caller) {
     long now = System.nanoTime();
     return calls.size() >= size
+        && !hasPlaceOfItsOwn(caller)
         && calls.values().stream()
                 .filter(call -> call.caller.equals(caller) || holdsUpOthers(call, now))
                 .count()
             >= size;
+  }
+
+  private boolean hasPlaceOfItsOwn(Caller caller) {
+    return !caller.isStage()
+        && calls.size() < most
+        && calls.values().stream().noneMatch(call -> call.caller.equals(caller));
   }
 
   private boolean holdsUpOthers(Call call, long now) {

@@ -16,6 +16,10 @@ public record Caller(Object identity) {
     return Billing.payer().map(Caller::new).orElse(new Caller(Thread.currentThread()));
   }
 
+  boolean isStage() {
+    return !(identity instanceof Thread);
+  }
+
   /** Does this caller's work on another thread. */
   public void serve(Runnable work) {
     ScopedValue.where(SERVED, this).run(work);

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 class CallWindowTest {
@@ -82,6 +84,18 @@ class CallWindowTest {
       assertThatThrownBy(() -> window.run(1, refused)).isInstanceOf(S3Exception.class);
     }
     assertThat(window.size()).isEqualTo(16);
+  }
+
+  @Test
+  @Timeout(60)
+  void aPinHasOnePlaceThoughAnothersSlowReadsFillTheWindow() throws Exception {
+    var patient = new CallWindow(16, Duration.ofDays(1));
+    for (int read = 0; read < CallWindow.FIRST; read++) {
+      patient.enter();
+    }
+    var other = new FutureTask<>(() -> patient.run(1, () -> "read"));
+    Thread.startVirtualThread(other);
+    assertThat(other.get()).isEqualTo("read");
   }
 
   private List<Long> enter(int count) throws IOException {
