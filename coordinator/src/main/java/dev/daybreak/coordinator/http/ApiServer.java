@@ -77,7 +77,13 @@ public final class ApiServer implements AutoCloseable {
     routes.add(OpenApi.route(List.copyOf(routes)));
     var address = new InetSocketAddress(self.host(), self.httpPort());
     server = tls == null ? HttpServer.create(address, BACKLOG) : secure(address, tls);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    // The process's handler may end the node, which no request must be able to do.
+    server.setExecutor(
+        Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual()
+                .uncaughtExceptionHandler(
+                    (_, e) -> LOG.error("A request failed", Traces.withoutMessages(e)))
+                .factory()));
     server.createContext("/", this::serve);
     server.start();
   }

@@ -30,8 +30,11 @@ final class RatisSettings {
   private static final String PEER_SERVICE = "ratis.grpc.RaftServerProtocolService";
 
   static {
+    Thread.UncaughtExceptionHandler own = Thread.getDefaultUncaughtExceptionHandler();
     // Otherwise a port that is taken ends the process with no word of the cause.
     ExitUtils.disableSystemExit();
+    // That call has put Ratis's handler in its place, which would let a half-dead node live on.
+    Thread.setDefaultUncaughtExceptionHandler(own);
   }
 
   private RatisSettings() {}
