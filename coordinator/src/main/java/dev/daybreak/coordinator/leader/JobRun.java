@@ -25,6 +25,7 @@ import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.JobView;
 import dev.daybreak.storage.iceberg.WrittenFiles;
+import dev.daybreak.storage.store.ObjectStores;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -104,6 +105,7 @@ final class JobRun implements Commit.Context {
   private final JobFigures figures;
   private final Usage usage;
   private final boolean mayBeRestored;
+  private final boolean inheritedLocalTable;
   private Phase phase;
   private boolean admitted;
   private @Nullable Staging staging;
@@ -152,6 +154,10 @@ final class JobRun implements Commit.Context {
 
   JobRun(LoggedJob job, boolean inherited, Backups backups, Context leader) {
     this.mayBeRestored = backups.mayHaveRestored(job);
+    this.inheritedLocalTable =
+        job.upload().id() != null
+            && IcebergUrl.is(job.output())
+            && ObjectStores.isLocal(IcebergUrl.place(job.output()));
     this.id = job.id();
     this.leader = leader;
     this.phase = job.ending() == null ? Phase.WAITING : Phase.ENDED;
@@ -344,8 +350,9 @@ final class JobRun implements Commit.Context {
 
   void callDone(BlockingCall call, BlockingCall.Result result) {
     take(call, result);
+    boolean awaitsLook = mustRecall && !logged().upload().publishable();
     if (call instanceof BlockingCall.Recall
-        || (Commit.settles(call) && !(result instanceof BlockingCall.MustAbort))) {
+        || (Commit.settles(call) && !(result instanceof BlockingCall.MustAbort) && !awaitsLook)) {
       // They follow in the log whatever the result has led to.
       List.copyOf(heldCancels).forEach(this::release);
     }
@@ -430,6 +437,10 @@ final class JobRun implements Commit.Context {
   private void start(LoggedJob job, BlockingCall.Loaded loaded) {
     phase = Phase.RUNNING;
     staging = new Staging(id, requireNonNull(job.query()), loaded);
+    if (inheritedLocalTable && loaded.steps().stream().allMatch(step -> step.logged().outdated())) {
+      // Workers need a folder, which 0.2.0 did not make as it opened an upload.
+      staging.spoilUpload();
+    }
     leader.schedule(
         new Event.JobAdded(
             id, job.team(), dueMicros(), !loaded.steps().isEmpty(), staging.inherited().keySet()));

@@ -336,6 +336,11 @@ final class Staging {
     return upload.id() != null && Objects.equals(spoiltAttempt, upload.attempt());
   }
 
+  /** Has the upload that it next aims at dropped, and another opened. */
+  void spoilUpload() {
+    spoiltAttempt = null;
+  }
+
   /** Whether the stage was given up with a layout. */
   boolean wasAbandoned(int stage) {
     return stage < firstAfterLayout;

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
 import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +76,22 @@ class CancelAfterRestartTest {
     world.settle();
     assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
     assertThat(output).doesNotExist();
+  }
+
+  @Test
+  void anUploadThatIsDroppedMeanwhileIsNoLook(@TempDir Path root) {
+    var append = new TableWrite(TableWrite.Mode.APPEND, List.of());
+    world.submit("table", World.job(IcebergUrl.of(root + "/table")).writing(append), null);
+    world.runUntil(() -> world.backUp().jobs().getLast().upload().id() != null);
+    world.restore(world.backUp());
+    world.hangs = BlockingCall.Recall.class::isInstance;
+    long cancel = world.askToCancel("table");
+    waitAMinute();
+    assertThat(world.logged("table").upload().attempt()).isOne();
+    assertThat(world.answers).doesNotContainKey(cancel);
+    world.hangs = _ -> false;
+    world.answerTo(cancel);
+    assertThat(world.status("table").state()).isEqualTo(JobState.CANCELLED);
   }
 
   @Test

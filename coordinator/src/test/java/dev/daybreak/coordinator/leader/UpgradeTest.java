@@ -14,6 +14,7 @@ import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -80,6 +81,25 @@ class UpgradeTest {
       }
     }
     assertThat(restarts).isGreaterThan(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLocalTableGetsTheFolderThatAnEarlierVersionLeftToItsWorkers(int steps) throws IOException {
+    World world = start(true);
+    world.hangs =
+        call -> call instanceof BlockingCall.Advance && world.logged(JOB).steps().size() == steps;
+    world.runUntil(
+        () -> world.logged(JOB).upload().id() != null && world.logged(JOB).steps().size() == steps);
+    Path folder = Path.of(TableOutput.dataFolder(output, JOB));
+    Files.delete(folder);
+
+    world.hangs = _ -> false;
+    world.upgrade();
+    world.runUntil(() -> Files.isDirectory(folder));
+    assertThat(world.worker.targets()).as("where workers were sent before that").isEmpty();
+    world.settle();
+    assertSucceeded(world, true);
   }
 
   @Test
