@@ -77,7 +77,8 @@ public final class Coordinator implements AutoCloseable {
   }
 
   /**
-   * Returns once this is closed. It fails if the coordinator is stuck, and its process should end.
+   * Returns once this is closed. It fails if the coordinator is stuck or removed, and its process
+   * should end.
    *
    * @param inFile the list of coordinators, as the node's file has it at that moment
    */

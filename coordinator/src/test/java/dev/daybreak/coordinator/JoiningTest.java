@@ -445,6 +445,21 @@ class JoiningTest {
   }
 
   @Test
+  void aCoordinatorThatIsRemovedAsItRunsAsksToExit() {
+    String job = cluster.submit("job");
+    Future<?> attending = cluster.attend(2, List.copyOf(cluster.members));
+    cluster.stop(0);
+    list(List.of(cluster.members.getFirst()));
+    cluster.start(0);
+    assertThatThrownBy(() -> attending.get(1, TimeUnit.MINUTES))
+        .cause()
+        .isInstanceOfSatisfying(
+            JobException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID_ARGUMENT))
+        .hasMessageContaining("coordinators are now");
+    assertThat(cluster.submit("job")).isEqualTo(job);
+  }
+
+  @Test
   void anOldDiskThatCannotListenLeavesTheOthersInPeace() throws IOException {
     int leader = cluster.leader();
     cluster.submit("job");

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.Submission;
@@ -8,12 +9,14 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +89,47 @@ class TableGenerationsTest {
     cluster.members.subList(1, 3).clear();
     cluster.startAll();
     assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
+  }
+
+  /** Leaves the same files, as a copy that is put back at once does. */
+  private void copyInPlace(int node) throws IOException {
+    Path aside = Files.move(cluster.dir(node), cluster.root.resolve("aside"));
+    try (Stream<Path> files = Files.walk(aside)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, cluster.dir(node).resolve(aside.relativize(file)), COPY_ATTRIBUTES);
+      }
+    }
+    FileUtils.deleteFully(aside);
+  }
+
+  @Test
+  void norDoesARestart() {
+    cluster.stopAll();
+    cluster.startAll();
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
+  }
+
+  @Test
+  void norDoesACopyThatJoinsARunningPool() throws IOException {
+    cluster.stop(0);
+    copyInPlace(0);
+    cluster.start(0);
+    cluster.stopAll();
+    cluster.start(0);
+    cluster.start(1);
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
+  }
+
+  @Test
+  void copiesThatStartAloneMayHaveComeBackWithTheState() throws IOException {
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      copyInPlace(node);
+    }
+    cluster.startAll();
+    cluster.stopAll();
+    cluster.startAll();
+    assertThat(errorCode()).isEqualTo("OUTCOME_UNKNOWN");
   }
 
   @Test

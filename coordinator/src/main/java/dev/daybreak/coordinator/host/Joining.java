@@ -60,6 +60,7 @@ final class Joining {
   private long previousBase;
 
   private volatile @Nullable DiskNote note;
+  private volatile @Nullable JobException removal;
 
   Joining(Member self, List<Member> configured, String pool, RaftDisk disk, Witness witness) {
     this.self = self;
@@ -78,6 +79,13 @@ final class Joining {
     return generation.number() <= over.get();
   }
 
+  /** Fails once the pool has gone on without this coordinator, which no waiting mends. */
+  void requireMember() {
+    if (removal instanceof JobException refusal) {
+      throw refusal;
+    }
+  }
+
   /** Begins a new generation if need be. Throws {@link JobException} if the operator must act. */
   Joined join() throws IOException {
     if (note == null) {
@@ -86,20 +94,23 @@ final class Joining {
     Testimony last = witness.latest().orElse(null);
     requireOwnDisk();
     requireOwnState(last);
+    boolean copied = !joinedOnce && disk.isCopy();
     List<Member> members = last == null || changesMembers(last.generation()) ? configured : null;
     if (last != null && members != null) {
       prepareToFound(last);
       // A restore empties every disk, so one with the last generation's log has seen none.
-      if (disk.hasLogOf(last.generation()) && disk.bearsOut(last, self.name())) {
+      if (!copied && disk.hasLogOf(last.generation()) && disk.bearsOut(last, self.name())) {
         previous = last.generation();
         previousBase = witness.base(previous).position().version();
       }
     }
     Generation generation = witness.join(members, this::canStayIn, over.get() + 1);
     if (!generation.members().contains(self)) {
-      throw refusal(
-          "The cluster's coordinators are now %s. To put this node's list in force instead, empty %s."
-              .formatted(generation.members(), disk));
+      removal =
+          refusal(
+              "The cluster's coordinators are now %s. To put this node's list in force instead, empty %s."
+                  .formatted(generation.members(), disk));
+      throw removal;
     }
     Snapshot base = witness.base(generation);
     DiskNote before = note;
@@ -111,7 +122,16 @@ final class Joining {
           "This node's list of coordinators is out of date: they are {}.", generation.members());
     }
     if (previous != null && previous.number() + 1 == generation.number()) {
-      witness.noteContinued(generation, witness.restoredUpTo(previous, previousBase));
+      witness.noteRestoredUpTo(generation, witness.restoredUpTo(previous, previousBase));
+    }
+    // The state may have been put back with it, unless some member has gone on running. The first
+    // to start finds none, since it comes here before it listens.
+    if (copied && last != null && !anyOtherRunsNow(generation)) {
+      witness.noteRestoredUpTo(
+          generation, Math.max(last.position().version(), base.position().version()));
+    }
+    if (!joinedOnce) {
+      stampDisk();
     }
     previous = generation;
     previousBase = base.position().version();
@@ -186,13 +206,17 @@ final class Joining {
   /** Whether another member has joined a generation, or soon does, as none can in a restore. */
   private boolean anyOtherRuns(Generation current) {
     long giveUpNanos = System.nanoTime() + OTHERS_START_WITHIN.toNanos();
-    while (current.members().stream().noneMatch(other -> !other.equals(self) && runs(other))) {
+    while (!anyOtherRunsNow(current)) {
       if (System.nanoTime() - giveUpNanos > 0) {
         return false;
       }
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
     }
     return true;
+  }
+
+  private boolean anyOtherRunsNow(Generation current) {
+    return current.members().stream().anyMatch(other -> !other.equals(self) && runs(other));
   }
 
   private static boolean runs(Member member) {
@@ -279,6 +303,14 @@ final class Joining {
         && !found.lists(current.members())
         && current.has(inFile.get())) {
       keep(new DiskNote(found.name(), current.members(), found.group(), found.witnessed()));
+    }
+  }
+
+  private void stampDisk() {
+    try {
+      disk.stamp();
+    } catch (IOException e) {
+      LOG.warn("Cannot write to {}: {}", disk, e.toString());
     }
   }
 

@@ -158,12 +158,10 @@ public final class Leadership {
             });
   }
 
-  /**
-   * The witness is asked only if some job that is still looked after is older than the generation.
-   */
+  /** The witness is asked only if some job is still looked after. */
   private long restoredUpTo(JobLog log) {
     long base = raft.baseVersion();
-    return log.jobs().values().stream().anyMatch(job -> job.number() <= base && !job.cleaned())
+    return log.jobs().values().stream().anyMatch(job -> !job.cleaned())
         ? tools.witness().restoredUpTo(raft.generation(), base)
         : base;
   }

@@ -111,12 +111,14 @@ public final class Supervisor implements AutoCloseable {
   }
 
   /**
-   * Returns once this is closed, and fails if only a new process can help. It needs no new thread.
+   * Returns once this is closed, and fails if this process can be of no more use. It needs no new
+   * thread.
    *
    * @param inFile the list of coordinators, as the node's file has it at that moment
    */
   public void attend(Supplier<List<Member>> inFile) throws InterruptedException {
     for (; !closed; Thread.sleep(Duration.ofSeconds(1))) {
+      joining.requireMember();
       if ((closing.isStuck(disk::awaitWrite) || !thread.isAlive()) && !closed) {
         throw new JobException(
             ErrorCode.NODE_FAILED,

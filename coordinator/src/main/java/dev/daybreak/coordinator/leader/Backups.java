@@ -17,8 +17,8 @@ public record Backups(long restoredUpTo, Instant startedAt) {
   }
 
   /**
-   * The state and every disk may have been put back together, which looks just like a restart. So
-   * such a job looks for its output too, but is left in no doubt if that shows nothing.
+   * The state and every disk may have been put back together from images, which looks just like a
+   * restart. So such a job looks for its output too, but is left in no doubt if that shows nothing.
    */
   boolean mayHavePutBack(LoggedJob job) {
     return mayHaveRestored(job) || job.submitted().at().isBefore(startedAt);

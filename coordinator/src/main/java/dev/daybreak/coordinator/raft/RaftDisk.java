@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -41,6 +42,11 @@ public final class RaftDisk implements AutoCloseable {
   private final Path root;
   private final Path noteFolder;
   private final Path noteFile;
+
+  /** A file, and one that says when that last changed. No copy keeps such a time. */
+  private final Path stamp;
+
+  private final Path stampTime;
   private final NodeCredentials credentials;
   private final FolderLock lock;
 
@@ -49,6 +55,8 @@ public final class RaftDisk implements AutoCloseable {
     this.root = dir.resolve("raft");
     this.noteFolder = root.resolve("daybreak-note");
     this.noteFile = noteFolder.resolve("note");
+    this.stamp = noteFolder.resolve("stamp");
+    this.stampTime = noteFolder.resolve("stamp-time");
     this.credentials = credentials;
     this.lock = FolderLock.take(dir, "coordinator");
   }
@@ -170,6 +178,29 @@ public final class RaftDisk implements AutoCloseable {
     try (var out = new AtomicFileOutputStream(noteFile.toFile())) {
       out.write(Stored.encode(note));
     }
+  }
+
+  /** Whether the folder is a copy of the one that was stamped. A whole disk's image is not seen. */
+  public boolean isCopy() throws IOException {
+    try {
+      return !Arrays.equals(Files.readAllBytes(stampTime), changeTimeOfStamp());
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /** Makes it the original. A crash halfway leaves it with no stamp, which is no copy either. */
+  public void stamp() throws IOException {
+    Files.createDirectories(noteFolder);
+    Files.deleteIfExists(stampTime);
+    Files.write(stamp, new byte[1], CREATE, WRITE, SYNC);
+    try (var out = new AtomicFileOutputStream(stampTime.toFile())) {
+      out.write(changeTimeOfStamp());
+    }
+  }
+
+  private byte[] changeTimeOfStamp() throws IOException {
+    return Files.getAttribute(stamp, "unix:ctime").toString().getBytes(UTF_8);
   }
 
   /** Fails unless there is room for a segment of the log, and the disk takes it. */

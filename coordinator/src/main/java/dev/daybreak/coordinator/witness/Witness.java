@@ -236,8 +236,11 @@ public final class Witness {
         .orElse(baseVersion);
   }
 
-  /** Only a member that ran in the generation before can say so, since a restore stops them all. */
-  public void noteContinued(Generation generation, long restoredUpTo) {
+  /**
+   * Only a member that ran in the generation before can note less than the base, since a restore
+   * stops them all.
+   */
+  public void noteRestoredUpTo(Generation generation, long restoredUpTo) {
     requireMounted();
     store.put(continued + generation.group(), Stored.encode(restoredUpTo), Condition.ALWAYS);
   }
