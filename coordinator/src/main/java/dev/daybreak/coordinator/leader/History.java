@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -83,10 +82,21 @@ final class History {
     this.log = log;
     this.maxBulkBytes = maxBulkBytes;
     this.maxBareBytes = maxBareBytes;
-    log.jobs().values().stream()
-        .filter(job -> job.ending() != null)
-        .sorted(Comparator.comparing(History::endOf))
-        .forEach(this::ended);
+    inOrderOfEnds(log).forEach(this::ended);
+  }
+
+  /** Whatever a clock said, no job ended before those with lower numbers were submitted. */
+  private static List<LoggedJob> inOrderOfEnds(JobLog log) {
+    Map<Instant, List<LoggedJob>> byEnd = new TreeMap<>();
+    Instant earliest = Instant.MIN;
+    for (LoggedJob job : log.jobs().values()) {
+      earliest = Collections.max(List.of(earliest, job.submitted().at()));
+      if (job.ending() != null) {
+        Instant end = Collections.max(List.of(earliest, endOf(job)));
+        byEnd.computeIfAbsent(end, _ -> new ArrayList<>()).add(job);
+      }
+    }
+    return byEnd.values().stream().flatMap(List::stream).toList();
   }
 
   void ended(LoggedJob job) {

@@ -25,6 +25,7 @@ class HistoryTest {
 
   private final JobLog log = new JobLog();
 
+  private Instant clock = THEN;
   private String team = "a";
   private String sql = "SELECT 1";
   private List<String> after = List.of();
@@ -39,7 +40,7 @@ class HistoryTest {
             JobState.CANCELLED,
             null,
             null,
-            THEN,
+            clock,
             0,
             0,
             SlotSeconds.NONE,
@@ -47,7 +48,7 @@ class HistoryTest {
     for (int i = 0; i < count; i++) {
       String id = "j" + log.position().version();
       var job = new Submission(sql, Map.of(), Map.of(), id, false, team, null, id, null, after);
-      apply(Change.Submitted.of(id, job, null, THEN));
+      apply(Change.Submitted.of(id, job, null, clock));
       if (ended) {
         apply(new Change.Ended(id, ending));
       }
@@ -97,6 +98,15 @@ class HistoryTest {
   }
 
   @Test
+  void aJobThatRanWhileTheClockWasBehindIsStillAmongTheNewest() {
+    addJobs(History.MIN_JOBS + 5, true);
+    clock = Instant.EPOCH;
+    addJobs(1, true);
+    trim(THEN);
+    assertThat(log.jobs()).hasSize(History.MIN_JOBS + 6);
+  }
+
+  @Test
   void aJobThatCannotBeSweptStaysUntilItIsAndHoldsNoOtherBack() {
     addJobs(1, true, false);
     addJobs(History.MIN_JOBS + 5, true);
@@ -118,6 +128,7 @@ class HistoryTest {
     apply(new Change.Removed(List.of("j0", "j3")));
     assertThat(log.jobs()).hasSize(History.MIN_JOBS + 2);
     assertThat(List.of("j0", "j3")).allMatch(id -> log.find(id) != null);
+    assertThat(log.get("j3").ending()).as("the unfinished job").isNull();
   }
 
   @Test
