@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -122,6 +123,23 @@ def test_a_job_is_found_however_its_output_was_spelt(pool: Pool, given: str) -> 
     pool.state = State.RUNNING
     defer(1, output_url="iceberg:/lake/t")
     defer(2, output_url=given, run_began=BEGAN + timedelta(hours=1))
+    assert (len(pool.by_key), pool.cancelled) == (1, [])
+
+
+def test_a_job_is_found_through_a_link(pool: Pool, tmp_path: Path) -> None:
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "lake").symlink_to("disk")
+    pool.state = State.RUNNING
+    defer(1, output_url=f"iceberg:{tmp_path.resolve()}/disk/t")
+    defer(2, output_url=f"iceberg:{tmp_path}/lake/t", run_began=BEGAN + timedelta(hours=1))
+    assert (len(pool.by_key), pool.cancelled) == (1, [])
+
+
+def test_no_second_job_runs_where_only_the_pool_can_follow_the_link(pool: Pool, tmp_path: Path) -> None:
+    pool.state = State.RUNNING
+    defer(1, output_url=f"iceberg:{tmp_path}/disk/t")
+    with pytest.raises(AirflowFailException, match="not known here"):
+        run(2, output_url=f"iceberg:{tmp_path}/lake/t", run_began=BEGAN + timedelta(hours=1))
     assert (len(pool.by_key), pool.cancelled) == (1, [])
 
 

@@ -6,6 +6,7 @@ import re
 import sys
 import uuid
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from airflow.exceptions import AirflowFailException
@@ -50,6 +51,8 @@ class Tries:
             if job.state is State.SUCCEEDED and not self._latest()[1]:
                 raise _in_doubt(job, "Its run has a new start, so it is not known whether the run was made again.")
             return job
+        if not job:
+            self._refuse_hidden_link()
         # A deferred task that is cleared or deleted has no process to cancel its job.
         for abandoned in self._jobs(self._any_try):
             if not abandoned.state.ended:
@@ -61,8 +64,18 @@ class Tries:
 
     def _jobs(self, prefix: str) -> Iterator[Job]:
         """Another Airflow may have the same names and the same team, but not the same output."""
-        output = _plain(str(self._operator.output_url))
-        return (job for job in self._client.jobs(team=self._team, key_prefix=prefix) if output in _plain(job.output))
+        output = str(self._operator.output_url)
+        names = [_plain(output), *(_plain(str(path)) for path in _local_path(output))]
+        jobs = self._client.jobs(team=self._team, key_prefix=prefix)
+        return (job for job in jobs if any(name in _plain(job.output) for name in names))
+
+    def _refuse_hidden_link(self) -> None:
+        """The pool follows links in a path. Where this machine cannot, another path may be the same output."""
+        paths = _local_path(str(self._operator.output_url))
+        if self._task.try_number > 1 and any(not path.parent.is_dir() for path in paths):
+            for job in self._client.jobs(team=self._team, key_prefix=self._since_clear):
+                if _may_publish(job) and _local_path(job.output):
+                    raise _in_doubt(job, f"It is not known here whether its output, {job.output}, is this task's.")
 
     def _key(self, number: int) -> str:
         return f"{self._stem}-{number}"
@@ -88,6 +101,12 @@ class Tries:
 
 def _digest(*values: object) -> str:
     return hashlib.sha256(repr(values).encode()).hexdigest()[:24]
+
+
+def _local_path(output: str) -> list[Path]:
+    """Its real path, or nothing for an object or a catalog's table."""
+    path = re.sub(r"^(iceberg:)?(file:/*(?=/))?", "", output)
+    return [] if "://" in path or path.startswith("catalog:") else [Path(path).resolve()]
 
 
 def _plain(output: str) -> str:
