@@ -15,4 +15,4 @@ The operator knows its jobs from another Airflow's by their output, and the pool
 ## Fix
 
 It also compares the path with links followed. Where Airflow's machine lacks the folder, a retry that finds such a job under another path fails and names it.
-A cleared task cannot cancel its old job there. A digest of the output in the key was the other idea: a retry whose output is templated anew would then leave its first job running.
+So does a cleared task while such a job is unfinished. A digest of the output in the key was the other idea: a retry whose output is templated anew would then leave its first job running.

@@ -135,11 +135,12 @@ def test_a_job_is_found_through_a_link(pool: Pool, tmp_path: Path) -> None:
     assert (len(pool.by_key), pool.cancelled) == (1, [])
 
 
-def test_no_second_job_runs_where_only_the_pool_can_follow_the_link(pool: Pool, tmp_path: Path) -> None:
+@pytest.mark.parametrize("again", [{"run_began": BEGAN + timedelta(hours=1)}, {"max_tries": 4}])
+def test_no_second_job_runs_where_only_the_pool_can_follow_the_link(pool: Pool, tmp_path: Path, again: Any) -> None:
     pool.state = State.RUNNING
     defer(1, output_url=f"iceberg:{tmp_path}/disk/t")
     with pytest.raises(AirflowFailException, match="not known here"):
-        run(2, output_url=f"iceberg:{tmp_path}/lake/t", run_began=BEGAN + timedelta(hours=1))
+        run(2, output_url=f"iceberg:{tmp_path}/lake/t", **again)
     assert (len(pool.by_key), pool.cancelled) == (1, [])
 
 

@@ -6,6 +6,8 @@ import re
 import sys
 import uuid
 from collections.abc import Iterator
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -73,8 +75,11 @@ class Tries:
         """The pool follows links in a path. Where this machine cannot, another path may be the same output."""
         paths = _local_path(str(self._operator.output_url))
         if self._task.try_number > 1 and any(not path.parent.is_dir() for path in paths):
-            for job in self._client.jobs(team=self._team, key_prefix=self._since_clear):
-                if _may_publish(job) and _local_path(job.output):
+            ours = {job.id for job in self._jobs(self._any_try)}
+            tried = partial(self._client.jobs, team=self._team)
+            unfinished = (job for job in tried(key_prefix=self._any_try) if not job.state.ended)
+            for job in chain(filter(_may_publish, tried(key_prefix=self._since_clear)), unfinished):
+                if job.id not in ours and _local_path(job.output):
                     raise _in_doubt(job, f"It is not known here whether its output, {job.output}, is this task's.")
 
     def _key(self, number: int) -> str:
