@@ -35,6 +35,17 @@ class DeniedTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"s3://lake/{hr,legal}", "s3://lake/h?", "s3://lake/h[q-s]"})
+  void anEntryThatMayBeAGlobClosesBothReadings(String entry) {
+    PathGuard guard = denying(entry).guard();
+    for (String folder : List.of("s3://lake/hr", entry)) {
+      assertThatThrownBy(() -> guard.checkRead(folder + "/pay.csv", null))
+          .hasMessageContaining("closed to jobs");
+    }
+    guard.checkRead("s3://lake/hrs/pay.csv", null);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"s3://lake/hr", "s3a://lake/hr//", "s3://lake"})
   void anyOtherCloses(String entry) {
     PathGuard guard = denying(entry).guard();

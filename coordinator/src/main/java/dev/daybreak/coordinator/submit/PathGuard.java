@@ -7,6 +7,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.table.Glob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -172,7 +173,9 @@ public final class PathGuard {
           "%s leads outside the local folders that jobs may use. Ask the operator to add it to 'allowed'."
               .formatted(url));
     }
-    if (Grants.anyHolds(denied, place)) {
+    // An entry such as "hr-[2026]" may be a name or a glob, so it closes both.
+    if (Grants.anyHolds(denied, place)
+        || denied.stream().anyMatch(entry -> Glob.covers(entry, place))) {
       throw new JobException(
           ErrorCode.ACCESS_DENIED,
           "%s is closed to jobs: it is among the cluster's own files, or the operator has denied it."

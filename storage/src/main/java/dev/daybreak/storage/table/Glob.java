@@ -6,14 +6,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 
 /**
  * Matches paths against a glob, by the set of places in it that each character can lead to. Unlike
  * a regular expression it never goes back, so stars do not multiply its work. Not for two threads.
  */
-final class Glob {
+public final class Glob {
   /** Some seconds of work. A million usual paths take a quarter of it. */
   static final long MAX_STEPS = 2_000_000_000L;
+
+  static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
 
   private static final int STEPS_PER_TURN = 1 << 20;
   private static final int MAX_DEPTH = 16;
@@ -54,6 +57,15 @@ final class Glob {
     this.maxSteps = maxSteps;
     readSequence(0);
     add();
+  }
+
+  /** Whether the text is a glob that matches the path, or a folder above it. */
+  public static boolean covers(String text, String path) {
+    try {
+      return WILDCARD.matcher(text).find() && new Glob(text, MAX_STEPS).match(path).named();
+    } catch (JobException malformed) {
+      return false;
+    }
   }
 
   Match match(String path) {
