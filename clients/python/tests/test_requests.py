@@ -67,3 +67,11 @@ def test_a_url_with_one_slash_is_not_taken_for_a_local_path(sent: dict[str, Any]
         with pytest.raises(ValueError, match="one slash"):
             submit(**options)
     assert not sent
+
+
+@pytest.mark.parametrize(
+    ("given", "path"), [("/sales/*/", "/sales/*/"), ("/sales/*", "/sales/*"), ("/sales/", "/sales")]
+)
+def test_a_glob_keeps_its_last_slash(sent: dict[str, Any], given: str, path: str) -> None:
+    submit(tables={"t": given})
+    assert sent["tables"]["t"]["path"] == path

@@ -161,7 +161,10 @@ def _absolute(location: Location) -> str:
         raise ValueError(
             f"{text} is a URL with one slash, as a Path makes it. Give s3://… as a string, or a plain path."
         )
-    return text if "://" in text or text.startswith("catalog:") else str(Path(text).absolute())
+    if "://" in text or text.startswith("catalog:"):
+        return text
+    # A path drops its last slash, by which a glob asks for folders only.
+    return str(Path(text).absolute()) + ("/" if re.search(r"(?s)[*?\[{].*/\Z", text) else "")
 
 
 def _definition(source: Location | Table) -> dict[str, Any]:

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The store that a process uses: it sends each URL to S3 or to the local file system. */
 public final class ObjectStores implements ObjectStore, AutoCloseable {
+  /** What makes a glob of a URL. */
+  public static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+
   private static final Pattern SCHEME = Pattern.compile("(?i)[a-z][a-z0-9+.-]*:/|(s3[an]?|file):");
 
   private final LocalStore local = new LocalStore(LocalFiles.Creator.REAL);
@@ -46,7 +49,12 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   /** A URL that means the same in any working folder. */
   public static String absolute(String url) {
     requireNoMistakenUrl(url);
-    return isLocal(url) ? Path.of(url).toAbsolutePath().normalize().toString() : url;
+    return isLocal(url) ? spell(Path.of(url).toAbsolutePath().normalize(), url) : url;
+  }
+
+  /** A path drops its last slash, by which a glob asks for folders only. This puts it back. */
+  public static String spell(Path path, String given) {
+    return given.endsWith("/") && WILDCARD.matcher(given).find() ? path + "/" : path.toString();
   }
 
   /** Refuses a URL that has lost a slash, as tools for paths make it, and would pass for a path. */

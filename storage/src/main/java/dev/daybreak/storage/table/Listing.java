@@ -36,8 +36,6 @@ import org.jspecify.annotations.Nullable;
 record Listing(String root, List<PinnedFile> files) {
   static final int MAX_FILES = 1_000_000;
 
-  private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
-
   /** Parts in formats that always have some bytes. Hive and Trino give theirs no extension. */
   private static final Pattern NEVER_EMPTY =
       Pattern.compile("(?is).*\\.(parquet|parq|gz|gzip|zst|zstd|bz2)");
@@ -126,7 +124,7 @@ record Listing(String root, List<PinnedFile> files) {
 
   /** The folder above the first name from here on that has a wildcard, if one has. */
   private static @Nullable String folderOfWildcard(String url, int from) {
-    Matcher wildcard = WILDCARD.matcher(url);
+    Matcher wildcard = ObjectStores.WILDCARD.matcher(url);
     return wildcard.find(from)
         ? url.substring(0, url.lastIndexOf('/', wildcard.start()) + 1)
         : null;
@@ -275,7 +273,7 @@ record Listing(String root, List<PinnedFile> files) {
   private static String absolute(String path) {
     ObjectStores.requireNoMistakenUrl(path);
     try {
-      return Path.of(path).toAbsolutePath().toString();
+      return ObjectStores.spell(Path.of(path).toAbsolutePath(), path);
     } catch (InvalidPathException e) {
       throw new JobException(ErrorCode.INVALID_ARGUMENT, "Not a valid path: " + e.getMessage(), e);
     }

@@ -88,6 +88,19 @@ class ListingTest {
   }
 
   @Test
+  void aSlashInALocalGlobAsksForAFolder(@TempDir Path table) throws IOException {
+    Files.writeString(Files.createDirectory(table.resolve("2026")).resolve("a.csv"), "n\n1\n");
+    Files.writeString(Files.createDirectory(table.resolve("[old]")).resolve("a.csv"), "n\n1\n");
+    Files.writeString(table.resolve("2026.csv"), "n\n1\n");
+    try (var local = ObjectStores.fromEnvironment()) {
+      for (String glob : List.of("/2*/", "/[0-9]*//", "/[old]/", "/2026/")) {
+        String url = ObjectStores.absolute(table + glob);
+        assertThat(new Tables(local).pin(TableSpec.of(url)).files()).as(glob).hasSize(1);
+      }
+    }
+  }
+
+  @Test
   void aGlobDoesNotPassOverALinkThatLeadsNowhere(@TempDir Path table) throws IOException {
     Files.writeString(Files.createDirectory(table.resolve("day=2")).resolve("a.csv"), "n\n1\n");
     Files.createSymbolicLink(table.resolve("day=1"), table.resolve("away/day=1"));
