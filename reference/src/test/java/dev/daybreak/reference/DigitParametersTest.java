@@ -100,6 +100,13 @@ class DigitParametersTest {
   }
 
   @Test
+  void aYearMayBeTheStartOfADottedDate() throws IOException {
+    Path day = Files.createDirectories(folder.resolve("t/month=09"));
+    Files.writeString(day.resolve("b.csv"), "n,day\n1,2025.12.31\n2,2026.01.01\n");
+    assertThat(run("SELECT n FROM t WHERE day >= $year")).isEqualTo("2");
+  }
+
+  @Test
   void aDeclaredColumnIsCheckedAsAnyOther() throws IOException {
     Files.writeString(folder.resolve("u.csv"), "month,word\n9,bare\n09,padded\nall,word\n");
     assertThatThrownBy(() -> run("SELECT word FROM u WHERE month = $m"))

@@ -371,4 +371,38 @@ class DoubtfulTextTest {
     assertThatThrownBy(() -> run("SELECT count(*) FROM " + from)).hasMessageContaining("2^53");
     assertThat(run("SELECT count(*) FROM t WHERE x > 1e3")).isEqualTo("1");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "2026.01.31 | 2026.02.01 | x = '2026-02-01' | x = '2026.02.01'",
+        "2026.01.31 | 2026.02.01 | x BETWEEN '2026-02-01' AND '2026-12-31' | x >= '2026.02'",
+        "2026.01.31 | 2026.02.01 | x IN ('n/a', '2026.2.1') | x IN ('n/a', '2026.02.01')",
+        "2026.01.31 | 2026.02.01 | x = DATE '2026-02-01'::VARCHAR | replace(x, '.', '-') = '2026-02-01'",
+        "2026.01.31 | 2026.02.01 | x IN (SELECT '2026-02-01') | x = (SELECT max(x) FROM t)",
+        "2026.01.31 | 2026.02.01 | (SELECT max(x) FROM t) > '20260101' | substr(x, 6, 2) = '02'",
+        "2026.01.31 08:00 | 2026.02.01 09:00 | x >= '2026-02-01' | x >= '2026.02.01'",
+        "09:30 | 12:00 | x >= '12:00:00' | x >= '12:00'",
+        "09:30 | 12:00 | coalesce(x, '00:00') > '9:45' | x::TIME > '9:45'",
+        "09:30 | 12:00 | x > '9' | x > '10'"
+      })
+  void datesAndTimesOfOneShapeMeetNoOtherShape(
+      String first, String second, String refused, String answered) throws IOException {
+    write("a.tsv", first, second);
+    assertThatThrownBy(() -> run("SELECT id FROM t WHERE " + refused))
+        .hasMessageContainingAll("\"x\"", first, "another way");
+    assertThat(run("SELECT id FROM t WHERE " + answered)).isEqualTo("2");
+    assertThat(run("SELECT x FROM t GROUP BY x ORDER BY x DESC")).isEqualTo(second + " " + first);
+  }
+
+  @Test
+  void foldersOfOneShapeMeetNoOtherShape() throws IOException {
+    Files.createDirectory(table.resolve("day=2026.02.01"));
+    write("day=2026.02.01/a.tsv", "a");
+    assertThatThrownBy(() -> run("SELECT id FROM t WHERE day = '2026-02-01'"))
+        .hasMessageContaining("another way");
+    assertThat(run("SELECT id FROM t WHERE day = '2026.02.01'")).isEqualTo("1");
+  }
 }

@@ -46,12 +46,22 @@ final class DoubtfulColumns {
   private static final Set<Function> EQUALITIES =
       Set.of(Function.EQUAL, Function.NOT_EQUAL, Function.NOT_DISTINCT, Function.IN);
 
+  private static final Set<Function> ORDERS =
+      Set.of(
+          Function.LESS,
+          Function.LESS_EQUAL,
+          Function.GREATER,
+          Function.GREATER_EQUAL,
+          Function.LEAST,
+          Function.GREATEST);
+
   private final Map<String, TableSchema> tables;
   private final Map<Symbol, Doubt> doubts = new HashMap<>();
 
   /** Text that the query itself makes, and that spells a date with its year first. */
   private final Set<Symbol> dates = new HashSet<>();
 
+  private final Spellings spellings = new Spellings(this::isDate);
   private final Set<Node> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private DoubtfulColumns(Map<String, TableSchema> tables) {
@@ -76,6 +86,7 @@ final class DoubtfulColumns {
       case Node.Scan scan -> {
         Map<String, Doubt> known = Objects.requireNonNull(tables.get(scan.table())).text().doubts();
         scan.columns().forEach(column -> give(column, known.get(column.name())));
+        scan.columns().forEach(column -> spellings.scan(column, known.get(column.name())));
         scan.filters().forEach(this::doubtOf);
       }
       case Node.Values values -> values.rows().forEach(row -> flow(row, values.outputs()));
@@ -93,6 +104,7 @@ final class DoubtfulColumns {
       case Node.Join join -> {
         for (int i = 0; i < join.leftKeys().size(); i++) {
           List<Expr> sides = List.of(join.leftKeys().get(i), join.rightKeys().get(i));
+          spellings.compare(sides);
           sides.forEach(side -> equality(sides, doubtOf(side)));
         }
         join.residual().forEach(this::doubtOf);
@@ -120,16 +132,21 @@ final class DoubtfulColumns {
     } else {
       use(call.ignoreNulls() ? call.args() : List.of(), VALUES);
       call.args().forEach(arg -> give(call.output(), doubtOf(arg)));
+      call.args().forEach(arg -> spellings.flow(arg, call.output()));
     }
   }
 
   private void aggregate(AggregateFunction function, List<? extends Expr> args, Symbol output) {
     use(args, VALUES);
     switch (function) {
-      case MIN, MAX -> use(args, ORDER);
+      case MIN, MAX -> {
+        use(args, ORDER);
+        spellings.flow(args.getFirst(), output);
+      }
       case ARG_MIN, ARG_MAX -> {
         use(args.subList(1, 2), ORDER);
         give(output, doubtOf(args.getFirst()));
+        spellings.flow(args.getFirst(), output);
       }
       case STRING_AGG, STRING_AGG_DESC ->
           use(args.size() > 2 ? args.subList(2, args.size()) : args, ORDER);
@@ -146,6 +163,9 @@ final class DoubtfulColumns {
   }
 
   private @Nullable Doubt doubtOf(Call call) {
+    if (EQUALITIES.contains(call.function()) || ORDERS.contains(call.function())) {
+      spellings.compare(call.args());
+    }
     Doubt doubt = null;
     for (Expr arg : call.args()) {
       doubt = greater(doubt, doubtOf(arg));
@@ -161,7 +181,6 @@ final class DoubtfulColumns {
       return null;
     }
     switch (call.function()) {
-      case LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, LEAST, GREATEST -> refuse(doubt, ORDER);
       case IS_NULL, IS_NOT_NULL, COALESCE -> refuse(doubt, VALUES);
       case CAST -> {
         if (isOfAComparison(call)) {
@@ -182,6 +201,8 @@ final class DoubtfulColumns {
       default -> {
         if (EQUALITIES.contains(call.function())) {
           equality(call.args(), doubt);
+        } else if (ORDERS.contains(call.function())) {
+          refuse(doubt, ORDER);
         }
       }
     }
@@ -241,6 +262,7 @@ final class DoubtfulColumns {
   private void flow(List<? extends Expr> sources, List<Symbol> outputs) {
     for (int i = 0; i < outputs.size(); i++) {
       give(outputs.get(i), doubtOf(sources.get(i)));
+      spellings.flow(sources.get(i), outputs.get(i));
       if (isDate(sources.get(i)) && !readsDoubtfulText(sources.get(i))) {
         dates.add(outputs.get(i));
       }
@@ -248,9 +270,14 @@ final class DoubtfulColumns {
   }
 
   private void give(Symbol symbol, @Nullable Doubt doubt) {
-    if (doubt != null && doubt.concernsType() && symbol.type().equals(Type.VARCHAR)) {
+    if (doubt != null && mayBeNoText(doubt) && symbol.type().equals(Type.VARCHAR)) {
       doubts.merge(symbol, doubt, DoubtfulColumns::greater);
     }
+  }
+
+  /** Whether even the column's own order is in doubt. */
+  static boolean mayBeNoText(Doubt doubt) {
+    return doubt.extent().compareTo(ORDER) >= 0;
   }
 
   private static @Nullable Doubt greater(@Nullable Doubt a, @Nullable Doubt b) {

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
-import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.Unusable;
 import dev.daybreak.sql.syntax.SqlText;
@@ -33,7 +32,7 @@ final class UnusableColumns {
     if (failure.code() == ErrorCode.TYPE_MISMATCH
         && String.valueOf(failure.getMessage()).contains(Type.VARCHAR.toString())) {
       for (TableSchema table : tables) {
-        Maps.filterValues(table.text().doubts(), Doubt::concernsType)
+        Maps.filterValues(table.text().doubts(), DoubtfulColumns::mayBeNoText)
             .forEach(
                 (name, doubt) ->
                     unusable.putIfAbsent(name, new Unusable(failure.code(), doubt.reason())));

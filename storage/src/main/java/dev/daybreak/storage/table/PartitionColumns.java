@@ -121,8 +121,11 @@ final class PartitionColumns {
      * What speaks against ordering the values as text, if nothing but their form made them text.
      */
     @Nullable Doubt doubt() {
-      if (declared != null || !TextValues.mayBeMisordered(values.keySet())) {
+      if (declared != null) {
         return null;
+      }
+      if (!TextValues.mayBeMisordered(values.keySet())) {
+        return TextValues.doubtOfSpelling(name, values.keySet(), "its folders");
       }
       String odd =
           values.keySet().stream()

@@ -352,7 +352,7 @@ public final class TextValues {
           "may have the month or the day first. Declare the option date_order as mdy or dmy,");
     }
     if (haveOneSortableShape()) {
-      return null;
+      return doubtOfSpelling(column);
     }
     Example odd =
         Stream.of(examples.get(Look.TEXT), examples.get(Look.QUOTED_NUMBER), spoiler, moment)
@@ -366,6 +366,28 @@ public final class TextValues {
         """
         makes text of its numbers or dates, so that 9 would come after 10. Declare the column's \
         type or the option null_text, or convert it with TRY_CAST or strptime,""");
+  }
+
+  /** For the values of a partition column, if they are dates or times of one shape. */
+  public static @Nullable Doubt doubtOfSpelling(
+      String column, Collection<String> texts, String url) {
+    TextValues values = new TextValues();
+    texts.forEach(text -> values.add(text, false, null, null, url));
+    return values.haveOneSortableShape() ? values.doubtOfSpelling(column) : null;
+  }
+
+  /** Dates and times of one shape sort rightly, but only among themselves. */
+  private @Nullable Doubt doubtOfSpelling(String column) {
+    Example moment = examples.get(Look.ODD_MOMENT);
+    return moment == null
+        ? null
+        : new Doubt(
+            Doubt.Extent.SPELLING,
+            """
+            Column "%s" is text, such as %s in %s, and is compared with a date or a time that is \
+            written in another way. Write both alike, or convert it with strptime or CAST, %s"""
+                .formatted(column, Utf8.show(moment.value), moment.url, AS_TEXT),
+            shapeOf(moment.value));
   }
 
   /** Whether the digits of this shape go from the most significant to the least. */

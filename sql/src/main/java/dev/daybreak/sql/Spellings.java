@@ -1,0 +1,98 @@
+package dev.daybreak.sql;
+
+import com.google.common.collect.Sets;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.Doubt;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows how dates and times are written in text, and refuses to compare a column such as that of
+ * 2026.01.31 or 09:30 with a value of another shape.
+ */
+final class Spellings {
+  /** A lone 0 or 1 is none, and is in the check of a parameter of digits. */
+  private static final Pattern MAY_BE_MOMENT = Pattern.compile("(?s)(?!0000|[01]$)\\d.*");
+
+  private static final Set<Function> CHOICES =
+      Set.of(Function.CASE, Function.COALESCE, Function.LEAST, Function.GREATEST);
+
+  /**
+   * @param shape with each digit as a 9
+   * @param reason the refusal, if it is a file's column and not the query's own text
+   */
+  private record Spelling(String shape, @Nullable String reason) {
+    /** The query may give only the start of a value, such as the year. */
+    boolean admits(Spelling other) {
+      return shape.equals(other.shape)
+          || (other.reason == null
+              && shape.startsWith(other.shape)
+              && shape.charAt(other.shape.length()) != '9');
+    }
+  }
+
+  private final Map<Symbol, Set<Spelling>> spellings = new HashMap<>();
+  private final Predicate<Expr> isIsoDate;
+
+  Spellings(Predicate<Expr> isIsoDate) {
+    this.isIsoDate = isIsoDate;
+  }
+
+  void scan(Symbol column, @Nullable Doubt doubt) {
+    if (doubt != null && doubt.shape() instanceof String shape) {
+      spellings.put(column, Set.of(new Spelling(shape, doubt.reason())));
+    }
+  }
+
+  void flow(Expr value, Symbol output) {
+    spellings.merge(output, of(value), (a, b) -> Sets.union(a, b).immutableCopy());
+  }
+
+  /** The first side is compared with each of the others. */
+  void compare(List<? extends Expr> sides) {
+    for (Spelling first : of(sides.getFirst())) {
+      for (Expr side : sides.subList(1, sides.size())) {
+        for (Spelling other : of(side)) {
+          requireAdmits(first, other);
+          requireAdmits(other, first);
+        }
+      }
+    }
+  }
+
+  private static void requireAdmits(Spelling column, Spelling other) {
+    if (column.reason != null && !column.admits(other)) {
+      throw new JobException(ErrorCode.TYPE_MISMATCH, column.reason);
+    }
+  }
+
+  private Set<Spelling> of(Expr value) {
+    if (!value.type().equals(Type.VARCHAR)) {
+      return Set.of();
+    }
+    return switch (value) {
+      case Symbol symbol -> spellings.getOrDefault(symbol, Set.of());
+      case Literal.Text text when MAY_BE_MOMENT.matcher(text.value()).matches() ->
+          Set.of(new Spelling(text.value().replaceAll("\\d", "9"), null));
+      case Call call when CHOICES.contains(call.function()) -> {
+        Set<Spelling> all = new LinkedHashSet<>();
+        call.args().forEach(arg -> all.addAll(of(arg)));
+        yield all;
+      }
+      default -> isIsoDate.test(value) ? Set.of(new Spelling("9999-99-99", null)) : Set.of();
+    };
+  }
+}
