@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -521,6 +522,36 @@ class TableCommitTest {
     store.put(version, (byte[]) held.getFirst().get(1), Condition.IF_ABSENT);
     world.settle();
     assertThat(Path.of(version)).doesNotExist();
+  }
+
+  /** Every coordinator stops and loses its disk, which cannot be told from a restore. */
+  @ParameterizedTest
+  @EnumSource(names = {"CREATE", "APPEND"})
+  void aLostRaceToCreateLeavesNoDoubtAfterANewGeneration(Mode mode) {
+    table = IcebergUrl.of(root.resolve("world" + worlds++).resolve("table").toString());
+    var down = new AtomicBoolean(true);
+    var leaderStore =
+        FaultyStore.of(
+            store,
+            (method, url, real) -> {
+              if (down.get() && method.equals("put") && url.endsWith(".json")) {
+                throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+              }
+              return real.get();
+            });
+    var world = new World(leaderStore, store, root.resolve("world0/state"));
+    submit(world, JOB, mode);
+    world.runUntil(() -> filesOfJob().stream().anyMatch(url -> url.contains("-snap-")));
+    FakeTable.append(store, table, "rival");
+    down.set(false);
+    world.restore(world.backUp());
+    world.settle();
+    if (mode == Mode.CREATE) {
+      assertThat(world.status(JOB).errorCode()).isEqualTo("OUTPUT_EXISTS");
+      assertOutcome(world, JobState.FAILED, "rival");
+    } else {
+      assertOutcome(world, JobState.SUCCEEDED, JOB, "rival");
+    }
   }
 
   @Test
