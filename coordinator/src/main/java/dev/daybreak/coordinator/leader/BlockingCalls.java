@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes a leader's blocking calls. It keeps no state, so any number can run at once. */
+/** Makes a leader's blocking calls. Any number can run at once. */
 public final class BlockingCalls {
   private static final Logger LOG = LoggerFactory.getLogger(BlockingCalls.class);
   private static final int MAX_LOGGED_BYTES = 64 << 10;
@@ -50,6 +50,7 @@ public final class BlockingCalls {
   private final Planning planning;
   private final Consumer<String> outputCheck;
   private final KnownDisks disks;
+  private final OpenedUploads opened = new OpenedUploads();
 
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
   public BlockingCalls(
@@ -278,9 +279,12 @@ public final class BlockingCalls {
     String url = open.url();
     outputCheck.accept(url);
     String uploadId =
-        open.replacing()
-            ? store.createReplacement(url, open.job())
-            : store.createUpload(url, open.job());
+        opened.open(
+            open,
+            () ->
+                open.replacing()
+                    ? store.createReplacement(url, open.job())
+                    : store.createUpload(url, open.job()));
     try {
       outputCheck.accept(url);
     } catch (JobException e) {
@@ -336,6 +340,7 @@ public final class BlockingCalls {
   }
 
   private BlockingCall.Cleaned clean(BlockingCall.Clean clean) {
+    opened.forget(clean.job());
     // One that the store has damaged must not keep the others open.
     List<StoreException> failures = tryToAbortAll(clean.url(), clean.uploadIds());
     if (clean.published() instanceof String uploadId) {
@@ -352,7 +357,7 @@ public final class BlockingCalls {
               .filter(id -> !id.equals(clean.spared()) && !clean.uploadIds().contains(id))
               .filter(id -> !store.hasParts(clean.url(), id))
               .toList();
-      failures.addAll(tryToAbortAll(clean.url(), strays));
+      failures.addAll(tryToAbortAll(clean.url(), opened.unusedAmong(clean.url(), strays)));
     }
     if (!failures.isEmpty()) {
       throw failures.getFirst();

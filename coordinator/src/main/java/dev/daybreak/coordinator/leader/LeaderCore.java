@@ -444,7 +444,7 @@ public final class LeaderCore {
   }
 
   private void start(BlockingCall call) {
-    // A sweep that hits a later job's upload before its id is logged only makes it open another.
+    // Any upload that a later job opens under this leader is spared too, by OpenedUploads.
     BlockingCall current =
         call instanceof BlockingCall.Clean clean && log.ownerOf(clean.url()) instanceof String later
             ? clean.sparing(log.get(later).upload().id())
