@@ -31,6 +31,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -386,6 +387,35 @@ class CatalogCommitTest {
         "dropped-new-table-returns",
         "made again",
         () -> assertThat(catalog.tables().tableExists(table)).as("made again").isFalse());
+  }
+
+  @Test
+  void aLostRaceToCreateLeavesNoDoubtAfterEveryDiskIsLost() throws Exception {
+    var sent = new CompletableFuture<Boolean>();
+    var lost = new CompletableFuture<Boolean>();
+    NEXT_COMMIT.set(
+        _ -> {
+          sent.complete(true);
+          lost.join();
+          return new byte[0];
+        });
+    String job = client.submit(writing("SELECT 1 AS n", name, Mode.CREATE)).id();
+    try {
+      sent.join();
+      others =
+          request -> new String(request.body(), UTF_8).contains(job) ? new byte[0] : request.pass();
+      assertSucceeded(write(2, Mode.CREATE));
+      cluster.lose(cluster.leader());
+    } finally {
+      lost.complete(true);
+    }
+    cluster.up();
+    JobStatus end = client.watch(List.of(job), Duration.ofMinutes(2)).getFirst();
+    assertThat(rows(name)).containsExactly("2");
+    KnownIssue.shows(
+        "lost-creation-race-unknown",
+        "OUTCOME_UNKNOWN",
+        () -> assertThat(end.errorCode()).isEqualTo("OUTPUT_EXISTS"));
   }
 
   /** Format 1 has no sequence numbers, so all that the first try requires holds again. */

@@ -4,10 +4,8 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.store.ObjectInfo;
-import dev.daybreak.storage.store.Room;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestContent;
@@ -75,28 +73,18 @@ record JobTrace(StoreIo io, String root, String job) {
   }
 
   /**
-   * Whether the job has left a try that was built on no snapshot of this table. A try with no
-   * parent may only have lost the race to this table's first. If another table took it, then the
-   * drop that spared the try's list has spared that table's versions too.
+   * Whether the job has left a try that was built on no snapshot of this table.
+   *
+   * @param evenOnNone whether one that has no parent counts
    */
-  boolean hasTriedOnAnotherThan(TableMetadata table) {
-    List<String> files = io.metadataFiles(root).stream().map(ObjectInfo::url).toList();
-    Set<String> parents = new HashSet<>();
-    files.stream()
+  boolean hasTriedOnAnotherThan(TableMetadata table, boolean evenOnNone) {
+    Set<String> ids = new HashSet<>();
+    table.snapshots().forEach(snapshot -> ids.add(Long.toString(snapshot.snapshotId())));
+    return io.metadataFiles(root).stream()
+        .map(ObjectInfo::url)
         .filter(url -> isManifest(url) && url.substring(root.length()).contains("-snap-"))
-        .forEach(list -> parents.add(io.blocksOf(list).parent()));
-    table.snapshots().forEach(snapshot -> parents.remove(Long.toString(snapshot.snapshotId())));
-    return parents.stream().anyMatch(parent -> parent.matches("-?\\d+"))
-        || (!parents.isEmpty() && files.stream().anyMatch(url -> isVersionOfAnother(url, table)));
-  }
-
-  private boolean isVersionOfAnother(String url, TableMetadata table) {
-    return TableFolder.METADATA_FILE.matcher(url).matches()
-        && Room.OF_PROCESS.briefly(
-            root,
-            () ->
-                !Objects.equals(
-                    StoreIo.about(root, () -> io.readVersion(url)).uuid(), table.uuid()));
+        .map(list -> io.blocksOf(list).parent())
+        .anyMatch(parent -> !ids.contains(parent) && (evenOnNone || parent.matches("-?\\d+")));
   }
 
   /** Whether the table, of whatever name, lies in the folder that the job writes to. */

@@ -43,7 +43,7 @@ final class TableFolder implements TableHome {
   private static final Pattern NUMBERED = Pattern.compile("v(\\d{1,9})" + ENDING);
   private static final Pattern OF_CATALOG = Pattern.compile("(\\d{1,9})-" + UUID + ENDING);
   private static final Pattern OF_HADOOP = Pattern.compile(UUID + ENDING);
-  static final Pattern METADATA_FILE = Pattern.compile(".*" + ENDING);
+  private static final Pattern METADATA_FILE = Pattern.compile(".*" + ENDING);
 
   private record Name(int number, ObjectInfo file) {}
 
