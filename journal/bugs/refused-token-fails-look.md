@@ -5,7 +5,7 @@
 - **Test:** `S3FaultsTest.aTokenThatAHeadIsRefusedForIsTheFaultOfTheKeysAndAnOutage`, `StoreTroubleTest.aJobOutlastsATokenThatIsRefusedForAWhile`
 
 ## How it showed
-A proxy answered `400 InvalidToken` or `400 ExpiredToken` for a while, as AWS does during a rotation. A look at an output ended as a plain refusal. It was not tried on AWS.
+A proxy answered `400 InvalidToken` or `400 ExpiredToken` for a while, as AWS does during a rotation. A job that waited for another failed within a second, at its look at its output. It was not tried on AWS.
 
 ## Cause
 The reply to a HEAD has no code, and only a 403 or 404 was followed by a GET to learn it. An expired token also counted as an answer of S3's, so such a leader never handed over.
