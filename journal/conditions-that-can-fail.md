@@ -8,7 +8,7 @@ and `QUALIFY`, and when `JoinOrder` changed the order of joins.
 |---|---|
 | Leave such a condition above the join | Right, but every row of the table is then moved for the join |
 | Move it down as `TRY` | A bad value in a row that does join would be dropped without a word |
-| Move down a form that keeps the rows on which it fails, and test the rows that have joined again | **Taken.** The scan drops what it dropped before, except nulls. The price is that the column goes through the join |
+| Move down a form that keeps the rows on which it fails, and test the rows that have joined again | **Taken.** The scan drops what it dropped before. The price is that the column goes through the join |
 
 `Failures` decides from types alone, so comparisons, `LIKE`, parts of dates and arithmetic are moved as
 before. Overflows are left out on purpose: without a column's range, nearly every sum could have one.

@@ -3,7 +3,6 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to joins
 - **Test:** `JoinKeysTest.aCastKeyBetweenTwoSubqueriesDoesNotPairAllRows`
-- **Open:** not tried
 
 ## How it showed
 
@@ -15,4 +14,6 @@ By the tester's reading: the second subquery's guard tests the key again in its 
 
 ## Fix
 
-None yet.
+Once a key that may fail has been tested, later copies start from the joined rows, and the rows may be stored again.
+This holds for a key with a column of an outer query too. Testing the key again under `TRY_CAST` was rejected: the
+second subquery would then drop a row with a bad key in silence, if it were joined first.

@@ -3,7 +3,6 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to joins
 - **Test:** `JoinKeysTest.aCastAndASubqueryBeforeTheKeyDoNotPairAllRows`
-- **Open:** not tried
 
 ## How it showed
 
@@ -19,4 +18,13 @@ conditions before it. `UnreadSides.isOnlyTested` refuses a filter that may rejec
 
 ## Fix
 
-None yet. The cause is the tester's reading of the code.
+A copy of the outer rows tests its one-table conditions in their lenient form, so each goes to its table and
+`UnreadSides` drops the other. The rows themselves still fail on a bad value. Moving the strict filter to its table
+was rejected: it would fail on rows that the key drops.
+
+Where the guard reads both tables, `OuterRows` joins them by the key first, as a union of the rows that meet it and
+the rows whose key is bad. Only those are paired with all others, and the key is tested again after its guards.
+Each such key doubles the tree, so this is done for up to four. A `LIMIT` or a window is stored alone, and no longer
+with the cross join above it. `JoinOrder.lacksKey` also sees a key below a later subquery's join.
+
+About 6,800 random queries were compared with DuckDB and 0.2.0. `lateral-cast-hides-late-key` has what still pairs.

@@ -3,7 +3,6 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to joins
 - **Test:** `JoinKeysTest.anExistsThatReadsTheOutermostRowDoesNotPairAllRows`
-- **Open:** not tried
 
 ## How it showed
 
@@ -18,4 +17,6 @@ With both tables in one `EXISTS` it takes about 1 s. 0.2.0 has the same plan.
 
 ## Fix
 
-None yet. The cause is the tester's reading of the code.
+Before a subquery runs over the domain, the correlated conditions on the right side of each semi, anti or left join
+move into that join. An inner aggregate that compares with the outermost row is joined to the middle rows by its key
+first. Both paired all rows in 0.2.0 too.

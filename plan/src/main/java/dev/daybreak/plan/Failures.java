@@ -1,5 +1,6 @@
 package dev.daybreak.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -44,11 +45,31 @@ public final class Failures {
     };
   }
 
-  /** A condition that is true wherever this one is true or rejects a value. It rejects none. */
+  /** A condition that is true just where this one is true or rejects a value. It rejects none. */
   public static Expr lenient(Expr condition) {
     return mayReject(condition)
-        ? Exprs.test(Function.COALESCE, nullIfRejected(condition), Exprs.TRUE)
+        ? Exprs.test(Function.COALESCE, nullIfRejected(condition), isRejected(condition))
         : condition;
+  }
+
+  /** Whether the expression rejects a value of the row. This is never null, and rejects none. */
+  public static Expr isRejected(Expr expr) {
+    if (!(expr instanceof Call call) || !mayReject(call)) {
+      return Exprs.FALSE;
+    }
+    boolean converts = call.function() == Function.CAST || call.function() == Function.STRPTIME;
+    if (!converts && !isTest(call.function())) {
+      return Exprs.test(Function.IS_NULL, nullIfRejected(Exprs.test(Function.IS_NULL, call)));
+    }
+    List<Expr> ways = new ArrayList<>();
+    call.args().stream().filter(Failures::mayReject).forEach(arg -> ways.add(isRejected(arg)));
+    if (converts) {
+      List<Expr> tests = new ArrayList<>();
+      tests.add(Exprs.test(Function.IS_NULL, nullIfRejected(call)));
+      call.args().forEach(arg -> tests.add(Exprs.test(Function.IS_NOT_NULL, nullIfRejected(arg))));
+      ways.add(Exprs.connect(Function.AND, tests));
+    }
+    return Exprs.connect(Function.OR, ways);
   }
 
   /**
@@ -64,14 +85,14 @@ public final class Failures {
       return Call.of(Function.TRY_CAST, call.type(), value, Exprs.TRUE);
     }
     Function same = call.function() == Function.STRPTIME ? Function.TRY_STRPTIME : call.function();
-    boolean passesNullOn =
-        same != call.function()
-            || same == Function.NOT
-            || same == Function.IN
-            || Exprs.mirrored(same) != null;
+    boolean passesNullOn = same != call.function() || isTest(same);
     return passesNullOn
         ? new Call(same, call.args().stream().map(Failures::nullIfRejected).toList(), call.type())
         : Call.of(Function.TRY, call.type(), call, Exprs.TRUE);
+  }
+
+  private static boolean isTest(Function function) {
+    return function == Function.NOT || function == Function.IN || Exprs.mirrored(function) != null;
   }
 
   private static boolean rejects(Call call) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.stream.Collectors;
@@ -68,10 +67,37 @@ class GuardLimitsTest extends StagedQueries {
   void aCommaJoinsKeyGuardsALaterLateral() {
     String parts = "LATERAL (SELECT CAST(p AS INT) n FROM unnest(string_split(code, ',')) u(p)) z";
     check("SELECT sum(n)::BIGINT AS x FROM b JOIN a ON a.id = b.id, " + parts);
-    KnownIssue.shows(
-        "lateral-cast-below-comma-join",
-        "n/a",
-        () -> check("SELECT sum(n)::BIGINT AS x FROM b, a, %s WHERE a.id = b.id".formatted(parts)));
+    check("SELECT sum(n)::BIGINT AS x FROM b, a, %s WHERE a.id = b.id".formatted(parts));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "b, a, LATERAL (SELECT max(CAST(p AS INT)) n FROM %s) z WHERE a.id = b.id",
+        "b, a, LATERAL (SELECT CAST(p AS INT) n FROM %s) z WHERE a.id = CAST(b.id::VARCHAR AS INT)",
+        "b, a, LATERAL (SELECT p, CAST(p AS INT) n FROM %s) z WHERE a.id::VARCHAR = p",
+        "b, a LEFT JOIN LATERAL (SELECT CAST(p AS INT) n FROM %s) z ON true WHERE a.id = b.id",
+        "b, LATERAL (SELECT max(CAST(p AS INT)) n FROM %s) z WHERE kind < 9",
+        "b, a, LATERAL (SELECT CAST(code AS INT) n FROM b c WHERE c.id = b.id) z WHERE a.id = b.id"
+      })
+  void theWhereGuardsALateral(String from) {
+    check(
+        "SELECT sum(n)::BIGINT AS x FROM "
+            + from.formatted("unnest(string_split(code, ',')) u(p)")
+                .replaceFirst("^b, a", "(FROM b WHERE id < 50) b, (FROM a WHERE id < 50) a"));
+  }
+
+  /** The first two guards are null, not false, for the bad rows. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CAST(nullif(b.kind, 9)::VARCHAR AS INT) >= 0 AND CAST(code AS INT) = a.id",
+        "CAST(nullif(b.kind, 9)::VARCHAR AS INT) >= 0 AND CAST(code AS INT) IN (SELECT k FROM meters) AND a.id = b.id + 1",
+        "EXISTS (FROM a c WHERE c.id = CAST(b.id::VARCHAR AS INT)) AND NOT EXISTS (FROM b c WHERE c.id = CAST(b.code AS INT)) AND a.id = b.id + 1",
+        "CAST(a.id::VARCHAR AS INT) = b.id AND CAST(code AS INT) IN (SELECT k FROM meters WHERE k < 3)"
+      })
+  void aConditionThatMayFailGuardsTheNext(String conditions) {
+    check("SELECT count(*) AS n FROM a, b WHERE " + conditions);
   }
 
   @ParameterizedTest
@@ -102,6 +128,7 @@ class GuardLimitsTest extends StagedQueries {
         "a, b WHERE a.id IN (SELECT id FROM a WHERE id % 3 = 0) AND a.kind >= b.kind AND a.id = CAST(code AS BIGINT)",
         "a JOIN b ON a.kind = b.kind AND a.id = CAST(code AS BIGINT) JOIN b c ON c.kind = a.kind AND CAST(c.code AS BIGINT) = a.id + 10",
         "a, b WHERE EXISTS (FROM meters WHERE k = a.kind AND k >= b.kind) AND a.id = CAST(code AS BIGINT)",
+        "a, b WHERE EXISTS (FROM meters WHERE k = a.kind AND k = b.kind AND CAST(n::VARCHAR AS INT) < 7) AND a.id = CAST(code AS BIGINT)",
         "a, b WHERE (SELECT count(*) FROM meters WHERE k = a.kind AND k = b.kind) > 0 AND a.id = CAST(code AS BIGINT)",
         "a JOIN b ON (a.kind > b.kind AND a.id = CAST(code AS BIGINT)) OR (a.kind = b.kind AND a.id = CAST(code AS BIGINT) AND a.id > 9)"
       })

@@ -38,6 +38,7 @@ class JoinKeysTest extends StagedQueries {
         SELECT i AS id, i % 10 AS kind, i::DOUBLE AS wide, i::FLOAT AS narrow, i::VARCHAR AS code,
                CASE WHEN kind < 9 THEN code ELSE 'n/a' END AS body
         FROM range(70000) t(i)""");
+    table("few", "FROM b WHERE id < 100");
     table("huge", "SELECT id + 9007199254740992 AS id FROM a");
     String holes =
         """
@@ -162,10 +163,7 @@ class JoinKeysTest extends StagedQueries {
     String from = "b i, b c WHERE %s AND %s";
     assertThat(explain(from.formatted(key, others))).doesNotContainPattern(TOO_MANY_ROWS);
     String plan = explain(from.formatted(others, key));
-    KnownIssue.shows(
-        "guard-before-cast-key-pairs",
-        TOO_MANY_ROWS,
-        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+    assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS);
   }
 
   @Test
@@ -176,10 +174,7 @@ class JoinKeysTest extends StagedQueries {
         "b o, b c WHERE %s AND %s AND EXISTS (FROM b i WHERE i.id = o.id AND i.code::INT > 3)";
     assertThat(explain(from.formatted(key, in))).doesNotContainPattern(TOO_MANY_ROWS);
     String plan = explain(from.formatted(in, key));
-    KnownIssue.shows(
-        "cast-key-between-subqueries-pairs",
-        TOO_MANY_ROWS,
-        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+    assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS);
   }
 
   @Test
@@ -190,8 +185,87 @@ class JoinKeysTest extends StagedQueries {
     String plan =
         explain(
             "a WHERE EXISTS (FROM b WHERE b.id = a.id AND EXISTS (FROM b c WHERE c.id = b.id AND c.kind > a.kind))");
+    assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "b i, b c WHERE c.code::INT > 3 AND c.kind < (SELECT max(p.code::INT) FROM b p WHERE p.id = i.id) AND i.code::INT = c.id | 69990",
+        "b o, b c WHERE c.id IN (SELECT id FROM a) AND o.code::INT = c.id AND EXISTS (FROM b i WHERE i.id = o.id AND i.code::INT > 3) | 69996",
+        "a, b WHERE b.id NOT IN (SELECT c.code::INT FROM b c WHERE c.id = b.id + 1) AND b.code::INT = a.id AND NOT EXISTS (FROM a c WHERE c.id = a.id + 1) | 1",
+        "(FROM a ORDER BY id LIMIT 60000) a, b WHERE EXISTS (FROM b c WHERE c.id = a.id AND c.code::INT > 3) AND b.code::INT = a.id | 59996",
+        "a, b, LATERAL (FROM b c WHERE c.id = a.id AND c.id >= b.id AND c.code::INT > 3) q WHERE a.id = b.id | 69996",
+        "a, b, LATERAL (FROM b c WHERE c.id = a.id AND c.id >= b.id AND c.code::INT > 3) q WHERE a.id = b.code::INT | 69996",
+        "a, a c, b, LATERAL (SELECT p::INT n FROM unnest(string_split(body, ',')) u(p)) z WHERE a.id = b.id AND a.kind < 9 AND n = c.id | 63000",
+        "a WHERE EXISTS (FROM b WHERE b.id = a.id AND EXISTS (FROM b c WHERE c.id = b.id + 1 AND c.kind > a.kind)) | 63000",
+        "a WHERE EXISTS (FROM b WHERE b.id = a.id AND NOT EXISTS (FROM b c WHERE c.id = b.id + 1 AND c.id > a.id)) | 1",
+        "a WHERE EXISTS (FROM b WHERE b.id = a.id AND b.id < (SELECT max(c.id) FROM b c WHERE c.id = b.id + 1 AND c.id > a.id)) | 69999"
+      })
+  void noCopyOfTheOuterRowsLacksTheirKey(String from, int count) throws IOException {
+    assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount(from, count);
+  }
+
+  /** Only the rows with a bad key, of which there are none, would be paired with all others. */
+  @Test
+  void aGuardThatReadsBothTablesGetsTheirKey() throws IOException {
+    String from =
+        "a, b WHERE EXISTS (FROM b c WHERE c.id = a.id AND c.id >= b.id AND c.code::INT > 3) AND a.id = b.code::INT";
+    assertThat(explain(from).lines().filter(line -> line.contains("Scan b [id")))
+        .anyMatch(line -> line.contains("where is_null(try_cast(code"));
+    joinsOfCount(from, 69_996);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id IN (SELECT t%1$d.id FROM b t%1$d WHERE t%1$d.id = t%2$d.id AND code::INT > 3 AND %3$s)",
+        "EXISTS (FROM b t%1$d WHERE t%1$d.id = t%2$d.id AND code::INT > 3 AND %3$s)"
+      })
+  void nestedSubqueriesWithCastsDoNotMultiply(String level) throws IOException {
+    String condition = "kind < 9";
+    for (int depth = 14; depth > 0; depth--) {
+      condition = level.formatted(depth, depth - 1, condition);
+    }
+    String from = "b t0 WHERE id < 100 AND " + condition;
+    assertThat(explain(from).lines().count()).isLessThan(1000);
+    joinsOfCount(from, 86);
+  }
+
+  @Test
+  void nestedNotInsWithCastsAreNotRefused() {
+    run("SELECT id FROM " + nestedNotIns(4));
+  }
+
+  @Test
+  void fiveNestedNotInsWithCastsAreNotRefused() {
+    KnownIssue.shows("deep-not-in-refused", "Split it into jobs", () -> explain(nestedNotIns(5)));
+  }
+
+  private static String nestedNotIns(int levels) {
+    String level =
+        "id NOT IN (SELECT t%1$d.id + 0 FROM few t%1$d WHERE t%1$d.id = t%2$d.id AND code::INT > 3 AND %3$s)";
+    String condition = "kind < 9";
+    for (int depth = levels; depth > 0; depth--) {
+      condition = level.formatted(depth, depth - 1, condition);
+    }
+    return "few t0 WHERE " + condition;
+  }
+
+  @Test
+  void aLateralCastHidesNoKeyThatFollowsASubquery() {
+    String plan =
+        explain(
+            """
+            (SELECT sum(v) AS total FROM a, b, LATERAL (
+               SELECT c.code::INT AS v FROM b c
+               WHERE NOT EXISTS (FROM b d WHERE d.id = c.id AND d.code::INT = 9) AND c.id = b.id) z
+             WHERE EXISTS (FROM a e WHERE e.id = a.id) AND b.code::INT = a.id) WHERE total > 0""");
     KnownIssue.shows(
-        "nested-exists-pairs",
+        "lateral-cast-hides-late-key",
         TOO_MANY_ROWS,
         () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
   }

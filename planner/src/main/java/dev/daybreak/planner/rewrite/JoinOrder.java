@@ -52,18 +52,26 @@ public final class JoinOrder {
 
   /** Whether a join tries many pairs, because its key waits for other joins above it. */
   private boolean lacksKey(Node written, Node ordered) {
-    List<Expr> conditions =
-        switch (written) {
-          case Node.Filter filter when isNested(filter.input()) -> filter.conjuncts();
-          case Node.Join join when join.kind() == JoinKind.INNER -> join.residual();
-          default -> List.of();
-        };
-    return conditions.stream()
+    return conditionsOfNest(written).stream()
         .filter(Failures::mayReject)
         .anyMatch(
             strict ->
                 Nodes.find(ordered, Node.Join.class).stream()
                     .anyMatch(join -> awaits(join, strict) && triesManyPairs(join)));
+  }
+
+  /** Also those below a later subquery's join, which the same nest takes in. */
+  private static List<Expr> conditionsOfNest(Node node) {
+    return switch (node) {
+      case Node.Filter filter when isNested(filter.input()) ->
+          Nodes.concat(filter.conjuncts(), conditionsOfNest(filter.input()));
+      case Node.Join join when join.kind() == JoinKind.INNER ->
+          Nodes.concat(
+              join.residual(),
+              Nodes.concat(conditionsOfNest(join.left()), conditionsOfNest(join.right())));
+      case Node.Join join when join.kind().mayCopyRight() -> conditionsOfNest(join.left());
+      default -> List.of();
+    };
   }
 
   /** {@link Pushdown} gives a join the lenient form of a condition, unless that raises an error. */
@@ -337,14 +345,32 @@ public final class JoinOrder {
         for (Node right : trees.subList(i + 1, trees.size())) {
           moves.add(ofLeft.computeIfAbsent(right, _ -> joining(left, right, equalities)));
         }
+        boolean isFirst = true;
         for (Attachment attachment : attachments) {
           if (left.outputs().containsAll(attachment.needs())) {
-            moves.add(ofLeft.computeIfAbsent(attachment, _ -> attaching(left, attachment)));
+            Move move = ofLeft.computeIfAbsent(attachment, _ -> attaching(left, attachment));
+            // Those that are written before it may guard it.
+            if (isFirst || !move.mayReject()) {
+              moves.add(move);
+            }
+            isFirst = false;
           }
         }
       }
       moves.removeIf(move -> deep && attachments.stream().anyMatch(each -> guards(each, move)));
-      return moves;
+      return moves.stream()
+          .filter(move -> moves.stream().noneMatch(other -> mustFollow(move, other)))
+          .toList();
+    }
+
+    /** Whether it is a subquery's join that may reject a row which an earlier join drops. */
+    private static boolean mustFollow(Move move, Move other) {
+      return move.attachment() instanceof Attachment attachment
+          && move.mayReject()
+          && other.attachment() == null
+          && other.mayReject()
+          && other.trees().stream().anyMatch(tree -> isSame(tree, move.trees().getFirst()))
+          && attachment.earlier().containsAll(other.conditions());
     }
 
     /** Whether it may drop rows of one side, and is written before a key that may reject them. */
@@ -404,7 +430,18 @@ public final class JoinOrder {
     }
 
     private Move attaching(Node left, Attachment attachment) {
-      var pair = new Pair(attachment.kind(), left, attachment.node(), attachment.conditions());
+      boolean mayReject = attachment.conditions().stream().anyMatch(Failures::mayReject);
+      List<Expr> guards =
+          attachment.earlier().stream()
+              .filter(each -> mayReject && conditions.contains(each) && Exprs.within(each, left))
+              .map(Failures::lenient)
+              .toList();
+      var pair =
+          new Pair(
+              attachment.kind(),
+              Nodes.filter(left, guards),
+              attachment.node(),
+              attachment.conditions());
       Node.Join join = candidate(pair);
       return new Move(
           pair,
@@ -413,7 +450,7 @@ public final class JoinOrder {
           attachment,
           List.of(),
           false,
-          attachment.conditions().stream().anyMatch(Failures::mayReject),
+          mayReject,
           estimator.bytesOfCandidate(join));
     }
   }

@@ -34,6 +34,7 @@ final class Context {
   final List<Column> outerColumnsNamed = new ArrayList<>();
 
   final LateColumns lateColumns = new LateColumns();
+  final Laterals laterals = new Laterals(this);
 
   /** The parameters whose values are written as numbers are, by identity. */
   final Set<Expr> numberParameters = Sets.newIdentityHashSet();

@@ -267,15 +267,12 @@ final class Decorrelator {
    * The guard of an inner subquery may read this outer row. It then passes what any outer row asks
    * for, or else each row that it guards would be paired with every outer row.
    */
-  @SuppressWarnings("ReferenceEquality")
   private Node withGuardsForAllRows(Node tree) {
     if (!isCorrelated(tree)) {
       return tree;
     }
     Node node = Nodes.mapInputs(tree, this::withGuardsForAllRows);
-    if (!(node instanceof Node.Join join
-        && join.residual().stream().anyMatch(each -> each == GUARD)
-        && isCorrelated(join.right()))) {
+    if (!(node instanceof Node.Join join && isGuard(join) && isCorrelated(join.right()))) {
       return node;
     }
     Node asking =
@@ -316,6 +313,9 @@ final class Decorrelator {
    * an outer row picks whole groups of those columns, so the conditions can pass an aggregate.
    */
   private Optional<Lifted> byEquality(Lifted lifted) {
+    if (!lifted.conditions.isEmpty() && comparesWithOutermostRow(lifted.node)) {
+      return Optional.empty();
+    }
     Set<Symbol> inner = new HashSet<>(lifted.node.outputs());
     Predicate<Expr> isOuter = expr -> Collections.disjoint(Exprs.symbols(expr), inner);
     Map<Symbol, Expr> keys = new LinkedHashMap<>();
@@ -343,12 +343,59 @@ final class Decorrelator {
     return Optional.of(new Lifted(Nodes.extend(lifted.node, keys), conditions));
   }
 
+  /**
+   * Whether a query further out cannot lift one of its conditions past an aggregate. The rows would
+   * then meet all of that query's values, unless they are joined to this one's by a key first.
+   */
+  private static boolean comparesWithOutermostRow(Node rows) {
+    if (rows instanceof Node.Join join && isGuard(join)) {
+      return comparesWithOutermostRow(join.left());
+    }
+    return (rows instanceof Node.Filter filter
+            && filter.conjuncts().stream()
+                .anyMatch(
+                    each ->
+                        !isEquality(each)
+                            && !Exprs.within(each, filter.input())
+                            && !Collections.disjoint(
+                                Exprs.symbols(each), filter.input().outputs())))
+        || (!(rows instanceof Node.Shared)
+            && Nodes.inputs(rows).stream().anyMatch(Decorrelator::comparesWithOutermostRow));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isGuard(Node.Join join) {
+    return join.residual().stream().anyMatch(each -> each == GUARD);
+  }
+
   private Lifted orOverDomain(Optional<Lifted> lifted, Node rows) {
     if (lifted.isPresent()) {
       return lifted.get();
     }
+    Node ready = Nodes.rewrite(rows, this::withRightSideLifted);
     Node values = outer.values(Trees.freeSymbols(rows), reach, Trees.mayReject(rows));
-    return new Domain(context, values).run(rows);
+    return new Domain(context, values).run(ready);
+  }
+
+  /**
+   * A join tests what its right side asks of the outer row. That side then need not be paired with
+   * all outer values, which the left side has.
+   */
+  private Node withRightSideLifted(Node node) {
+    if (!(node instanceof Node.Join join
+        && join.kind() != JoinKind.INNER
+        && join.kind().mayCopyRight()
+        && isCorrelated(join.right())
+        && lift(join.right()).orElse(null) instanceof Lifted right)) {
+      return node;
+    }
+    return new Node.Join(
+        join.kind(),
+        join.left(),
+        right.node,
+        join.keys(),
+        Nodes.concat(right.conditions, join.residual()),
+        join.outputs());
   }
 
   private static boolean isEquality(Expr condition) {

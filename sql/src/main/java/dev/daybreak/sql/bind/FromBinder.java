@@ -285,6 +285,13 @@ final class FromBinder {
   }
 
   private Node joinOn(JoinKind kind, Node left, Node right, List<Expr> conditions) {
+    return Collections.disjoint(Trees.freeSymbols(right), left.outputs())
+        ? joined(kind, left, right, conditions)
+        : context.laterals.add(
+            left, right, conditions, rows -> joined(kind, rows, right, conditions));
+  }
+
+  private Node joined(JoinKind kind, Node left, Node right, List<Expr> conditions) {
     Relation rows = new Relation(context, left);
     List<Symbol> results =
         Exprs.symbols(conditions).stream().filter(context.subqueries::isResult).toList();

@@ -1,7 +1,10 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -9,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Rows that subqueries are joined to, and earlier forms of them that are cheaper to copy. */
 final class OuterRows {
@@ -17,6 +21,9 @@ final class OuterRows {
    * conditions are tested once more on the base.
    */
   private static final int MAX_DOUBLINGS = 3;
+
+  /** Each key that is joined ahead of its guards doubles the tree too. */
+  private static final int MAX_EARLY_KEYS = 4;
 
   private final Context context;
   private Node node;
@@ -29,6 +36,9 @@ final class OuterRows {
 
   /** The conditions that have dropped rows of the base. */
   private final List<Expr> passed = new ArrayList<>();
+
+  /** Equalities between its tables that may reject a value, and so come after their guards. */
+  private final List<Expr> awaited = new ArrayList<>();
 
   private int doublings;
 
@@ -43,9 +53,12 @@ final class OuterRows {
     return node;
   }
 
-  /** The rows still lack a key that joins their tables, so there may be too many to store. */
-  void keepUnshared() {
-    doublings = MAX_DOUBLINGS;
+  /**
+   * The rows have yet to meet these keys of their tables. Until then they are too many to store or
+   * to go through, and any row for which a key is false may be dropped.
+   */
+  void await(List<Expr> keys) {
+    awaited.addAll(keys);
   }
 
   /** Goes on from the same rows, with more columns. */
@@ -58,18 +71,64 @@ final class OuterRows {
     node = above;
     kept = above;
     passed.add(condition);
+    awaited.remove(condition);
+    if (Failures.mayReject(condition)
+        && Exprs.symbols(condition).stream().noneMatch(context.subqueries::isResult)
+        && Links.isKeyOfAnyRows(condition, above)) {
+      startFrom(above);
+    }
+  }
+
+  /** No copy goes back behind a key that may reject a value, whose lenient form is no key. */
+  private void startFrom(Node joined) {
+    node = joined;
+    kept = joined;
+    base = joined;
+    passed.clear();
+    doublings++;
+  }
+
+  /**
+   * The rows that meet the key, and those in which it rejects a value. The key must still be
+   * tested, after its guards. Here nothing fails, and only a bad row is paired with all others.
+   */
+  private Node joinedBy(Call key) {
+    List<Expr> sides = key.args().stream().map(Failures::nullIfRejected).toList();
+    List<Node> branches =
+        Stream.concat(
+                Stream.of(new Call(key.function(), sides, key.type())),
+                key.args().stream().filter(Failures::mayReject).map(Failures::isRejected))
+            .map(test -> Trees.copy(Nodes.filter(node, List.of(test)), context))
+            .toList();
+    return new Node.Union(branches, node.outputs());
   }
 
   /**
    * The distinct values of those of the symbols that are its columns, in the rows that meet the
-   * conditions. The result is for copying. This may replace {@link #node} by an equal tree.
+   * conditions. The result is for copying. This may replace {@link #node} by an equal tree, or by
+   * one without the rows that an awaited key drops.
    *
    * @param exact whether to leave out the values of the rows that subqueries have removed
    */
   @SuppressWarnings("ReferenceEquality")
   Node values(Collection<Symbol> symbols, List<Expr> conditions, boolean exact) {
     List<Symbol> used = own(symbols);
-    boolean retests = exact && doublings >= MAX_DOUBLINGS;
+    List<Symbol> read =
+        Nodes.concat(
+            used,
+            conditions.stream()
+                .flatMap(each -> context.subqueries.inputsOf(each).stream())
+                .toList());
+    if (exact
+        && awaited.size() <= MAX_EARLY_KEYS
+        && awaited.stream().anyMatch(key -> Links.needsPairs(key, node, read))) {
+      awaited.forEach(key -> node = joinedBy((Call) key));
+      awaited.clear();
+      startFrom(node);
+    }
+    // Rows that depend on an outer row cannot be stored, and copies of copies multiply by depth.
+    boolean mayShare = awaited.isEmpty() && Trees.freeSymbols(node).isEmpty();
+    boolean retests = exact && (doublings >= MAX_DOUBLINGS || !mayShare);
     Node earlier = exact && !retests ? kept : base;
     List<Symbol> tested =
         Nodes.concat(retests ? passed : List.of(), conditions).stream()
@@ -92,14 +151,52 @@ final class OuterRows {
       all = Nodes.concat(passed.stream().map(context.subqueries::lenient).toList(), conditions);
     } else if (exact && source == node && node != base) {
       // Or else each condition of a WHERE would double the work of those before it.
-      node = Trees.freeSymbols(node).isEmpty() ? shared(node) : node;
+      node = mayShare ? shared(node) : node;
       doublings += source instanceof Node.Shared ? 0 : 1;
       kept = node;
       source = node;
     }
-    Relation rows = new Relation(context, source);
+    Relation rows = new Relation(context, withLenientFilters(source));
     rows.joinSubqueries(all);
     return Trees.distinct(Nodes.filter(rows.node(), all), used);
+  }
+
+  /**
+   * The same rows, and those that a condition on one table rejects. It is for the tree itself to
+   * fail on them, if no join drops them. A copy can then test each table before it joins any.
+   */
+  private static Node withLenientFilters(Node tree) {
+    Node below =
+        switch (tree) {
+          case Node.Filter _, Node.Project _, Node.Unnest _ ->
+              Nodes.mapInputs(tree, OuterRows::withLenientFilters);
+          case Node.Join join when join.kind() == JoinKind.INNER ->
+              Nodes.mapInputs(join, OuterRows::withLenientFilters);
+          case Node.Join join when join.kind().mayCopyRight() ->
+              Nodes.withInputs(join, List.of(withLenientFilters(join.left()), join.right()));
+          default -> tree;
+        };
+    boolean filters =
+        tree instanceof Node.Filter
+            || (tree instanceof Node.Join join && join.kind() == JoinKind.INNER);
+    return filters
+        ? Trees.mapExprs(
+            below,
+            each ->
+                Failures.mayReject(each) && joinsNothing(each, tree)
+                    ? Failures.lenient(each)
+                    : each)
+        : below;
+  }
+
+  /** Whether the operator's condition reads one table, or has been tested below it. */
+  private static boolean joinsNothing(Expr condition, Node operator) {
+    return Nodes.inputs(operator).stream()
+        .anyMatch(
+            input ->
+                Links.readsOneTable(condition, input)
+                    || Nodes.find(input, Node.Filter.class).stream()
+                        .anyMatch(filter -> filter.conjuncts().contains(condition)));
   }
 
   /** Whether it is one row that is computed from the columns of one of these, and nothing else. */
@@ -127,7 +224,8 @@ final class OuterRows {
     if (!Trees.breaksTies(tree)) {
       return tree;
     }
-    if (Trees.freeSymbols(tree).isEmpty()) {
+    if (Trees.freeSymbols(tree).isEmpty()
+        && awaited.stream().noneMatch(key -> Links.isKey(key, tree))) {
       return shared(tree);
     }
     if (tree instanceof Node.Sort || tree instanceof Node.Window) {

@@ -34,6 +34,9 @@ final class Relation {
   /** The columns that stand for each one's results. */
   private final Map<Guarded, List<Symbol>> guarded = new HashMap<>();
 
+  /** The results of the subqueries that every row reaches, and which so need no guarded copy. */
+  private final Set<Symbol> unguarded = new HashSet<>();
+
   Relation(Context context, Node node) {
     this.context = context;
     this.rows = new OuterRows(context, node);
@@ -47,6 +50,7 @@ final class Relation {
   void set(Node above) {
     rows = new OuterRows(context, above);
     guarded.clear();
+    unguarded.clear();
   }
 
   /** Makes the values columns, and gives their symbols. */
@@ -80,6 +84,14 @@ final class Relation {
         .toList();
   }
 
+  /** As {@link #filter}, for the rows of a FROM. */
+  void where(Expr condition) {
+    set(context.laterals.narrowed(node(), condition));
+    if (!condition.equals(Exprs.TRUE)) {
+      filter(condition);
+    }
+  }
+
   /**
    * Keeps the rows for which the condition is true. Conjuncts without subqueries go first, unless
    * one before them may guard them against an error.
@@ -95,9 +107,7 @@ final class Relation {
       (waits ? later : first).add(conjunct);
     }
     set(Nodes.filter(node(), first));
-    if (later.stream().anyMatch(this::isKeyOfTables)) {
-      rows.keepUnshared();
-    }
+    rows.await(later.stream().filter(each -> Links.isKey(each, node())).toList());
     for (Expr conjunct : later) {
       boolean negated = conjunct instanceof Call call && call.function() == Function.NOT;
       Node tested = subqueries.testedRows(negated ? ((Call) conjunct).args().getFirst() : conjunct);
@@ -108,13 +118,6 @@ final class Relation {
         rows.narrow(Nodes.filter(node(), test), conjunct);
       }
     }
-  }
-
-  private boolean isKeyOfTables(Expr conjunct) {
-    return conjunct instanceof Call(var function, var sides, _)
-        && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
-        && Exprs.within(conjunct, node())
-        && sides.stream().noneMatch(side -> Exprs.symbols(side).isEmpty());
   }
 
   /** Joins rows that may depend on the current row. */
@@ -162,14 +165,15 @@ final class Relation {
 
   /** A column that equals the symbol in the rows that meet the conditions. */
   private Expr whereReached(Symbol symbol, List<Expr> conditions) {
-    if (!needsGuards(symbol)) {
-      return symbol;
-    }
-    List<Expr> reach = conditions.stream().map(context.subqueries::lenient).toList();
-    if (reach.isEmpty()) {
+    if (!needsGuards(symbol) || unguarded.contains(symbol)) {
       return symbol;
     }
     Node row = Objects.requireNonNull(context.subqueries.rowOf(symbol));
+    if (conditions.isEmpty()) {
+      unguarded.addAll(row.outputs());
+      return symbol;
+    }
+    List<Expr> reach = conditions.stream().map(context.subqueries::lenient).toList();
     List<Symbol> columns =
         guarded.computeIfAbsent(
             new Guarded(row.outputs(), reach),

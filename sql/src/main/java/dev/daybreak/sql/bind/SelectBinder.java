@@ -85,9 +85,10 @@ final class SelectBinder {
         Dialect.distinctOnKeys(Invocation.items(select.getSelectList()).getFirst());
     Table unnested = bindList(select, !distinctOn.isEmpty());
     SqlNode where = select.getWhere();
-    if (where != null) {
-      rows.filter(exprs.requirePerRow(exprs.bindCondition(where), where, "WHERE"));
-    }
+    rows.where(
+        where == null
+            ? Exprs.TRUE
+            : exprs.requirePerRow(exprs.bindCondition(where), where, "WHERE"));
     SqlNode having = select.getHaving();
     List<SqlNode> written = Invocation.items(select.getGroup());
     List<SqlNode> groupBy = written.stream().filter(key -> !Dialect.isHasRows(key)).toList();

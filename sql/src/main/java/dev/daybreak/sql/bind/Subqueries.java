@@ -256,7 +256,11 @@ final class Subqueries {
     return copy.outputs().get(row.outputs().indexOf(symbol));
   }
 
+  /** It needs none of its guards, whose copies would multiply with each level of subqueries. */
   private Node withoutFailures(Node node) {
+    if (node instanceof Node.Join join && Decorrelator.isGuard(join)) {
+      return Nodes.select(withoutFailures(join.left()), join.outputs());
+    }
     return node instanceof Node.Shared
         ? node
         : Trees.mapExprs(

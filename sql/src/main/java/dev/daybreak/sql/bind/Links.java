@@ -1,0 +1,96 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Tells which of a tree's tables a condition reads, and which of them conditions tie together. */
+final class Links {
+  private Links() {}
+
+  /** Whether it reads only columns of the tree, and those come through no join together. */
+  static boolean readsOneTable(Expr condition, Node tree) {
+    return Exprs.within(condition, tree)
+        && (Nodes.find(tree, Node.Join.class).isEmpty()
+            || Nodes.inputs(tree).stream().anyMatch(input -> readsOneTable(condition, input)));
+  }
+
+  /** Whether it is an equality between two of the tree's tables. */
+  static boolean isKey(Expr condition, Node tree) {
+    return Exprs.within(condition, tree) && isKeyOfAnyRows(condition, tree);
+  }
+
+  /** The same, or one with a column of an outer query. */
+  static boolean isKeyOfAnyRows(Expr condition, Node tree) {
+    return isEquality(condition) && !readsOneTable(condition, tree);
+  }
+
+  static boolean isEquality(Expr condition) {
+    return condition instanceof Call(var function, var sides, _)
+        && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
+        && sides.stream().noneMatch(side -> Exprs.symbols(side).isEmpty());
+  }
+
+  /**
+   * Whether finding the distinct values of some columns would try all pairs of a key's two tables:
+   * the columns or a condition tie those together, and no other key does.
+   */
+  static boolean needsPairs(Expr key, Node tree, Collection<Symbol> columns) {
+    List<Collection<Symbol>> all = new ArrayList<>(List.of(columns));
+    collect(tree, false, all);
+    List<Collection<Symbol>> keys = new ArrayList<>();
+    collect(tree, true, keys);
+    return ties(all, (Call) key) && !ties(keys, (Call) key);
+  }
+
+  private static boolean ties(List<Collection<Symbol>> links, Call key) {
+    return !Collections.disjoint(
+        reachedFrom(Exprs.symbols(key.args().getFirst()), links),
+        Exprs.symbols(key.args().getLast()));
+  }
+
+  /** The symbols, and those that a chain of overlapping links ties to them. */
+  static Set<Symbol> reachedFrom(Set<Symbol> symbols, List<Collection<Symbol>> links) {
+    Set<Symbol> reached = new HashSet<>(symbols);
+    for (boolean grew = true; grew; ) {
+      grew = false;
+      for (Collection<Symbol> link : links) {
+        grew |= !Collections.disjoint(reached, link) && reached.addAll(link);
+      }
+    }
+    return reached;
+  }
+
+  private static void collect(Node node, boolean keysOnly, List<Collection<Symbol>> links) {
+    switch (node) {
+      case Node.Join join when keysOnly && join.kind() != JoinKind.INNER -> {}
+      case Node.Join _, Node.Filter _ ->
+          Trees.exprs(node).stream()
+              .filter(each -> !keysOnly || isEquality(each))
+              .forEach(each -> links.add(Exprs.symbols(each)));
+      case Node.Project project -> {
+        for (int i = 0; i < project.outputs().size(); i++) {
+          links.add(Exprs.symbols(List.of(project.outputs().get(i), project.exprs().get(i))));
+        }
+      }
+      case Node.Unnest unnest ->
+          links.add(List.of(unnest.text(), unnest.part(), unnest.position()));
+      default -> {
+        links.add(node.outputs());
+        return;
+      }
+    }
+    Nodes.inputs(node).forEach(input -> collect(input, keysOnly, links));
+  }
+}
