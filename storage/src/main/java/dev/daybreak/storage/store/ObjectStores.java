@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,26 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   /** A URL that means the same in any working folder. */
   public static String absolute(String url) {
     requireNoMistakenUrl(url);
-    return isLocal(url) ? spell(Path.of(url).toAbsolutePath().normalize(), url) : url;
+    return isLocal(url) ? spell(withoutDots(Path.of(url).toAbsolutePath()), url) : url;
+  }
+
+  /** After a link, two dots lead above its target, and not back to the link's own folder. */
+  private static Path withoutDots(Path path) {
+    Path done = Objects.requireNonNull(path.getRoot());
+    for (Path name : path) {
+      try {
+        if (name.toString().equals("..") && Files.isSymbolicLink(done)) {
+          done = done.toRealPath();
+        }
+      } catch (IOException e) {
+        throw new JobException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Cannot use %s: %s is a link that leads nowhere.".formatted(path, done),
+            e);
+      }
+      done = done.resolve(name).normalize();
+    }
+    return done;
   }
 
   /** A path drops its last slash, by which a glob asks for folders only. This puts it back. */

@@ -2,11 +2,11 @@ package dev.daybreak.storage.table;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.store.ObjectStores;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.regex.Pattern;
 
 /**
  * Matches paths against a glob, by the set of places in it that each character can lead to. Unlike
@@ -15,8 +15,6 @@ import java.util.regex.Pattern;
 public final class Glob {
   /** Some seconds of work. A million usual paths take a quarter of it. */
   static final long MAX_STEPS = 2_000_000_000L;
-
-  static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
 
   private static final int STEPS_PER_TURN = 1 << 20;
   private static final int MAX_DEPTH = 16;
@@ -62,7 +60,8 @@ public final class Glob {
   /** Whether the text is a glob that matches the path, or a folder above it. */
   public static boolean covers(String text, String path) {
     try {
-      return WILDCARD.matcher(text).find() && new Glob(text, MAX_STEPS).match(path).named();
+      return ObjectStores.WILDCARD.matcher(text).find()
+          && new Glob(text, MAX_STEPS).match(path).named();
     } catch (JobException malformed) {
       return false;
     }

@@ -101,6 +101,16 @@ class ListingTest {
   }
 
   @Test
+  void twoDotsAfterALinkLeadAboveItsTarget(@TempDir Path folder) throws IOException {
+    Path home = folder.toRealPath();
+    Files.createSymbolicLink(
+        home.resolve("now"), Files.createDirectories(home.resolve("all/v1/in")).getParent());
+    assertThat(ObjectStores.absolute(home + "/now/./../a.csv")).isEqualTo(home + "/all/a.csv");
+    assertThat(ObjectStores.absolute(home + "/now/in/../a.csv")).isEqualTo(home + "/now/a.csv");
+    assertThat(ObjectStores.absolute(home + "/new/../a.csv")).isEqualTo(home + "/a.csv");
+  }
+
+  @Test
   void aGlobDoesNotPassOverALinkThatLeadsNowhere(@TempDir Path table) throws IOException {
     Files.writeString(Files.createDirectory(table.resolve("day=2")).resolve("a.csv"), "n\n1\n");
     Files.createSymbolicLink(table.resolve("day=1"), table.resolve("away/day=1"));
