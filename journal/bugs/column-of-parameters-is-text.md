@@ -20,4 +20,5 @@ Every key that orders is checked, and the job fails as it does for `$a < $b`. Fa
 
 That window costs a sort, only in a query that orders such a column and whose parameters have two orders. A cast avoids it.
 An aggregate's check is in its argument: as a filter it also failed `NOT IN`, whose summary has a `min` and a `max` that nothing reads.
+Beside other text it holds only in a group that has the parameter, which takes a window too: without that, a subquery's one value `10` failed under `coalesce(x, $m)`.
 `any_value`, `= ALL`, `<> ANY` and several `string_agg`s with no order use the order of values, and need the cast too.

@@ -149,6 +149,9 @@ class DigitParametersTest {
         "max(x) FROM p WHERE i = 2 | 10",
         "x FROM p ORDER BY i, x | 9 10",
         "arg_max(x, i) FROM p | 10",
+        "(SELECT coalesce(month, $m) FROM v WHERE n = 10) | 10",
+        "(SELECT coalesce(month, $m) FROM v WHERE n = 10 * (i - 1)) FROM p ORDER BY i | 9 10",
+        "max(coalesce(month, $m)) FROM v WHERE n > 1 | 10",
         "n FROM v WHERE n < 9 AND month NOT IN (SELECT x FROM p) | 1",
         "max(x::INT) FROM p | 10",
         "(SELECT x FROM p WHERE i = 2) | 10"

@@ -183,6 +183,20 @@ final class AmbiguousDigits {
     return checked(Exprs.test(Function.LESS, number, greatestSoFar), parameters, value);
   }
 
+  /** Whether some row of the same group has one of the parameters as its text. */
+  static Expr groupHasAny(
+      List<Expr> parameters, Symbol text, Relation rows, List<Symbol> groups, Context context) {
+    Windows windows = new Windows(context);
+    Expr isOne = new Call(Function.IN, Nodes.concat(List.of(text), parameters), Type.BOOLEAN);
+    Expr any =
+        windows.add(
+            Windows.Request.of(AggregateFunction.MAX, List.of(isOne)),
+            new Windows.Spec(List.copyOf(groups), List.of(), Windows.WHOLE_PARTITION),
+            Type.BOOLEAN);
+    windows.addTo(rows, List.of(), UnaryOperator.identity());
+    return any;
+  }
+
   private static Expr fraction(Expr text) {
     return Coercion.cast(Function.TRY_CAST, text, Type.decimal(Type.MAX_PRECISION, MAX_DIGITS));
   }

@@ -179,6 +179,11 @@ final class NumberParameters {
     if (value.equals(key)) {
       return call;
     }
+    if (mayHoldNumbers(key)) {
+      // A subquery's one value is taken by MIN too, and meets no parameter.
+      Expr met = AmbiguousDigits.groupHasAny(parametersIn(key), key, rows, groups, context);
+      value = Build.ifElse(met, value, key);
+    }
     Symbol checked = context.symbolLike(key);
     rows.set(Nodes.extend(rows.node(), Map.of(checked, value)));
     List<Symbol> args = call.args().stream().map(arg -> arg.equals(key) ? checked : arg).toList();
