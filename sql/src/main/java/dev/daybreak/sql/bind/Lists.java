@@ -106,7 +106,7 @@ final class Lists {
       return value;
     }
     call.requirePlain();
-    if (use == Use.JOIN && (inSpark || call.name().equals("array_join"))) {
+    if (use == Use.JOIN && (inSpark || call.name().equals("array_join") || isDeduplicated(list))) {
       value = Optional.of(Build.coalesce(value.get(), Literal.of("")));
     } else if (use != Use.COUNT) {
       return value;
@@ -149,6 +149,14 @@ final class Lists {
             && list.args().size() == 1
             && list.args().getFirst() instanceof SqlCall inner
             && isSparks(Invocation.of(inner)));
+  }
+
+  /** Such a list has no nulls, so it may be empty although its group is not. */
+  private static boolean isDeduplicated(Invocation list) {
+    return DEDUPLICATORS.contains(list.name())
+        || (SORTERS.contains(list.name())
+            && list.args().getFirst() instanceof SqlCall inner
+            && isDeduplicated(Invocation.of(inner)));
   }
 
   /** Unlike IN with parentheses, it takes no notice of null items. */

@@ -6,6 +6,7 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
@@ -111,27 +112,38 @@ final class Pivots {
             .toList();
     Relation rows = new Relation(context, source.node());
     List<Symbol> values = rows.compute(Coercion.unify(turned.stream().map(Column::value).toList()));
-    List<List<Expr>> projections =
+    List<List<Expr>> projections = new ArrayList<>();
+    for (int i = 0; i < values.size(); i++) {
+      List<Expr> row = new ArrayList<>(kept.stream().map(Column::value).toList());
+      row.add(Literal.of(labels.get(i)));
+      row.add(values.get(i));
+      if (!source.order().isEmpty()) {
+        source.order().forEach(key -> row.add(key.symbol()));
+        row.add(Build.bigint(i));
+      }
+      projections.add(row);
+    }
+    context.count((long) projections.size() * projections.getFirst().size());
+    List<Symbol> outputs = context.symbolsLike(projections.getFirst());
+    Node node = new Node.Expand(rows.node(), outputs, projections);
+    if (!unpivot.includeNulls) {
+      node = Nodes.filter(node, List.of(Build.isNotNull(outputs.get(kept.size() + 1))));
+    }
+    List<String> names =
+        Nodes.concat(
+            kept.stream().map(Column::name).toList(),
+            Stream.of(unpivot.axisList, unpivot.measureList)
+                .map(list -> list.getFirst().toString())
+                .toList());
+    // The source's order lasts, and within each of its rows that of the list counts.
+    List<SortKey> order =
         Streams.zip(
-                labels.stream(),
-                values.stream(),
-                (name, value) ->
-                    Nodes.concat(
-                        kept.stream().map(Column::value).toList(),
-                        List.of(Literal.of(name), value)))
+                outputs.stream().skip(names.size()),
+                Nodes.concat(source.order(), List.of(SortKey.ascending(outputs.getLast())))
+                    .stream(),
+                (copy, key) -> new SortKey(copy, key.descending(), key.nullsFirst()))
             .toList();
-    context.count((long) projections.size() * (kept.size() + 2));
-    Node node =
-        new Node.Expand(rows.node(), context.symbolsLike(projections.getFirst()), projections);
-    return Table.of(
-            unpivot.includeNulls
-                ? node
-                : Nodes.filter(node, List.of(Build.isNotNull(node.outputs().getLast()))),
-            Nodes.concat(
-                kept.stream().map(Column::name).toList(),
-                Stream.of(unpivot.axisList, unpivot.measureList)
-                    .map(names -> names.getFirst().toString())
-                    .toList()))
+    return new Table(node, Table.of(node, names).columns(), order)
         .beside(Column.tablesBeside(source.columns()));
   }
 
