@@ -357,6 +357,8 @@ class MisreadTextTest {
         "count(kg) FILTER (hub = 'Oslo')",
         "count(DISTINCT kg) FILTER (hub = 'Oslo')",
         "count(trim(kg))",
+        "count(btrim(kg))",
+        "count(nullif(trim(kg), ''))",
         "count(DISTINCT upper(kg))",
         "count(CASE WHEN hub = 'Oslo' THEN kg END)",
         "count(if(hub = 'Oslo', kg, NULL)) OVER ()"
@@ -365,6 +367,18 @@ class MisreadTextTest {
     write("a.csv", "hub,kg\nOslo,2.5\nOslo,N/A\nOslo,N/A\n");
     assertRefused("SELECT " + count + " FROM t", "null_text");
     assertThat(run("SELECT count(nullif(kg, 'N/A')), count(kg) FILTER (kg <> 'N/A') FROM t"))
+        .isEqualTo("1,1");
+  }
+
+  @Test
+  void aZeroTimestampOrAFolderNamedNullIsNotCounted() throws IOException {
+    write("depot=1/a.csv", "id,paid\n1,2026-01-31 08:00:00\n");
+    write("depot=null/a.csv", "id,paid\n2,0000-00-00 00:00:00\n");
+    assertRefused("SELECT count(paid) FROM t", "null_text=0000-00-00 00:00:00");
+    assertRefused("SELECT count(depot) FROM t", "may stand for null");
+    assertThat(
+            run(
+                "SELECT count(nullif(depot, 'null')), count(nullif(nullif(paid, ''), '0000-00-00 00:00:00')) FROM t"))
         .isEqualTo("1,1");
   }
 

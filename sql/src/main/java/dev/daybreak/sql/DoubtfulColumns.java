@@ -189,7 +189,7 @@ final class DoubtfulColumns {
       }
       // A stand-in for null is still one after these.
       case TRIM, LTRIM, RTRIM, UPPER, LOWER -> {
-        if (call.args().size() == 1) {
+        if (call.args().size() == 1 || isBlank(call.args().getLast())) {
           return doubt;
         }
       }
@@ -217,7 +217,18 @@ final class DoubtfulColumns {
   /** As {@code NULLIF(x, 'N/A')} does, which so says what the odd values mean. */
   private boolean testsDoubtfulText(Call choice) {
     return IntStream.range(0, choice.args().size() / 2)
-        .anyMatch(branch -> readsDoubtfulText(choice.args().get(2 * branch)));
+        .mapToObj(branch -> choice.args().get(2 * branch))
+        .anyMatch(test -> readsDoubtfulText(test) && !looksForBlanks(test));
+  }
+
+  private static boolean looksForBlanks(Expr test) {
+    return test instanceof Call call
+        && EQUALITIES.contains(call.function())
+        && call.args().stream().filter(arg -> !isBlank(arg)).count() == 1;
+  }
+
+  private static boolean isBlank(Expr value) {
+    return value instanceof Literal.Text text && text.value().isBlank();
   }
 
   private boolean readsDoubtfulText(Expr expr) {

@@ -127,6 +127,14 @@ final class PartitionColumns {
       if (!TextValues.mayBeMisordered(values.keySet())) {
         return TextValues.doubtOfSpelling(name, values.keySet(), "its folders");
       }
+      for (var value : values.entrySet()) {
+        if (value.getKey().equalsIgnoreCase("null")) {
+          return new Doubt(
+              Doubt.Extent.VALUES,
+              "The answer depends on the type of partition column \"%s\", and the folder %s may stand for null. Write NULL in its name if it does, or declare the partition column as VARCHAR if it is text."
+                  .formatted(name, value.getValue()));
+        }
+      }
       String odd =
           values.keySet().stream()
               .filter(

@@ -31,6 +31,9 @@ enum Look {
           0000-00-00"""
               .split(" "));
 
+  /** MySQL's, which may have a fraction. */
+  private static final String ZERO_DATETIME = "0000-00-00 00:00:00";
+
   private static final String SIGN = "[-+\u2212]";
   private static final Pattern ODD =
       Pattern.compile("[-+]?(?:\\d+\\.?\\d*|\\.\\d+)(?:[eE][-+]?\\d+)?");
@@ -62,7 +65,8 @@ enum Look {
 
   static Look of(String value, TypeGuess guess) {
     String text = value.strip();
-    if (text.length() <= MAX_LENGTH && STAND_INS.contains(text.toLowerCase(Locale.ROOT))) {
+    if (text.length() <= MAX_LENGTH
+        && (STAND_INS.contains(text.toLowerCase(Locale.ROOT)) || text.startsWith(ZERO_DATETIME))) {
       return STAND_IN;
     }
     Type type = guess.type();
