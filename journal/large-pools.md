@@ -172,3 +172,9 @@ leader. Its scheduler alone is 30% busy, and its longest step is 4.4 s, longer t
 silent. It also names 1.7 billion holders, 38 times as many as on 1,000 workers, and the model does not charge for
 encoding them: that is 1.6 million a second. A design for such a pool would name holders as a set of numbers, and
 repair the lineage in place. Neither is needed for 1,000.
+
+## 200 worker processes on one machine
+
+`bench/compare daybreak --workers 200 --slots 1 --memory 320m --scale 0.25 --seed 88301 --rounds 1`, with ten workers wiped and the leader killed in
+the second night, ran on `ea02bf8b`. The workers shared 18 cores with other work, at a load of 350 to 700. Every answer was right, in 174 s clean and 132 s with the
+faults. Those times say nothing: in the clean night, starved workers were given up as silent 707 times, and 8,990 slot-seconds were redone.

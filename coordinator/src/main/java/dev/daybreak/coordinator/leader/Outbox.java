@@ -74,10 +74,14 @@ final class Outbox {
     underWay = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     long bytes = 0;
-    // Invariant: a proposal is judged by a log that has every earlier change of rights.
+    boolean ends = false;
+    // Invariant: a proposal is judged by a log that has every earlier change of rights, and a
+    // submission by one that has every earlier end, since that job may have written its output.
     for (boolean last = false; !last && !waiting.isEmpty(); ) {
-      bytes += Footprint.of(waiting.getFirst().changes());
-      if (bytes > BATCH_BYTES && !changes.isEmpty()) {
+      List<Change> next = waiting.getFirst().changes();
+      bytes += Footprint.of(next);
+      if ((bytes > BATCH_BYTES && !changes.isEmpty())
+          || (ends && next.stream().anyMatch(Change.Submitted.class::isInstance))) {
         break;
       }
       Proposal proposal = waiting.removeFirst();
@@ -85,6 +89,7 @@ final class Outbox {
       underWay.add(sent);
       changes.addAll(sent.changes());
       last = sent.changes().stream().anyMatch(Change::changesRights);
+      ends |= sent.changes().stream().anyMatch(Change.Ended.class::isInstance);
     }
     return new Batch(epoch, changes);
   }

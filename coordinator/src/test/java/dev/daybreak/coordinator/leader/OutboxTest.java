@@ -3,9 +3,14 @@ package dev.daybreak.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.Api;
+import dev.daybreak.api.JobProfile;
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.table.TextOptions;
 import java.time.Instant;
@@ -13,11 +18,36 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutboxTest {
   private static final int RATIS_ENTRY_LIMIT = 4 << 20;
+
+  @Test
+  void aSubmissionIsJudgedByALogThatHasEveryEarlierEnd() {
+    var ending =
+        new Ending(
+            JobState.SUCCEEDED,
+            null,
+            null,
+            Instant.EPOCH,
+            0,
+            0,
+            SlotSeconds.NONE,
+            Blob.of(JobProfile.EMPTY));
+    Change ended = new Change.Ended("first", ending);
+    Change submitted =
+        Change.Submitted.of("next", Submission.of("", Map.of(), "/o.csv"), null, Instant.EPOCH);
+    var outbox = new Outbox(1);
+    for (Change change : List.of(ended, new Change.Barrier(), submitted)) {
+      outbox.add(new Outbox.Proposal(List.of(change), null));
+    }
+    assertThat(outbox.next(_ -> null).changes()).contains(ended).doesNotContain(submitted);
+    outbox.committed();
+    assertThat(outbox.next(_ -> null).changes()).containsExactly(submitted);
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"sql", "column", "parameter", "upstream", "option"})
