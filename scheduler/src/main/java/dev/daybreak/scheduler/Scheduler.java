@@ -333,8 +333,10 @@ public final class Scheduler {
           withAttempt(worker, report.task(), attempt -> missingInputs.complain(attempt, report));
       case ToLeader.Heartbeat(long ping, ToLeader.Disk disk, _, _, _) -> {
         worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
+        worker.heardAtPing = state.ping;
         worker.disk = disk;
       }
+      case ToLeader.Receiving() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> accounts.poolTime.metered(worker, measured);
       case ToLeader.Crashed(String cause) -> {
         sessions.end(worker.member, "stopped");

@@ -57,9 +57,13 @@ public final class Liveness {
     return silent;
   }
 
-  /** Heartbeats queue behind a summary, which on a slow link may take long to cross. */
+  /**
+   * On a slow link, pings queue behind a long order, which the worker reports as it arrives.
+   * Heartbeats queue behind a summary.
+   */
   private boolean isSilent(Worker worker, Predicate<Worker> owesSummary) {
-    long pings = state.ping - Math.max(worker.lastPingAnswered, worker.summarizedAtPing);
+    long heard = Math.max(worker.heardAtPing, worker.summarizedAtPing);
+    long pings = state.ping - Math.max(worker.lastPingAnswered, heard);
     return pings >= Tuning.SILENT_PINGS
         && (pings >= worker.member.summaryPings || !owesSummary.test(worker));
   }
