@@ -116,6 +116,7 @@ public final class Leadership {
             tools.witness(),
             witnessSession,
             tools.patience(),
+            System::nanoTime,
             new WitnessWriter.Listener() {
               @Override
               public void witnessed(long version) {
@@ -325,6 +326,10 @@ public final class Leadership {
 
   boolean isTestimonyOverdue() {
     return writer.isOverdue();
+  }
+
+  void testimonyRanOut() {
+    writer.ranOut();
   }
 
   boolean isServing() {

@@ -215,7 +215,7 @@ public final class Supervisor implements AutoCloseable {
     } else if (current != null && isCutOff(current)) {
       trouble = "The last leader could not use the state store. Check the store.";
       if (current.isTestimonyOverdue()) {
-        patience.ranOut();
+        current.testimonyRanOut();
       }
       stopLeading("it cannot use the state store");
     } else if (current != null && current.isAppendOverdue()) {

@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.host;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets one thread see that another has been blocked for too long. */
@@ -11,9 +12,18 @@ final class Watchdog {
   static final Duration PATIENCE = Duration.ofSeconds(6);
 
   private volatile @Nullable Long dueNanos;
+  private final LongSupplier nanoClock;
+
+  Watchdog() {
+    this(System::nanoTime);
+  }
+
+  Watchdog(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
 
   void expectWithin(Duration limit) {
-    dueNanos = System.nanoTime() + limit.toNanos();
+    dueNanos = nanoClock.getAsLong() + limit.toNanos();
   }
 
   void done() {
@@ -23,6 +33,6 @@ final class Watchdog {
   /** Whether the limit, and this much more, has passed. */
   boolean isOverdue(Duration grace) {
     Long due = dueNanos;
-    return due != null && System.nanoTime() - due > grace.toNanos();
+    return due != null && nanoClock.getAsLong() - due > grace.toNanos();
   }
 }

@@ -4,11 +4,14 @@ import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.coordinator.witness.WitnessSession;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.store.Transfer;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +20,8 @@ final class WitnessWriter {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessWriter.class);
   private static final long RETRY_MILLIS = 100;
 
-  private static final Duration CHECKPOINT_PATIENCE = Duration.ofSeconds(60);
+  /** Each time that a testimony has got this much further, its wait begins anew. */
+  private static final long STEP_BYTES = 64 << 10;
 
   /** How long a change that nothing waits for may stay unwitnessed. */
   private static final long LINGER_MILLIS = 200;
@@ -36,11 +40,25 @@ final class WitnessWriter {
   private final Semaphore urged = new Semaphore(1);
   private final AtomicBoolean behind = new AtomicBoolean();
   private volatile boolean stopped;
-  private final Watchdog watchdog = new Watchdog();
+  private final LongSupplier nanoClock;
+  private final Watchdog watchdog;
+  private long beganNanos;
   private long prunedUpTo;
+  private volatile boolean checkpoint;
+
+  /** Of this try, and of the furthest. A store that takes bytes and then fails gets no further. */
+  private long movedBytes;
+
+  private long furthestBytes;
 
   WitnessWriter(
-      Witness witness, WitnessSession witnessSession, StorePatience patience, Listener listener) {
+      Witness witness,
+      WitnessSession witnessSession,
+      StorePatience patience,
+      LongSupplier nanoClock,
+      Listener listener) {
+    this.nanoClock = nanoClock;
+    watchdog = new Watchdog(nanoClock);
     this.patience = patience;
     this.witness = witness;
     this.witnessSession = witnessSession;
@@ -61,14 +79,20 @@ final class WitnessWriter {
   }
 
   boolean isOverdue() {
-    return watchdog.isOverdue(patience.forTestimony());
+    return watchdog.isOverdue(patience.forTestimony(checkpoint));
+  }
+
+  /** Call it if the term ends because this is overdue. */
+  void ranOut() {
+    patience.ranOut(checkpoint);
   }
 
   void run() throws InterruptedException {
     while (!stopped) {
       if (urged.tryAcquire(LINGER_MILLIS, TimeUnit.MILLISECONDS) || behind.get()) {
-        watchdog.expectWithin(
-            witnessSession.isCheckpointDue() ? CHECKPOINT_PATIENCE : Duration.ZERO);
+        checkpoint = witnessSession.isCheckpointDue();
+        furthestBytes = 0;
+        watchdog.expectWithin(Duration.ZERO);
         while (!stopped && !write()) {
           Thread.sleep(RETRY_MILLIS);
         }
@@ -80,9 +104,10 @@ final class WitnessWriter {
   private boolean write() {
     urged.drainPermits();
     behind.set(false);
-    long began = System.nanoTime();
+    movedBytes = 0;
+    beganNanos = nanoClock.getAsLong();
     try {
-      WitnessSession.Standing standing = witnessSession.testify();
+      WitnessSession.Standing standing = Transfer.observe(this::moved, witnessSession::testify);
       if (standing != WitnessSession.Standing.LEADING) {
         stopped = true;
         listener.lost(standing);
@@ -92,7 +117,7 @@ final class WitnessWriter {
       LOG.warn("Cannot write to the state store: {}", e.getMessage());
       return false;
     }
-    patience.testified(Duration.ofNanos(System.nanoTime() - began));
+    patience.testified(checkpoint, Duration.ofNanos(nanoClock.getAsLong() - beganNanos));
     Testimony last = witnessSession.last();
     listener.witnessed(last.position().version());
     if (last.checkpoint() > prunedUpTo) {
@@ -100,6 +125,19 @@ final class WitnessWriter {
       Thread.startVirtualThread(() -> prune(last));
     }
     return true;
+  }
+
+  private void moved(int bytes) throws IOException {
+    movedBytes += bytes;
+    if (movedBytes >= furthestBytes + STEP_BYTES) {
+      furthestBytes = movedBytes;
+      watchdog.expectWithin(
+          Transfer.lag(movedBytes, Duration.ofNanos(nanoClock.getAsLong() - beganNanos)));
+    }
+    if (stopped && movedBytes >= STEP_BYTES) {
+      // It would share a slow link with its successor's.
+      throw new IOException("this coordinator no longer leads");
+    }
   }
 
   private void prune(Testimony last) {

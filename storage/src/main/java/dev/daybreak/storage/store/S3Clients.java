@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -38,7 +39,7 @@ final class S3Clients implements AutoCloseable {
   static final int MAX_CONNECTIONS = 256;
   static final String ADDRESSING_VARIABLE = "DAYBREAK_S3_ADDRESSING";
 
-  /** An upload slower than this is given up, since a socket's timeout does not cover writes. */
+  /** A part slower than this is given up, since a socket's timeout does not cover writes. */
   private static final long SLOWEST_UPLOAD_BYTES_PER_SECOND = 1 << 20;
 
   private static final Set<Integer> ELSEWHERE = Set.of(301, 307, 400);
@@ -51,6 +52,8 @@ final class S3Clients implements AutoCloseable {
     LIST(0),
     READ(0),
     WRITE(0),
+    /** A slow link delays only these, so quick small writes must not undo what they taught. */
+    LARGE_WRITE(0),
     PART(0),
     /** The reply may be the only proof that an output was published. */
     COMPLETE(2),
@@ -62,6 +65,10 @@ final class S3Clients implements AutoCloseable {
     Purpose(int doublings) {
       this.doublings = doublings;
     }
+
+    static Purpose toPut(long bytes) {
+      return bytes < SLOWEST_UPLOAD_BYTES_PER_SECOND ? WRITE : LARGE_WRITE;
+    }
   }
 
   /** A client, and how long it waits in silence. */
@@ -71,13 +78,20 @@ final class S3Clients implements AutoCloseable {
       IdentityProvider<? extends AwsCredentialsIdentity> credentials,
       PlainGets plainGets,
       Duration silence) {
+    /** The same time as a part has, and beyond it for as long as its bytes move. */
+    <T> T put(long bytes, Supplier<T> call) throws IOException {
+      return Transfer.send(bytes, timeFor(bytes), silence, call);
+    }
+
     AwsRequestOverrideConfiguration timeoutFor(long bytes) {
+      return AwsRequestOverrideConfiguration.builder().apiCallTimeout(timeFor(bytes)).build();
+    }
+
+    private Duration timeFor(long bytes) {
       Duration sending = Duration.ofSeconds(bytes / SLOWEST_UPLOAD_BYTES_PER_SECOND);
       // A store that has been slower than the first wait may also take its bytes more slowly.
       long slowness = Math.max(1, silence.dividedBy(S3Settings.DEFAULT_STALL_TIMEOUT));
-      return AwsRequestOverrideConfiguration.builder()
-          .apiCallTimeout(silence.multipliedBy(2).plus(sending.multipliedBy(slowness)))
-          .build();
+      return silence.multipliedBy(2).plus(sending.multipliedBy(slowness));
     }
   }
 
@@ -90,8 +104,9 @@ final class S3Clients implements AutoCloseable {
    *
    * @param region null until the store names another than the configured one
    * @param chunked whether a body may be signed in chunks, which leaves none empty
+   * @param timed whether the socket times out. If not, {@link Transfer} ends a silence
    */
-  private record Route(@Nullable String region, Duration silence, boolean chunked) {}
+  private record Route(@Nullable String region, Duration silence, boolean chunked, boolean timed) {}
 
   private final @Nullable S3Settings settings;
   private final Duration stallTimeout;
@@ -133,9 +148,11 @@ final class S3Clients implements AutoCloseable {
       throws IOException {
     Patience waiting = requireNonNull(patience.get(purpose));
     int doublings = waiting.doublingsFor(url);
+    boolean large = purpose == Purpose.LARGE_WRITE;
+    boolean chunked = purpose != Purpose.WRITE && !large;
     Line line =
         lines.computeIfAbsent(
-            new Route(region, waiting.limit(doublings), purpose != Purpose.WRITE), this::connect);
+            new Route(region, waiting.limit(doublings), chunked, !large), this::connect);
     long start = System.nanoTime();
     try {
       T reply = request.send(line);
@@ -174,13 +191,14 @@ final class S3Clients implements AutoCloseable {
     S3EndpointProvider endpoints = endpoints(System.getenv(ADDRESSING_VARIABLE));
     SdkHttpClient http =
         PartRequest.resettable(
-            Apache5HttpClient.builder()
-                // Calls that hang keep their connections, but not their places in a window.
-                .maxConnections(4 * MAX_CONNECTIONS)
-                .expectContinueEnabled(false)
-                .connectionTimeout(stallTimeout)
-                .socketTimeout(route.silence())
-                .build());
+            Transfer.watched(
+                Apache5HttpClient.builder()
+                    // Calls that hang keep their connections, but not their places in a window.
+                    .maxConnections(4 * MAX_CONNECTIONS)
+                    .expectContinueEnabled(false)
+                    .connectionTimeout(stallTimeout)
+                    .socketTimeout(route.timed() ? route.silence() : Duration.ZERO)
+                    .build()));
     var plainGets = new PlainGets();
     S3ClientBuilder builder =
         S3Client.builder()

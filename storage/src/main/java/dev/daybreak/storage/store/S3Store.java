@@ -205,7 +205,7 @@ final class S3Store implements ObjectStore {
           try (var body =
               line.s3().getObject(request -> request.bucket(at.bucket()).key(at.key()))) {
             reply = body.response();
-            bytes = body.readAllBytes();
+            bytes = Transfer.observed(body).readAllBytes();
           }
           String etag = etag(reply.eTag(), reply);
           if (bytes.length != lengthOf(line, at, reply)) {
@@ -282,12 +282,11 @@ final class S3Store implements ObjectStore {
             .ifMatch(ifMatch(condition));
     var body = RequestBody.fromContentProvider(() -> streamOf(content.iterator()), bytes, BINARY);
     return conditionally(
-        Purpose.WRITE,
+        Purpose.toPut(bytes),
         url,
         condition,
         line -> {
-          var timed = request.overrideConfiguration(line.timeoutFor(bytes)).build();
-          var reply = line.s3().putObject(timed, body);
+          var reply = line.put(bytes, () -> line.s3().putObject(request.build(), body));
           return etag(reply.eTag(), reply);
         });
   }
