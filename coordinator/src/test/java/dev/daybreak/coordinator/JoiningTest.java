@@ -110,6 +110,14 @@ class JoiningTest {
     wipe(0);
     cluster.startAll();
     cluster.submit("late");
+    // The other two are a majority without it.
+    TestCluster.await(
+        () ->
+            cluster
+                .supervisor(1)
+                .raft()
+                .filter(raft -> raft.generation().number() == 2)
+                .isPresent());
     restoreState();
 
     assertRefused(1, "older than the log");
@@ -238,6 +246,21 @@ class JoiningTest {
     assertThat(cluster.state().resolve("owner")).doesNotExist();
   }
 
+  @Test
+  void aStateWithNoOwnerIsRestoredOnNewMachinesAsItsRefusalSays() throws IOException {
+    String job = cluster.submit("job");
+    cluster.stopAll();
+    Path owner = cluster.state().resolve("owner");
+    Files.delete(owner);
+    list(List.of(TestCluster.newMember("other")));
+    String id = NodeCredentials.load(root.resolve("credentials")).clusterId();
+    assertRefused(0, "write %s to %s".formatted(id, owner));
+
+    Files.writeString(owner, id + "\n");
+    cluster.start(0);
+    assertThat(cluster.submit("job")).isEqualTo(job);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void noStaleFileBringsAnOldListBack(boolean disksHaveNotes) throws IOException {
@@ -266,6 +289,25 @@ class JoiningTest {
     wipe(2);
     cluster.start(2);
     assertThat(cluster.generation().members()).as("taken back on purpose").isEqualTo(old);
+  }
+
+  @Test
+  void norDoesOneThatItsCoordinatorHasNeverRunWith() {
+    String job = cluster.submit("job");
+    Member absent = cluster.members.getFirst();
+    List<Member> missed = List.of(absent, cluster.members.get(1), TestCluster.newMember("d"));
+    List<Member> current = List.of(absent, TestCluster.newMember("e"), TestCluster.newMember("f"));
+    for (List<Member> next : List.of(missed, current)) {
+      cluster.stopAll();
+      list(next);
+      cluster.start(2);
+    }
+
+    list(missed);
+    cluster.start(0);
+    assertThat(cluster.generation().members()).isEqualTo(current);
+    list(current);
+    assertThat(cluster.submit("job")).isEqualTo(job);
   }
 
   @Test

@@ -40,8 +40,16 @@ class TableGenerationsTest {
     cluster = new TestCluster(root, false);
     var append = new TableWrite(TableWrite.Mode.APPEND, List.of());
     job = cluster.client().submit(Submission.of("SELECT 1", Map.of(), table).writing(append)).id();
+    // Until then the leader is making a folder in it.
+    TestCluster.await(this::hasUpload);
     FileUtils.deleteFully(folder);
     awaitJoined();
+  }
+
+  private boolean hasUpload() {
+    return cluster.supervisor(0).raft().stream()
+        .flatMap(raft -> raft.state().jobs().stream())
+        .anyMatch(logged -> logged.upload().id() != null);
   }
 
   @AfterEach
@@ -129,6 +137,24 @@ class TableGenerationsTest {
     cluster.startAll();
     cluster.stopAll();
     cluster.startAll();
+    assertThat(errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void aRestoreIsSeenThoughTheFirstToStartWasAwayAtTheBackup() throws IOException {
+    cluster.stop(2);
+    int before = cluster.generation().number();
+    cluster.stop(1);
+    FileUtils.deleteFully(cluster.dir(1));
+    cluster.start(1);
+    assertThat(cluster.generation().number()).isGreaterThan(before);
+    var _ = cluster.leader();
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      FileUtils.deleteFully(cluster.dir(node));
+    }
+    cluster.start(2);
+    cluster.start(0);
     assertThat(errorCode()).isEqualTo("OUTCOME_UNKNOWN");
   }
 

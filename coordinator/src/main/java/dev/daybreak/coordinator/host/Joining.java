@@ -95,6 +95,12 @@ final class Joining {
     requireOwnDisk();
     requireOwnState(last);
     boolean copied = !joinedOnce && disk.isCopy();
+    // A restore stops every member, so the first to start finds none. Asked before the witness is
+    // joined, so that one who does run has already noted the restore, or begun a generation.
+    boolean mayBeRestored =
+        last != null
+            && (copied || (!joinedOnce && disk.isEmpty()))
+            && !anyOtherRunsNow(last.generation());
     List<Member> members = last == null || changesMembers(last.generation()) ? configured : null;
     if (last != null && members != null) {
       prepareToFound(last);
@@ -124,11 +130,12 @@ final class Joining {
     if (previous != null && previous.number() + 1 == generation.number()) {
       witness.noteRestoredUpTo(generation, witness.restoredUpTo(previous, previousBase));
     }
-    // The state may have been put back with it, unless some member has gone on running. The first
-    // to start finds none, since it comes here before it listens.
-    if (copied && last != null && !anyOtherRunsNow(generation)) {
-      witness.noteRestoredUpTo(
-          generation, Math.max(last.position().version(), base.position().version()));
+    if (last != null && mayBeRestored) {
+      // Otherwise it could join the backup's own generation, and vouch for the next.
+      long version = Math.max(last.position().version(), base.position().version());
+      if (witness.restoredUpTo(generation, base.position().version()) < version) {
+        witness.noteRestoredUpTo(generation, version);
+      }
     }
     if (!joinedOnce) {
       stampDisk();
@@ -189,7 +196,9 @@ final class Joining {
       return false;
     }
     if (note instanceof DiskNote found) {
-      return !found.lists(configured);
+      // One that has missed a change may have missed the next, which replaced its file's list.
+      return !found.lists(configured)
+          && (found.lists(current.members()) || !witness.wereMembers(configured));
     }
     if (!current.members().contains(self)) {
       return disk.isEmpty();

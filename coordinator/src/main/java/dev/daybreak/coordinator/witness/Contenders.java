@@ -11,7 +11,8 @@ final class Contenders {
 
   /**
    * One that holds all that the winner did, and nothing that was not committed: those of one
-   * generation tell of one log, from the same version on. Empty if that cannot be told.
+   * generation tell of one log, from the same version on, unless one is a checkpoint. Empty if that
+   * cannot be told.
    *
    * @param next the testimony that follows, if one does
    */
@@ -27,6 +28,9 @@ final class Contenders {
   }
 
   private static boolean mayPrecede(Testimony testimony, Testimony next) {
+    if (next.checkpoint() != next.number() && next.checkpoint() != testimony.checkpoint()) {
+      return false;
+    }
     return next.generation().foundedAt() == next.number()
         ? testimony.position().equals(next.position())
         : testimony.generation().equals(next.generation())

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.Position;
 import dev.daybreak.coordinator.log.Snapshot;
@@ -19,7 +20,6 @@ import dev.daybreak.storage.store.StoreException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -69,7 +69,9 @@ public final class Witness {
   /** An empty object for each list of members that another has replaced. */
   private final String formerMembers;
 
-  /** An object for each generation that is known to have followed the last with no restore. */
+  /**
+   * An object for each generation in which what may have come from a backup is not just its base.
+   */
   private final String continued;
 
   private volatile boolean hasSeenOwner;
@@ -115,10 +117,11 @@ public final class Witness {
           ErrorCode.INVALID_ARGUMENT,
           """
           The records under %s are of a pool that does not list this coordinator. Give each pool \
-          its own state. If it is this pool, first start one of the coordinators that it has."""
-              .formatted(testimonies));
+          its own state. If it is this pool, first start one of the coordinators that it has, or \
+          if they are gone for good, write %s to %s."""
+              .formatted(testimonies, pool, owner));
     }
-    if (!Arrays.equals(found.get().bytes(), pool.getBytes(UTF_8))) {
+    if (!new String(found.get().bytes(), UTF_8).strip().equals(pool)) {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT,
           """
@@ -138,11 +141,14 @@ public final class Witness {
 
   /** Fails if a testimony is missing that a generation after this one would be built from. */
   public void requireWhole(Testimony last) {
-    Set<Long> numbers = Set.copyOf(numbersIn(testimonies));
-    if (!LongStream.rangeClosed(last.checkpoint(), last.number()).allMatch(numbers::contains)
-        && latest().filter(now -> now.checkpoint() > last.checkpoint()).isEmpty()) {
+    if (!isWhole(last) && latest().filter(now -> now.checkpoint() > last.checkpoint()).isEmpty()) {
       throw erased();
     }
+  }
+
+  private boolean isWhole(Testimony last) {
+    Set<Long> numbers = Set.copyOf(numbersIn(testimonies));
+    return LongStream.rangeClosed(last.checkpoint(), last.number()).allMatch(numbers::contains);
   }
 
   /** Whether this list of members was in force, and has been replaced. */
@@ -213,11 +219,20 @@ public final class Witness {
     var log = new JobLog();
     long founded = generation.foundedAt();
     // Together they can be many times the size of the log, since each repeats what it changes.
-    LongStream.range(read(founded).checkpoint(), founded)
+    long checkpoint = read(founded).checkpoint();
+    LongStream.range(checkpoint, founded)
         .boxed()
         .gather(Gatherers.mapConcurrent(READ_AT_ONCE, this::read))
-        .flatMap(testimony -> Stream.ofNullable(testimony.changes()))
-        .forEachOrdered(changes -> log.absorb(changes.decode(Snapshot.class)));
+        .forEachOrdered(
+            testimony -> {
+              // Changes would pass for the whole log, if they stood in for its checkpoint.
+              if (testimony.checkpoint() != checkpoint) {
+                throw erased();
+              }
+              if (testimony.changes() instanceof Blob changes) {
+                log.absorb(changes.decode(Snapshot.class));
+              }
+            });
     Snapshot base = log.since(0);
     // Whoever else writes this has read the same testimonies.
     store.put(url, Stored.encode(base), Condition.ALWAYS);
@@ -394,6 +409,10 @@ public final class Witness {
             .map(content -> Stored.decode(content.bytes(), Testimony.class))
             .toList();
     boolean asksNext = offered.size() > 1 && store.head(urlOf(number + 1)).isPresent();
+    if (offered.size() > 1 && !asksNext) {
+      // If a checkpoint has won, what the others build on may have been pruned.
+      offered = offered.stream().filter(this::isWhole).toList();
+    }
     return Contenders.choose(offered, asksNext ? read(number + 1) : null)
         .orElseThrow(
             () ->

@@ -3,11 +3,14 @@ package dev.daybreak.coordinator.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.leader.Moment;
 import dev.daybreak.coordinator.log.Batch;
+import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -36,6 +40,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WitnessTest {
   private static final List<Member> MEMBERS = List.of(new Member("a", "127.0.0.1", 1, 2, 3));
+
+  /** The number of the first checkpoint. */
+  private static final String RACED = "000000000000502";
 
   private final ObjectStore store = ObjectStores.fromEnvironment();
   @TempDir private Path state;
@@ -345,6 +352,70 @@ class WitnessTest {
       witness = new Witness(store, folder + "/copy");
       assertThat(teamsInANewGeneration()).containsExactly("first", "third");
     }
+  }
+
+  /**
+   * Leaves a checkpoint that has beaten a new leader's first testimony, and returns that leader.
+   */
+  private Leader raceACheckpoint() {
+    Leader old = elect(1, new JobLog());
+    var job =
+        new Submission(
+            "SELECT 1", Map.of(), Map.of(), "/out.csv", false, "a", null, null, null, List.of());
+    old.log.apply(
+        new Batch(old.epoch, List.of(Change.Submitted.of("job", job, null, Instant.EPOCH))));
+    for (int i = 0; !old.witnessSession.isCheckpointDue(); i++) {
+      old.weigh("team" + i);
+    }
+    Testimony before = old.witnessSession.last();
+    old.weigh("checkpoint");
+    var next = new Leader(witness, 2, old.log);
+    var loser =
+        new Testimony(
+            before.number() + 1,
+            generation,
+            UUID.randomUUID(),
+            next.epoch,
+            Map.of(),
+            next.log.position(),
+            before.checkpoint(),
+            Blob.of(next.log.since(before.position().version())));
+    store.put(contentOfRace("loser"), Stored.encode(loser), Condition.ALWAYS);
+    witness.prune(old.witnessSession.last());
+    return next;
+  }
+
+  private String contentOfRace(String name) {
+    return state + "/testimonies/" + RACED + "." + name;
+  }
+
+  /** As a bucket's is, once it has been copied to files. */
+  private void unnameTheRace() throws IOException {
+    Path claim = state.resolve("witness/" + RACED);
+    Files.move(claim, Path.of(contentOfRace("winner")));
+    Files.createFile(claim);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopiedCheckpointIsNotMistakenForTheChangesThatLostToIt(boolean last) throws IOException {
+    Leader next = raceACheckpoint();
+    if (!last) {
+      next.witnessSession.testify();
+      next.weigh("later");
+    }
+    unnameTheRace();
+    JobLog restored = JobLog.of(witness.base(witness.join(MEMBERS, _ -> false)));
+    assertThat(restored.find("job")).isNotNull();
+    assertThat(restored.position()).isEqualTo(next.log.position());
+  }
+
+  @Test
+  void noGenerationBeginsFromChangesWhoseCheckpointIsMissing() throws IOException {
+    raceACheckpoint().witnessSession.testify();
+    unnameTheRace();
+    Files.delete(Path.of(contentOfRace("winner")));
+    assertThatThrownBy(this::teamsInANewGeneration).hasMessageContaining("have been deleted");
   }
 
   private Witness losingAReplyWhen(AtomicBoolean loseReply) {
