@@ -154,7 +154,7 @@ final class SelectBinder {
     }
     if (!distinctKeys.isEmpty()) {
       Windows first = new Windows(context);
-      Expr number = first.rank(distinctKeys, order.isEmpty() ? fromOrder : order);
+      Expr number = first.rank(distinctKeys, Nodes.concat(order, fromOrder));
       first.addTo(rows, List.of(), perGroup);
       rows.filter(Comparisons.equal(number, Build.bigint(1)));
     }
