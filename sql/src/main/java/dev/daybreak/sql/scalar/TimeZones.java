@@ -1,5 +1,6 @@
 package dev.daybreak.sql.scalar;
 
+import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
@@ -52,8 +53,13 @@ final class TimeZones {
     return Arithmetic.subtract(time, offsetAt(time, zone, Clock.LOCAL_FIRST));
   }
 
+  /** Each mention of the time is a copy of it, which nested zones multiply. So it has only two. */
   private static Expr offsetAt(Expr time, String zone, Clock clock) {
     ZoneRules rules = rulesOf(zone);
+    if (rules.isFixedOffset()) {
+      return Intervals.of(
+          Build.bigint(rules.getOffset(Instant.EPOCH).getTotalSeconds()), DatePart.SECOND);
+    }
     StringJoiner table =
         new StringJoiner(" ")
             .add(Long.MIN_VALUE + " " + rules.getOffset(Instant.MIN).getTotalSeconds());
@@ -69,10 +75,12 @@ final class TimeZones {
           };
       table.add(change.toEpochSecond() + ahead + " " + after);
     }
+    Expr micros =
+        Intervals.reinterpret(
+            Type.BIGINT, Functions.call("date_trunc", Literal.of("second"), time));
     Expr sinceRegular =
         Arithmetic.subtract(
-            Functions.call(
-                "unix_timestamp", Functions.call("date_trunc", Literal.of("second"), time)),
+            Functions.call("//", micros, Build.bigint(Civil.MICROS_PER_SECOND)),
             Build.bigint(REGULAR_FROM));
     Expr seconds =
         Arithmetic.add(
@@ -80,7 +88,7 @@ final class TimeZones {
             Functions.call(
                 "least",
                 sinceRegular,
-                Functions.call("pmod", sinceRegular, Build.bigint(CYCLE_SECONDS))));
+                Functions.call("%", sinceRegular, Build.bigint(CYCLE_SECONDS))));
     return Intervals.of(
         Call.of(Function.STEP, Type.BIGINT, seconds, Literal.of(table.toString())),
         DatePart.SECOND);
