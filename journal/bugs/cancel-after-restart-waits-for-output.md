@@ -15,5 +15,5 @@ A decision to commit waits behind any cancel that is held, so the cancel wins as
 dropped, since the cancel may yet be refused. The answer about an undecided upload used to let such a cancel go before the look, and no longer does
 (`anUploadThatIsDroppedMeanwhileIsNoLook`).
 
-Unless the pool is known to have been restored, a cancel waits 10 s at most. After a restore it still waits for the look, which alone can tell whether
-the output is in place. The cost: where a copy was put back unnoticed, and the look takes over 10 s, a job can be cancelled with its output in place.
+Unless the pool is known to have been restored, a cancel waits 10 s at most. After a restore it waits longer, and then
+[the outcome is unknown](restored-cancel-passes-failed-look.md). The cost: where a copy was put back unnoticed, and the look takes over 10 s, a job can be cancelled with its output in place.

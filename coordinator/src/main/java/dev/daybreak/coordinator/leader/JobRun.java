@@ -98,6 +98,12 @@ final class JobRun implements Commit.Context {
   /** After what is most likely a plain restart, a cancellation waits only so long for a look. */
   private static final long LOOK_PATIENCE_MICROS = 10_000_000;
 
+  /** After a restore it waits longer, since the job's outcome is then unknown. */
+  private static final long RESTORED_LOOK_PATIENCE_MICROS = 20_000_000;
+
+  /** These take about as long. */
+  private static final int MAX_REFUSED_LOOKS = 11;
+
   private final String id;
   private final Context leader;
   private final Commit commit;
@@ -133,6 +139,7 @@ final class JobRun implements Commit.Context {
   private boolean mustRecall;
 
   private boolean recalling;
+  private int refusedLooks;
 
   /** Each proposes a cancellation, once a call has shown whether the output is in place. */
   private final List<Runnable> heldCancels = new ArrayList<>();
@@ -242,6 +249,10 @@ final class JobRun implements Commit.Context {
         && !Grants.anyHolds(grants.write(), IcebergUrl.place(job.output()));
   }
 
+  private boolean awaitsLook() {
+    return mustRecall && !logged().upload().publishable();
+  }
+
   private void recall(LoggedJob job) {
     if (!recalling) {
       recalling = true;
@@ -260,9 +271,9 @@ final class JobRun implements Commit.Context {
     heldCancels.add(propose);
     if (!publishable) {
       recall(job);
-      if (!mayBeRestored) {
-        leader.later(LOOK_PATIENCE_MICROS, () -> release(propose));
-      }
+      leader.later(
+          mayBeRestored ? RESTORED_LOOK_PATIENCE_MICROS : LOOK_PATIENCE_MICROS,
+          () -> release(propose));
     }
   }
 
@@ -278,6 +289,11 @@ final class JobRun implements Commit.Context {
 
   /** A cancellation, which loses to a decision to commit. If that is stuck, the job fails. */
   Change cancellation(String reason) {
+    boolean loses = logged().upload().committing() && !commit.isStuck();
+    if (mayBeRestored && awaitsLook() && !loses) {
+      return new Change.Ended(
+          id, leader.ending(this, JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN, withoutLook(reason)));
+    }
     if (!commit.isStuck()) {
       return new Change.Ended(
           id, leader.ending(this, JobState.CANCELLED, ErrorCode.CANCELLED, reason));
@@ -350,9 +366,11 @@ final class JobRun implements Commit.Context {
 
   void callDone(BlockingCall call, BlockingCall.Result result) {
     take(call, result);
-    boolean awaitsLook = mustRecall && !logged().upload().publishable();
-    if (call instanceof BlockingCall.Recall
-        || (Commit.settles(call) && !(result instanceof BlockingCall.MustAbort) && !awaitsLook)) {
+    boolean answers =
+        call instanceof BlockingCall.Recall
+            ? !(mayBeRestored && awaitsLook() && result instanceof BlockingCall.Failed)
+            : Commit.settles(call) && !(result instanceof BlockingCall.MustAbort) && !awaitsLook();
+    if (answers) {
       // They follow in the log whatever the result has led to.
       List.copyOf(heldCancels).forEach(this::release);
     }
@@ -453,8 +471,7 @@ final class JobRun implements Commit.Context {
     }
     if (call instanceof BlockingCall.Recall
         && failed.code().fault() != ErrorCode.Fault.ENVIRONMENT) {
-      // It may not look there, which is often why the job fails.
-      mustRecall = false;
+      lookRefused(call, failed);
       return;
     }
     if (call instanceof BlockingCall.SeeDisks) {
@@ -477,6 +494,27 @@ final class JobRun implements Commit.Context {
       phase = call instanceof BlockingCall.Load ? Phase.RUNNING : phase;
       fail(failed.code(), failed.message());
     }
+  }
+
+  /** It may not look there, which is often why the job fails. */
+  private void lookRefused(BlockingCall look, BlockingCall.Failed refusal) {
+    if (!mayBeRestored || !mustRecall) {
+      mustRecall = false;
+    } else if (++refusedLooks >= MAX_REFUSED_LOOKS && failure != null && awaitsLook()) {
+      trouble = refusal.message();
+      failInDoubt(withoutLook(failure.message()));
+    } else {
+      trouble = refusal.message();
+      runAfterFailures(look, refusedLooks);
+    }
+  }
+
+  private String withoutLook(String cause) {
+    return """
+        The pool may have been restored from a backup, and could not look whether the job had \
+        published at %s since. Find that out before you submit it again. %s %s"""
+        .formatted(logged().output(), cause, requireNonNullElse(trouble, ""))
+        .strip();
   }
 
   private void sweepFailed(BlockingCall.Clean clean, BlockingCall.Failed failed) {

@@ -18,7 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that is not committing can be cancelled while calls to the store hang. */
 class CancelAfterRestartTest {
-  private static final long MINUTE_MICROS = 60_000_000;
+  /** Longer than a cancel waits after a restart, and shorter than after a restore. */
+  private static final long WAIT_MICROS = 15_000_000;
+
   private static final String JOB = "older";
 
   private World world;
@@ -40,9 +42,9 @@ class CancelAfterRestartTest {
     world.putBack(world.backUp());
   }
 
-  private void waitAMinute() {
+  private void waitAWhile() {
     long from = world.micros();
-    world.runUntil(() -> world.micros() > from + MINUTE_MICROS);
+    world.runUntil(() -> world.micros() > from + WAIT_MICROS);
   }
 
   @Test
@@ -50,7 +52,7 @@ class CancelAfterRestartTest {
     restart();
     world.hangs = _ -> true;
     long cancel = world.askToCancel(JOB);
-    waitAMinute();
+    waitAWhile();
     assertThat(world.answers).containsKey(cancel);
     assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
     world.hangs = _ -> false;
@@ -68,7 +70,7 @@ class CancelAfterRestartTest {
     world.hangs = BlockingCall.Recall.class::isInstance;
     long cancel = world.askToCancel(JOB);
     world.workerIsUp(true);
-    waitAMinute();
+    waitAWhile();
     assertThat(world.worker.partsSent()).isPositive();
     // What a restore has forgotten may be in place, so only the look can tell how the job ends.
     assertThat(world.answers.containsKey(cancel)).isEqualTo(!restored);
@@ -86,7 +88,7 @@ class CancelAfterRestartTest {
     world.restore(world.backUp());
     world.hangs = BlockingCall.Recall.class::isInstance;
     long cancel = world.askToCancel("table");
-    waitAMinute();
+    waitAWhile();
     assertThat(world.logged("table").upload().attempt()).isOne();
     assertThat(world.answers).doesNotContainKey(cancel);
     world.hangs = _ -> false;

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -135,7 +136,64 @@ class RestoredJobTest {
     world.runUntil(() -> world.micros() > 30_000_000);
     assertThat(world.status(JOB).reason()).contains("The store is down.");
     world.answerTo(world.askToCancel(JOB));
-    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(world.status(JOB).reason()).contains("Cancelled.", "The store is down.");
+  }
+
+  @Test
+  void aCancellationOutlastsALookThatFails() {
+    var failures = new AtomicInteger();
+    ObjectStore flaky =
+        FaultyStore.of(
+            store,
+            (_, url, real) -> {
+              if (url.endsWith("job.csv") && failures.getAndDecrement() > 0) {
+                throw new StoreException(StoreException.Kind.TRY_AGAIN, "Slow down.");
+              }
+              return real.get();
+            });
+    var world = new World(flaky, store, root.resolve("state"));
+    world.submit(JOB, job(JOB, false), null);
+    Snapshot backup = world.backUp();
+    world.settle();
+    world.reported.clear();
+    world.workerIsUp(false);
+    world.restore(backup);
+    world.hangs = call -> !(call instanceof BlockingCall.Recall);
+    failures.set(3);
+    world.answerTo(world.askToCancel(JOB));
+    assertThat(failures).hasValueLessThan(0);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,", "1000,OUTCOME_UNKNOWN"})
+  void aLookThatIsRefusedShowsNothing(int times, String code) {
+    var refusals = new AtomicInteger();
+    ObjectStore refusing =
+        FaultyStore.of(
+            store,
+            (_, url, real) -> {
+              if (url.endsWith("job.csv") && refusals.getAndDecrement() > 0) {
+                throw new StoreException(StoreException.Kind.REFUSED, "Forbidden.");
+              }
+              return real.get();
+            });
+    var world = new World(refusing, store, root.resolve("state"));
+    world.workerIsUp(false);
+    world.submit("first", job("first", false), null);
+    world.submit(JOB, job(JOB, false, "first"), null);
+    Snapshot backup = world.backUp();
+    world.workerIsUp(true);
+    world.settle();
+    store.delete(root.resolve("first.csv").toString());
+    world.reported.clear();
+    world.workerIsUp(false);
+    world.restore(backup);
+    refusals.set(times);
+    world.askToCancel("first");
+    world.runUntil(() -> world.status(JOB).state().ended());
+    assertThat(world.status(JOB).errorCode()).isEqualTo(code);
   }
 
   @Test
