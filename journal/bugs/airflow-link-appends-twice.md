@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), the operator's tools
-- **Test:** `test_retries.py`, `test_a_job_is_found_through_a_link` and `test_no_second_job_runs_where_only_the_pool_can_follow_the_link`
+- **Test:** `test_retries.py`, `test_a_job_is_found_however_the_pool_names_its_output`
 
 ## How it showed
 
@@ -14,5 +14,8 @@ The operator knows its jobs from another Airflow's by their output, and the pool
 
 ## Fix
 
-It also compares the path with links followed. Where Airflow's machine lacks the folder, a retry that finds such a job under another path fails and names it.
-So does a cleared task while such a job is unfinished. A digest of the output in the key was the other idea: a retry whose output is templated anew would then leave its first job running.
+A key now ends in a digest of the output as the task wrote it, and that is what is compared. A retry whose output is rendered anew still finds the earlier job, by
+the rest of its key. It can miss that job only if the submission was still on its way when its try died; the two jobs then have different outputs.
+
+The first fix followed links on Airflow's machine, and failed the task where it lacked the folder. Another tester broke it within minutes: a container can have the folder
+but not the link, which appended twice, and a folder that Airflow's user may not enter raised `PermissionError`. No view of Airflow's says what the pool sees.

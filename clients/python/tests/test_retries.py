@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -21,6 +20,7 @@ class Pool:
 
     state: State = State.SUCCEEDED
     code: str | None = None
+    real_output: str | None = None
     by_key: dict[str, Job] = field(default_factory=dict)
     parameters: dict[str, object] = field(default_factory=dict)
     cancelled: list[str] = field(default_factory=list)
@@ -28,6 +28,7 @@ class Pool:
     def submit(self, _sql: str, *, key: str, parameters: object, output: str, **_: object) -> Job:
         if self.parameters.setdefault(key, parameters) != parameters:
             raise Refused("INVALID_ARGUMENT", "This key belongs to another job.")
+        output = self.real_output or output
         new = Job(f"j{len(self.by_key) + 1}", None, "default", self.state, "A reason.", self.code, output, 1.0, None)
         return self.by_key.setdefault(key, new)
 
@@ -36,6 +37,9 @@ class Pool:
 
     def jobs(self, *, key_prefix: str, **_: object) -> list[Job]:
         return [job for key, job in reversed(self.by_key.items()) if key.startswith(key_prefix)]
+
+    def _key_of(self, job_id: str) -> str:
+        return next(key for key, job in self.by_key.items() if job.id == job_id)
 
     def wait(self, job_id: str) -> Job:
         return next(job for job in self.by_key.values() if job.id == job_id)
@@ -92,8 +96,7 @@ def test_a_retry_with_other_parameters_runs_a_new_job_or_follows_the_old(pool: P
 
 def test_a_submission_that_arrives_after_its_try_died_is_the_only_job(pool: Pool) -> None:
     run(1, parameters={"try": 1})
-    late, find = list(pool.by_key), pool.find
-    pool.find = lambda key, **_: late.remove(key) if key in late else find(key)  # type: ignore[method-assign]
+    pool.jobs = lambda **_: []  # type: ignore[method-assign]
     assert run(2, parameters={"try": 2}) == "j1"
 
 
@@ -118,30 +121,18 @@ def test_a_retry_in_a_run_that_was_queued_again_runs_no_second_job(pool: Pool) -
     assert (len(pool.by_key), pool.cancelled) == (1, [])
 
 
-@pytest.mark.parametrize("given", ["iceberg:/lake//t/", "iceberg:./t", "iceberg:/lake/x/../t", "iceberg:../lake/t"])
-def test_a_job_is_found_however_its_output_was_spelt(pool: Pool, given: str) -> None:
-    pool.state = State.RUNNING
-    defer(1, output_url="iceberg:/lake/t")
+@pytest.mark.parametrize("given", ["iceberg:/lake//t/", "iceberg:./t", "iceberg:/lake/x/../t", "iceberg:/link"])
+def test_a_job_is_found_however_the_pool_names_its_output(pool: Pool, given: str) -> None:
+    pool.state, pool.real_output = State.RUNNING, "iceberg:/lake/t"
+    defer(1, output_url=given)
     defer(2, output_url=given, run_began=BEGAN + timedelta(hours=1))
     assert (len(pool.by_key), pool.cancelled) == (1, [])
+    defer(3, output_url=given, max_tries=5)
+    assert (len(pool.by_key), pool.cancelled) == (2, ["j1"])
 
 
-def test_a_job_is_found_through_a_link(pool: Pool, tmp_path: Path) -> None:
-    (tmp_path / "disk").mkdir()
-    (tmp_path / "lake").symlink_to("disk")
-    pool.state = State.RUNNING
-    defer(1, output_url=f"iceberg:{tmp_path.resolve()}/disk/t")
-    defer(2, output_url=f"iceberg:{tmp_path}/lake/t", run_began=BEGAN + timedelta(hours=1))
-    assert (len(pool.by_key), pool.cancelled) == (1, [])
-
-
-@pytest.mark.parametrize("again", [{"run_began": BEGAN + timedelta(hours=1)}, {"max_tries": 4}])
-def test_no_second_job_runs_where_only_the_pool_can_follow_the_link(pool: Pool, tmp_path: Path, again: Any) -> None:
-    pool.state = State.RUNNING
-    defer(1, output_url=f"iceberg:{tmp_path}/disk/t")
-    with pytest.raises(AirflowFailException, match="not known here"):
-        run(2, output_url=f"iceberg:{tmp_path}/lake/t", **again)
-    assert (len(pool.by_key), pool.cancelled) == (1, [])
+def test_a_retry_whose_output_is_rendered_anew_follows_the_old_job(pool: Pool) -> None:
+    assert [run(number, output_url=f"try-{number}.csv") for number in (1, 2)] == ["j1", "j1"]
 
 
 def test_a_cleared_task_cancels_its_old_job_and_no_other(pool: Pool) -> None:

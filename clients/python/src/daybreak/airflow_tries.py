@@ -1,14 +1,9 @@
 """Which job belongs to a try of an Airflow task."""
 
 import hashlib
-import posixpath
-import re
 import sys
 import uuid
 from collections.abc import Iterator
-from functools import partial
-from itertools import chain
-from pathlib import Path
 from typing import Any
 
 from airflow.exceptions import AirflowFailException
@@ -19,7 +14,7 @@ from .model import Job, State
 
 
 class Tries:
-    """The jobs of a task's tries since it was last cleared. Their keys are one stem and a rising number.
+    """The jobs of a task's tries since it was last cleared. Their keys are one stem, a rising number and the output.
 
     A number is used again until it has a job. So a submission that is still on its way from a try
     that died cannot become a second job.
@@ -28,7 +23,8 @@ class Tries:
     def __init__(self, client: Client, team: str | None, context: Context) -> None:
         self._client = client
         self._team = team
-        self._operator: Any = context["task"]
+        operator: Any = context["task"]
+        self._operator = operator
         self._task: Any = context["ti"]
         task = self._task
         run: Any = context["dag_run"]
@@ -38,6 +34,8 @@ class Tries:
         self._since_clear = self._any_try + _digest(task.max_tries, run.clear_number)
         # A run that is made again has its old id and a new start. So has one that is only queued again.
         self._stem = self._since_clear + _digest(run.start_date.timestamp())
+        # A job's status gives the path that the pool resolved, which this machine may know by another name.
+        self._output = _digest(str(self._operator.output_url))
 
     def latest(self) -> Job | None:
         return self._latest()[1] or self._before_new_start()
@@ -53,41 +51,23 @@ class Tries:
             if job.state is State.SUCCEEDED and not self._latest()[1]:
                 raise _in_doubt(job, "Its run has a new start, so it is not known whether the run was made again.")
             return job
-        if not job:
-            self._refuse_hidden_link()
         # A deferred task that is cleared or deleted has no process to cancel its job.
         for abandoned in self._jobs(self._any_try):
             if not abandoned.state.ended:
                 self._client.wait(self._client.cancel(abandoned.id).id)
-        return self._key(max(number, cleared_after) + 1)
+        return f"{self._stem}-{max(number, cleared_after) + 1}-{self._output}"
 
     def _before_new_start(self) -> Job | None:
         return next(self._jobs(self._since_clear), None) if self._task.try_number > 1 else None
 
     def _jobs(self, prefix: str) -> Iterator[Job]:
         """Another Airflow may have the same names and the same team, but not the same output."""
-        output = str(self._operator.output_url)
-        names = [_plain(output), *(_plain(str(path)) for path in _local_path(output))]
         jobs = self._client.jobs(team=self._team, key_prefix=prefix)
-        return (job for job in jobs if any(name in _plain(job.output) for name in names))
-
-    def _refuse_hidden_link(self) -> None:
-        """The pool follows links in a path. Where this machine cannot, another path may be the same output."""
-        paths = _local_path(str(self._operator.output_url))
-        if self._task.try_number > 1 and any(not path.parent.is_dir() for path in paths):
-            ours = {job.id for job in self._jobs(self._any_try)}
-            tried = partial(self._client.jobs, team=self._team)
-            unfinished = (job for job in tried(key_prefix=self._any_try) if not job.state.ended)
-            for job in chain(filter(_may_publish, tried(key_prefix=self._since_clear)), unfinished):
-                if job.id not in ours and _local_path(job.output):
-                    raise _in_doubt(job, f"It is not known here whether its output, {job.output}, is this task's.")
-
-    def _key(self, number: int) -> str:
-        return f"{self._stem}-{number}"
+        return (job for job in jobs if self._client._key_of(job.id).endswith(self._output))
 
     def _latest(self) -> tuple[int, Job | None]:
         for number in range(self._task.try_number, 0, -1):
-            if job := self._client.find(self._key(number), team=self._team):
+            if job := next(iter(self._client.jobs(team=self._team, key_prefix=f"{self._stem}-{number}-")), None):
                 return number, job
         return 0, None
 
@@ -106,17 +86,6 @@ class Tries:
 
 def _digest(*values: object) -> str:
     return hashlib.sha256(repr(values).encode()).hexdigest()[:24]
-
-
-def _local_path(output: str) -> list[Path]:
-    """Its real path, or nothing for an object or a catalog's table."""
-    path = re.sub(r"^(iceberg:)?(file:/*(?=/))?", "", output)
-    return [] if "://" in path or path.startswith("catalog:") else [Path(path).resolve()]
-
-
-def _plain(output: str) -> str:
-    """A job's status gives its output with the path made absolute and tidy."""
-    return re.sub(r"^(s3[an]?:|file:|(\.\./)+)", "", posixpath.normpath(output.lower().removeprefix("iceberg:")))
 
 
 def _may_publish(job: Job) -> bool:

@@ -128,6 +128,9 @@ class Client:
             if not (before := page.get("next")):
                 return
 
+    def _key_of(self, job_id: str) -> str:
+        return self._leader.send("GET", f"{_route(job_id)}/detail")["submission"].get("key") or ""
+
 
 def _query(**values: str | None) -> str:
     return urlencode({name: _text(name, value) for name, value in values.items() if value})
