@@ -16,4 +16,5 @@ and silence counts from it. A worker that stops, or is cut off either way, is gi
 A request for a summary queues there too, so its 30 s now count from when it has arrived. Otherwise the worker, no longer given up, would have lost its runs.
 
 The same case now has no event and sends 3.3 MB. The cost is one new message, in the protocol's unreleased version.
-With TLS, bytes show in records of 16 KB, so a worker needs about 50 kbit/s.
+With TLS, bytes show in records of 16 KB, so a worker needs about 50 kbit/s. At 500 kbit/s for four, three were given up once each, with no loop:
+probably TCP left them without a byte for 3 s, which looks like a cut.

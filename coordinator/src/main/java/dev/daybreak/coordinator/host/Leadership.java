@@ -316,7 +316,12 @@ public final class Leadership {
     return epoch;
   }
 
+  /** Call it several times a second. The waits count from when no entry is crossing any more. */
   boolean isAppendOverdue() {
+    if (raft.isEntryCrossing()) {
+      appending.putOff(Watchdog.PATIENCE);
+      renewing.putOff(Watchdog.PATIENCE);
+    }
     return appending.isOverdue(Duration.ZERO) || renewing.isOverdue(Duration.ZERO);
   }
 

@@ -22,11 +22,18 @@ final class Watchdog {
     this.nanoClock = nanoClock;
   }
 
-  void expectWithin(Duration limit) {
+  synchronized void expectWithin(Duration limit) {
     dueNanos = nanoClock.getAsLong() + limit.toNanos();
   }
 
-  void done() {
+  /** Begins the wait anew, if there is one. */
+  synchronized void putOff(Duration limit) {
+    if (dueNanos != null) {
+      expectWithin(limit);
+    }
+  }
+
+  synchronized void done() {
     dueNanos = null;
   }
 

@@ -63,6 +63,7 @@ public final class RaftNode implements AutoCloseable {
   private final RaftGroupId group;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
+  private final Crossings crossings = new Crossings(System::nanoTime);
 
   /** Starts the member, on a disk that {@link RaftDisk#bearsOut} the witness. */
   public RaftNode(
@@ -92,6 +93,7 @@ public final class RaftNode implements AutoCloseable {
             .setProperties(RatisSettings.properties(self, folder, slowness))
             .setParameters(RatisSettings.parameters(credentials.tls()))
             .build();
+    RatisSettings.lengthenAppends(server.getProperties());
     try {
       server.start();
       division = server.getDivision(group);
@@ -174,16 +176,24 @@ public final class RaftNode implements AutoCloseable {
 
   /** Returns once the batch is committed and applied. After a failure it may yet be. */
   public void append(Batch batch) throws IOException {
+    long call = calls.incrementAndGet();
+    ByteString entry = ByteString.copyFrom(Stored.encode(batch));
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)
             .setServerId(server.getId())
             .setGroupId(group)
-            .setCallId(calls.incrementAndGet())
-            .setMessage(Message.valueOf(ByteString.copyFrom(Stored.encode(batch))))
+            .setCallId(call)
+            .setMessage(Message.valueOf(entry))
             .setType(RaftClientRequest.writeRequestType())
             .build();
-    RaftClientReply reply = server.submitClientRequest(request);
+    RaftClientReply reply;
+    crossings.began(call, entry.size());
+    try {
+      reply = server.submitClientRequest(request);
+    } finally {
+      crossings.ended(call);
+    }
     if (!reply.isSuccess()
         || !reply.getMessage().getContent().equals(LogMachine.APPLIED.getContent())) {
       throw new IOException("Raft did not take it: " + reply.getException());
@@ -224,6 +234,12 @@ public final class RaftNode implements AutoCloseable {
       millis.put(follower.getId().getId().toStringUtf8(), follower.getLastRpcElapsedTimeMs());
     }
     return millis;
+  }
+
+  /** Whether a large entry may still be on its way to the followers. */
+  public boolean isEntryCrossing() {
+    var log = division.getRaftLog();
+    return crossings.isUnderWay(log.getFlushIndex(), log.getLastCommittedIndex());
   }
 
   /** The followers that answer this leader. */

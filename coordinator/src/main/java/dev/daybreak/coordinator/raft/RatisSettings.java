@@ -72,6 +72,15 @@ final class RatisSettings {
   }
 
   /**
+   * An append that times out is sent again, behind itself. Ratis has one timeout for all requests,
+   * but appenders read it as a term begins, and votes and hand-overs as the server is built. So
+   * call this after that.
+   */
+  static void lengthenAppends(RaftProperties ofServer) {
+    RaftServerConfigKeys.Rpc.setRequestTimeout(ofServer, millis(Crossings.LONGEST.toMillis()));
+  }
+
+  /**
    * Takes back the slowness of a running member. Ratis has no call for that, and to start it again
    * would cost a leader its term, or the pool its majority.
    */
