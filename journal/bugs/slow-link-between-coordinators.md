@@ -18,3 +18,4 @@ lengthened those too, and closing Raft waits for a hand-over's call.
 
 Cost: if followers answer heartbeats but do not store a large entry, the leader hands over later by that entry's time.
 A leader still falls if the link's queue delays heartbeats by over a second, or gives a follower under 32 KiB/s.
+At 1 Mbit/s the job now takes 13 s with one leader. At 600 kbit/s it took 21 s in one run, and 62 s and two changes of leader in another.
