@@ -20,7 +20,7 @@ a holder of over half of a full pool. 0.2.0 held the dictionaries without counti
 
 The windows of a scan's columns now share a thirty-second of the pool, with 64 KiB each at least. Where that cuts them, a larger compressed page is read into one
 array that all columns share, since its stored bytes are not needed once it is decompressed. That costs a second request for each such page, and only in wide scans
-of chunks that found no room. Pages of version 2 keep their levels in the stored bytes, so they still use the column's own window.
+of chunks that found no room. Pages of version 2 have their levels in the stored bytes, so those are copied. They were left out at first, and a tester showed the same failure with them.
 
 Two earlier tries were too small. The job still failed when a scan of over 32 columns read 64 KiB past each page instead of 1 MiB, and when the dictionaries of text also had
 a reservation of their own. Neither change was kept.

@@ -2,6 +2,7 @@ package dev.daybreak.storage.parquet.page;
 
 import dev.daybreak.storage.source.LittleEndian;
 import dev.daybreak.storage.source.MalformedException;
+import java.util.Arrays;
 
 /** A range of an array that has {@link Buffer#PADDING} bytes or more after the range. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -11,6 +12,10 @@ public record Bytes(byte[] array, int start, int end) {
 
   public int length() {
     return end - start;
+  }
+
+  Bytes copy() {
+    return new Bytes(Arrays.copyOfRange(array, start, end + Buffer.PADDING), 0, length());
   }
 
   /** The first so many bytes. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class PageReader extends Pages {
   private static final int USUAL_HEADER_BYTES = 1 << 10;
   private static final int MAX_HEADER_BYTES = 16 << 20;
+  private static final int MAX_COPIED_LEVELS = 64 << 10;
   private static final String DAMAGED = "a page header is damaged";
 
   private final FileColumn column;
@@ -151,7 +152,11 @@ public final class PageReader extends Pages {
   }
 
   private Page loadV2(DataPageHeaderV2 about) {
-    Bytes body = body(true);
+    boolean lasting =
+        codec == CompressionCodec.UNCOMPRESSED
+            || !about.isIs_compressed()
+            || about.getDefinition_levels_byte_length() > MAX_COPIED_LEVELS;
+    Bytes body = body(lasting);
     Bytes rest = body.after(about.getRepetition_levels_byte_length());
     Bytes levels = rest.first(about.getDefinition_levels_byte_length());
     Bytes values = rest.after(levels.length());
@@ -159,7 +164,11 @@ public final class PageReader extends Pages {
       int levelBytes = body.length() - values.length();
       values = decompress(values, header.getUncompressed_page_size() - levelBytes);
     }
-    return page(about.getNum_values(), required(about.getEncoding()), levels, values);
+    return page(
+        about.getNum_values(),
+        required(about.getEncoding()),
+        lasting ? levels : levels.copy(),
+        values);
   }
 
   private Page page(int rows, Encoding encoding, Bytes levels, Bytes values) {
