@@ -6,8 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The upload that this process last opened for each job that it has not yet swept. Thread-safe.
@@ -19,20 +19,30 @@ final class OpenedUploads {
   /** By then the log names an upload, or never will. Another leader may have swept its job. */
   private static final Duration KEPT = Duration.ofDays(1);
 
-  private record Opening(String url, CompletableFuture<String> id) {}
+  private static final class Opening {
+    final String url;
+
+    /** Null while its call is out. */
+    volatile @Nullable String id;
+
+    Opening(String url) {
+      this.url = url;
+    }
+  }
 
   private final Map<String, Opening> byJob =
       CacheBuilder.newBuilder().expireAfterWrite(KEPT).<String, Opening>build().asMap();
 
   String open(BlockingCall.Open open, Supplier<String> create) {
-    var id = new CompletableFuture<String>();
-    byJob.put(open.job(), new Opening(open.url(), id));
+    var opening = new Opening(open.url());
+    byJob.put(open.job(), opening);
+    // If the call fails, its job will use nothing that it made.
+    String id = "";
     try {
-      id.complete(create.get());
-      return id.join();
+      id = create.get();
+      return id;
     } finally {
-      // If the call failed, its job will use nothing that it made.
-      id.complete("");
+      opening.id = id;
     }
   }
 
@@ -48,12 +58,13 @@ final class OpenedUploads {
     List<String> unused = new ArrayList<>(listed);
     for (Opening other : listed.isEmpty() ? List.<Opening>of() : byJob.values()) {
       if (other.url.equals(url)) {
-        if (!other.id.isDone()) {
+        String id = other.id;
+        if (id == null) {
           throw new StoreException(
               StoreException.Kind.TRY_AGAIN,
               "Another job is opening an upload to %s.".formatted(url));
         }
-        unused.remove(other.id.join());
+        unused.remove(id);
       }
     }
     return unused;
