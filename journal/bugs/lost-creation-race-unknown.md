@@ -2,8 +2,8 @@
 
 - **Harm:** misleads
 - **Found by:** the fault check
-- **Test:** `TableCommitTest.aLostRaceToCreateLeavesNoDoubtAfterANewGeneration`; `CatalogCommitTest.aLostRaceToCreateLeavesNoDoubtAfterEveryDiskIsLost`, which is expected to fail
-- **Open:** in a catalog, the same files are left by a table that the job made and someone rebuilt
+- **Test:** `TableCommitTest.aLostRaceToCreateLeavesNoDoubtAfterANewGeneration`; `CatalogCommitTest.aLostRaceToCreateLeavesNoDoubtAfterEveryDiskIsLost`, both expected to fail
+- **Open:** the same files are left by a table that the job made and someone rebuilt
 
 ## How it showed
 Two jobs were committing to one new table when every coordinator lost its disk. The loser ended as `OUTCOME_UNKNOWN`, and its files stayed, though nobody had dropped anything.
@@ -12,8 +12,8 @@ Two jobs were committing to one new table when every coordinator lost its disk. 
 The [fix for rebuilt tables](restored-append-doubles-rebuilt-table.md) took any manifest list of the job's whose parent is not in the table for a commit to a dropped one. A lost try at a creation has no parent.
 
 ## Fix
-At a path, a list with no parent no longer counts, since a drop there takes the list with it. If someone deletes only such a table's versions, keeps the job's lists and data,
-and rebuilds it, the job writes again after a restore, as it does when all its files have gone.
+None. At a path, a list with no parent was no longer counted (de0883e7), since a drop there takes the list with it. A tester then deleted only a table's versions, rebuilt it
+and restored a backup, and the job added its rows twice. That is worse than this bug, so the change was undone.
 
-In a catalog it still counts. Asking also for a version of another table in the folder was built, and added a job's rows twice in `RestoredCatalogJobsTest`: a catalog
+In a catalog, asking also for a version of another table in the folder was built, and added a job's rows twice in `RestoredCatalogJobsTest`: a catalog
 need not keep its versions there. Comparing times would not do either, as either job may have written its list first.

@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -546,12 +547,48 @@ class TableCommitTest {
     down.set(false);
     world.restore(world.backUp());
     world.settle();
-    if (mode == Mode.CREATE) {
-      assertThat(world.status(JOB).errorCode()).isEqualTo("OUTPUT_EXISTS");
-      assertOutcome(world, JobState.FAILED, "rival");
-    } else {
-      assertOutcome(world, JobState.SUCCEEDED, JOB, "rival");
-    }
+    assertThat(seen()).endsWith("rival").doesNotHaveDuplicates();
+    KnownIssue.shows(
+        "lost-creation-race-unknown",
+        "OUTCOME_UNKNOWN",
+        () ->
+            assertThat(world.status(JOB).errorCode())
+                .isEqualTo(mode == Mode.CREATE ? "OUTPUT_EXISTS" : null));
+  }
+
+  @Test
+  void aRestoredJobAddsNothingToATableThatWasRebuiltFromItsRows() {
+    World world = rebuildAndRestore(url -> url.endsWith(".json") || url.endsWith(".text"));
+    assertThat(seen()).containsExactly("rebuilder");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void evenIfTheWholeFolderWasDeleted() {
+    var _ = rebuildAndRestore(_ -> true);
+    assertThat(seen()).contains("rebuilder");
+    KnownIssue.shows(
+        "rebuilt-new-table-doubles", JOB, () -> assertThat(seen()).containsExactly("rebuilder"));
+  }
+
+  /** The job creates its table after a backup. Someone deletes these files, and makes it anew. */
+  private World rebuildAndRestore(Predicate<String> deleted) {
+    table = IcebergUrl.of(root.resolve("world" + worlds++).resolve("table").toString());
+    var world = new World(store, store, root.resolve("world0/state"));
+    submit(world, JOB, Mode.APPEND);
+    world.runUntil(() -> world.backUp().jobs().stream().anyMatch(job -> !job.steps().isEmpty()));
+    var backup = world.backUp();
+    world.settle();
+    assertThat(seen()).containsExactly(JOB);
+    store.list(IcebergUrl.place(table), Integer.MAX_VALUE).stream()
+        .map(ObjectInfo::url)
+        .filter(deleted)
+        .forEach(store::delete);
+    FakeTable.append(store, table, "rebuilder");
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    return world;
   }
 
   @Test

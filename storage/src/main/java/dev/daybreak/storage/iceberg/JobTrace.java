@@ -72,19 +72,14 @@ record JobTrace(StoreIo io, String root, String job) {
         .anyMatch(id -> id != null && table.snapshot(id) == null);
   }
 
-  /**
-   * Whether the job has left a try that was built on no snapshot of this table.
-   *
-   * @param evenOnNone whether one that has no parent counts
-   */
-  boolean hasTriedOnAnotherThan(TableMetadata table, boolean evenOnNone) {
+  /** Whether the job has left a try that was built on no snapshot of this table. */
+  boolean hasTriedOnAnotherThan(TableMetadata table) {
     Set<String> ids = new HashSet<>();
     table.snapshots().forEach(snapshot -> ids.add(Long.toString(snapshot.snapshotId())));
     return io.metadataFiles(root).stream()
         .map(ObjectInfo::url)
         .filter(url -> isManifest(url) && url.substring(root.length()).contains("-snap-"))
-        .map(list -> io.blocksOf(list).parent())
-        .anyMatch(parent -> !ids.contains(parent) && (evenOnNone || parent.matches("-?\\d+")));
+        .anyMatch(list -> !ids.contains(io.blocksOf(list).parent()));
   }
 
   /** Whether the table, of whatever name, lies in the folder that the job writes to. */

@@ -303,9 +303,8 @@ public final class TableCommit {
 
   /**
    * Whether a table that is younger than the job may have taken the place, and the rows, of one
-   * that it committed to. Each try on this one has a parent here, but for a creation that has lost
-   * its race. At a path that is the only cause of a try with none, since a drop there deletes the
-   * folder. A catalog can drop a table and keep its files.
+   * that it committed to. Each try on this one has a parent here, but for a creation that has just
+   * lost its race.
    */
   private boolean mayFollowAnother(
       TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
@@ -316,7 +315,7 @@ public final class TableCommit {
     return younger
         && table != null
         && table.currentSnapshot() != null
-        && trace.hasTriedOnAnotherThan(table, IcebergUrl.isInCatalog(url));
+        && trace.hasTriedOnAnotherThan(table);
   }
 
   private static boolean isReplaced(
