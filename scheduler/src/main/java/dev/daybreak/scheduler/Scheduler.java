@@ -331,10 +331,13 @@ public final class Scheduler {
               });
       case ToLeader.InputsMissing report ->
           withAttempt(worker, report.task(), attempt -> missingInputs.complain(attempt, report));
-      case ToLeader.Heartbeat(long ping, ToLeader.Disk disk, _, _, _) -> {
+      case ToLeader.Heartbeat(long ping, ToLeader.Disk disk, long movedBytes, _, _) -> {
         worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
         worker.heardAtPing = state.ping;
         worker.disk = disk;
+        if (movedBytes > 0) {
+          missingInputs.peerReached();
+        }
       }
       case ToLeader.Receiving() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> accounts.poolTime.metered(worker, measured);
@@ -391,6 +394,7 @@ public final class Scheduler {
     }
     blame.succeeded(attempt);
     liveness.taskFinished();
+    attempt.worker.finishedAt = state.now;
     crashes.succeeded(attempt);
     replicationPolicy.consider(run);
     if (stage.writtenOff > 0 || stage.splits.anyAttempted(attempt.range)) {

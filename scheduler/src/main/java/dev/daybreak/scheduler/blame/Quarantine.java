@@ -35,7 +35,7 @@ public final class Quarantine {
   }
 
   /** For a fault that does not pass in seconds, the first term is at least so long. */
-  void impose(Worker worker, String reason, long leastMicros) {
+  public void impose(Worker worker, String reason, long leastMicros) {
     if (!worker.usable() || (state.pool.usable.size() == 1 && !tryReleaseOne())) {
       return;
     }

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers tasks that cannot find some of their inputs. They wait with no slot and keep what they
@@ -50,6 +51,9 @@ public final class MissingInputs {
   private final Runs runs;
   private final Attempts attempts;
   private final Quarantine quarantine;
+
+  /** The one worker that partings have left in use, until any worker reaches another. */
+  private @Nullable Worker survivor;
 
   public MissingInputs(State state, Runs runs, Attempts attempts, Quarantine quarantine) {
     this.state = state;
@@ -145,6 +149,9 @@ public final class MissingInputs {
     if (!accused.isEmpty()) {
       List<Worker> judged = accused.stream().filter(holder -> !hadHitchNow(holder)).toList();
       judged.forEach(holder -> partWorkers(stage, complaint.attempt, holder, lacked.runs));
+      if (!judged.isEmpty() && state.pool.usable.size() == 1) {
+        survivor = state.pool.usable.iterator().next();
+      }
       return !judged.isEmpty();
     }
     if (complaint.attempt.askedAgainAt.getOrDefault(stage, -1) == stage.version) {
@@ -152,6 +159,21 @@ public final class MissingInputs {
       return true;
     }
     return false;
+  }
+
+  /** A worker has fetched something from another. */
+  public void peerReached() {
+    survivor = null;
+  }
+
+  /**
+   * Invariant: if no worker reaches another, one does all the work. Were it to stand aside for each
+   * that comes back, they would undo each other's runs in turn.
+   */
+  private boolean prevails(Worker worker) {
+    return worker == survivor
+        && worker.usable()
+        && state.now - worker.finishedAt < Tuning.PATIENCE_MICROS;
   }
 
   private boolean hadHitchNow(Worker holder) {
@@ -165,7 +187,14 @@ public final class MissingInputs {
    */
   private void partWorkers(StageState stage, Attempt attempt, Worker holder, List<Run> lacked) {
     Worker consumer = attempt.worker;
-    if (consumer.usable()) {
+    if (holder != consumer && prevails(consumer)) {
+      quarantine.impose(holder, "other workers cannot fetch from it", Tuning.RETURN_MICROS);
+      runs.drop(holder, holder.runs.stream().filter(run -> run.stage == stage).toList());
+      return;
+    }
+    if (holder != consumer && prevails(holder)) {
+      quarantine.impose(consumer, "it cannot fetch from " + holder.name(), Tuning.RETURN_MICROS);
+    } else if (consumer.usable()) {
       boolean again = state.now - holder.member.accusedAt < Tuning.PATIENCE_MICROS;
       holder.member.accusedAt = state.now;
       // A fetch from a disk that hangs takes minutes to fail.

@@ -48,6 +48,9 @@ public final class Worker {
 
   public int failuresInRow;
 
+  /** When it last finished a task. */
+  public long finishedAt = Member.NEVER;
+
   /** The memory that it last said it takes beyond its limit. */
   public long excessBytes;
 

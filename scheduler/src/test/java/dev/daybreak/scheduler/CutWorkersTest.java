@@ -1,0 +1,67 @@
+package dev.daybreak.scheduler;
+
+import static dev.daybreak.scheduler.core.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Rig.Held;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two workers reach the leader but not each other, and a first try has left w0 alone in use. */
+class CutWorkersTest {
+  private final Rig rig = new Rig(2, 1);
+
+  @BeforeEach
+  void part() {
+    Stage scan = Rig.scan(0, 4);
+    rig.submit("job", scan);
+    rig.finishAll();
+    rig.tell(Rig.stages("job", Rig.shuffle(1, 16, scan)));
+    failFetch("w1", "w0");
+    assertThat(rig.stateOf("w1")).isEqualTo(PoolView.State.SUSPECT);
+  }
+
+  private void failFetch(String consumer, String holder) {
+    Held producer =
+        rig.finished.stream()
+            .filter(task -> task.worker().equals(holder))
+            .findFirst()
+            .orElseThrow();
+    rig.complain(rig.on(consumer).getFirst(), 0, producer.range(), holder);
+    rig.pass(SECOND);
+  }
+
+  private void awaitReturn() {
+    rig.pass(3 * SECOND);
+    rig.finish(rig.on("w0").getFirst());
+    assertThat(rig.stateOf("w1")).isEqualTo(PoolView.State.UP);
+  }
+
+  @Test
+  void oneThatComesBackDoesNotUndoTheWorkOfTheOneThatWasLeft() {
+    awaitReturn();
+    failFetch("w1", "w0");
+    assertThat(rig.sent("w0", ToWorker.DropRuns.class)).isEmpty();
+    assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.UP);
+    assertThat(rig.stateOf("w1")).isEqualTo(PoolView.State.SUSPECT);
+  }
+
+  @Test
+  void theOneThatWasLeftStaysAndRemakesAllOfAStageThatItCannotFetch() {
+    awaitReturn();
+    failFetch("w0", "w1");
+    assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.UP);
+    assertThat(rig.disks.get("w1")).isEmpty();
+  }
+
+  @Test
+  void itIsLikeAnyOtherOnceAWorkerHasReachedAPeer() {
+    awaitReturn();
+    rig.say("w1", new ToLeader.Heartbeat(0, rig.disk, 1));
+    failFetch("w1", "w0");
+    assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.SUSPECT);
+  }
+}
