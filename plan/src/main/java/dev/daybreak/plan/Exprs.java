@@ -79,6 +79,11 @@ public final class Exprs {
             || call.args().stream().anyMatch(arg -> calls(arg, function)));
   }
 
+  /** Whether the function says that its operands are equal, as a join's key does. */
+  public static boolean equates(Function function) {
+    return function == Function.EQUAL || function == Function.NOT_DISTINCT;
+  }
+
   /** The comparison that means the same with its operands swapped, or null for other functions. */
   public static @Nullable Function mirrored(Function function) {
     return switch (function) {

@@ -54,10 +54,6 @@ public final class Codec {
     return MAPPER.readValue(bytes, type);
   }
 
-  public static <T> T decode(byte[] bytes, int offset, int length, Class<T> type) {
-    return MAPPER.readValue(bytes, offset, length, type);
-  }
-
   public static void encode(Object value, OutputStream out) {
     MAPPER.writeValue(out, value);
   }

@@ -6,6 +6,7 @@ import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
@@ -159,7 +160,7 @@ final class Publishing {
 
   /** The call that made the name may have failed to make it durable. */
   private BlockingCall.Published found(String url) {
-    store.syncFolder(url.substring(0, url.lastIndexOf('/') + 1));
+    store.syncFolder(Partitions.folderOf(url));
     return new BlockingCall.Published();
   }
 

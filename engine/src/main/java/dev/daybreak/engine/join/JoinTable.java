@@ -74,10 +74,6 @@ public final class JoinTable {
     return null;
   }
 
-  public int rowCount() {
-    return rowCount;
-  }
-
   public long retainedBytes() {
     return retainedBytes;
   }

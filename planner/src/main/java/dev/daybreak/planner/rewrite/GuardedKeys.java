@@ -68,8 +68,7 @@ final class GuardedKeys {
   }
 
   private static List<Expr> keyOf(Expr term, List<List<Expr>> branches, Node.Join join) {
-    if (!(term instanceof Call(var function, var args, _))
-        || (function != Function.EQUAL && function != Function.NOT_DISTINCT)) {
+    if (!(term instanceof Call(var function, var args, _)) || !Exprs.equates(function)) {
       return List.of();
     }
     Node left = sourceOf(args.getFirst(), join);

@@ -78,7 +78,7 @@ public final class Joins {
   /** The left and the right operand of an equality between the inputs, or nothing. */
   public static List<Expr> equatedSides(Expr condition, Node left, Node right) {
     if (condition instanceof Call(var function, var args, _)
-        && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
+        && Exprs.equates(function)
         && args.stream().noneMatch(arg -> Exprs.symbols(arg).isEmpty())) {
       for (List<Expr> sides : List.of(args, args.reversed())) {
         if (Exprs.within(sides.getFirst(), left) && Exprs.within(sides.getLast(), right)) {

@@ -109,7 +109,7 @@ final class Simplifier {
     return leading.containsAll(branch.subList(0, branch.indexOf(term)))
         || Implications.testedColumn(term) != null
         || (term instanceof Call(var function, var args, _)
-            && (function == Function.EQUAL || function == Function.NOT_DISTINCT)
+            && Exprs.equates(function)
             && args.stream().noneMatch(Literal.class::isInstance)
             && !Failures.mayReject(term));
   }

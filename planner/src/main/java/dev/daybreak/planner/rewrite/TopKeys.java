@@ -82,7 +82,7 @@ public final class TopKeys {
   }
 
   private SortKey orderOf(Symbol key) {
-    return new SortKey(key, leading.descending(), leading.nullsFirst());
+    return leading.on(key);
   }
 
   private boolean pays(Node.Scan scan, Symbol key, boolean joined) {

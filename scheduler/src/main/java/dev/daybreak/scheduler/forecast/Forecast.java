@@ -7,7 +7,6 @@ import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Pool;
 import dev.daybreak.scheduler.placement.StageWidth;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Estimates what jobs have left to do, and when they will end. */
@@ -63,9 +62,7 @@ public final class Forecast {
   public static boolean isGuessed(Job job) {
     double timed = 0;
     double untimed = job.laterCostMicros;
-    List<StageState> stages = new ArrayList<>(job.stages.values());
-    job.borrowed.keySet().forEach(number -> stages.add(job.stage(number)));
-    for (StageState stage : stages) {
+    for (StageState stage : job.allStages().toList()) {
       if (stage.pace.tasks() > 0) {
         timed += stage.splits.totalCost();
       } else {

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One live job under this leader. */
@@ -104,6 +105,11 @@ public final class Job {
       return other.stage;
     }
     return Objects.requireNonNull(stages.get(number), "A stage reads one that was never added");
+  }
+
+  /** Its own stages, and then the shared ones that it has added. */
+  public Stream<StageState> allStages() {
+    return Stream.concat(stages.values().stream(), borrowed.keySet().stream().map(this::stage));
   }
 
   public StageState addStage(Stage plan, String digest) {

@@ -4,7 +4,6 @@ import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.StageState;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says what jobs wait for, and times their waits for slots. */
@@ -31,13 +30,8 @@ final class Waits {
   }
 
   private boolean lacksOnlySlots(Job job) {
-    return stagesOf(job).noneMatch(stage -> stage.running > 0)
-        && stagesOf(job).anyMatch(stage -> !stage.satisfied() && obstacle(stage) == null);
-  }
-
-  private static Stream<StageState> stagesOf(Job job) {
-    return Stream.concat(
-        job.stages.values().stream(), job.borrowed.keySet().stream().map(job::stage));
+    return job.allStages().noneMatch(stage -> stage.running > 0)
+        && job.allStages().anyMatch(stage -> !stage.satisfied() && obstacle(stage) == null);
   }
 
   /** What keeps a stage that has work left from running, other than a lack of slots. */

@@ -50,8 +50,7 @@ final class AmbiguousDigits {
         checked(
             isParameter.equals(Exprs.TRUE) ? differ : Build.and(isParameter, differ), text, call);
     if (!(parameter instanceof Literal.Text digits)) {
-      boolean isKey = call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT;
-      return isKey
+      return Exprs.equates(call.function())
           ? Build.and(Exprs.test(call.function(), unpadded(text), unpadded(parameter)), checked)
           : checked;
     }

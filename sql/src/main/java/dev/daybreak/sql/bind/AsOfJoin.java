@@ -119,9 +119,7 @@ final class AsOfJoin {
 
   private void addKey(Expr condition, Node left, Node right) {
     if (!(condition instanceof Call call)
-        || (!isInequality(call)
-            && call.function() != Function.EQUAL
-            && call.function() != Function.NOT_DISTINCT)) {
+        || (!isInequality(call) && !Exprs.equates(call.function()))) {
       throw refusal();
     }
     boolean inOrder = Exprs.within(call.args().getFirst(), left);

@@ -11,7 +11,6 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
-import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
@@ -70,10 +69,7 @@ final class LateColumns {
         new Node.Union(branches, after),
         select.columns().stream().map(renamed).toList(),
         select.names(),
-        select.order().stream()
-            .map(
-                key -> new SortKey(renamed.apply(key.symbol()), key.descending(), key.nullsFirst()))
-            .toList(),
+        select.order().stream().map(key -> key.on(renamed.apply(key.symbol()))).toList(),
         context.ids.next());
   }
 }

@@ -141,7 +141,7 @@ final class Pivots {
                 outputs.stream().skip(names.size()),
                 Nodes.concat(source.order(), List.of(SortKey.ascending(outputs.getLast())))
                     .stream(),
-                (copy, key) -> new SortKey(copy, key.descending(), key.nullsFirst()))
+                (copy, key) -> key.on(copy))
             .toList();
     return new Table(node, Table.of(node, names).columns(), order)
         .beside(Column.tablesBeside(source.columns()));

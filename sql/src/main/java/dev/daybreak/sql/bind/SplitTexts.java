@@ -39,7 +39,7 @@ final class SplitTexts {
             position,
             List.of(columns.getLast(), part, position)),
         List.of(Column.of("item", part)),
-        List.of(new SortKey(columns.getLast(), false, false), new SortKey(position, false, false)));
+        List.of(SortKey.ascending(columns.getLast()), SortKey.ascending(position)));
   }
 
   /**

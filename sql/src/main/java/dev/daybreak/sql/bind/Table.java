@@ -39,7 +39,7 @@ record Table(Node node, List<Column> columns, List<SortKey> order, List<Column> 
     return Nodes.concat(
         Trees.freeSymbols(node).stream()
             .filter(rows.outputs()::contains)
-            .map(symbol -> new SortKey(symbol, false, false))
+            .map(SortKey::ascending)
             .toList(),
         order);
   }

@@ -126,7 +126,7 @@ final class TableFunctions {
     return new Table(
         rows,
         List.of(Column.of("item", item)),
-        List.of(new SortKey(rows.outputs().getLast(), false, false)));
+        List.of(SortKey.ascending(rows.outputs().getLast())));
   }
 
   /** Makes so many rows, and gives each one's number from 0. */

@@ -156,11 +156,7 @@ final class Trees {
     UnaryOperator<Symbol> one = symbol -> renamed.computeIfAbsent(symbol, context::symbolLike);
     UnaryOperator<List<Symbol>> all = symbols -> symbols.stream().map(one).toList();
     UnaryOperator<List<SortKey>> order =
-        keys ->
-            keys.stream()
-                .map(
-                    key -> new SortKey(one.apply(key.symbol()), key.descending(), key.nullsFirst()))
-                .toList();
+        keys -> keys.stream().map(key -> key.on(one.apply(key.symbol()))).toList();
     List<Symbol> outputs = all.apply(node.outputs());
     return switch (mapExprs(node, expr -> replace(expr, renamed))) {
       case Node.Scan n ->

@@ -60,10 +60,7 @@ final class WithQuery {
                             column.name(),
                             Literals.isUntypedNull(column.value()) ? Literals.NULL : symbol))
                 .toList(),
-            Streams.zip(
-                    keys.stream(),
-                    table.order().stream(),
-                    (symbol, key) -> new SortKey(symbol, key.descending(), key.nullsFirst()))
+            Streams.zip(keys.stream(), table.order().stream(), (symbol, key) -> key.on(symbol))
                 .toList())
         .beside(Column.tablesBeside(table.columns()));
   }

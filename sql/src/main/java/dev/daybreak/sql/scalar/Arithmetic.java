@@ -104,9 +104,8 @@ public final class Arithmetic {
     }
     Type type = Coercion.decimal(precision, scale);
     if (operator == Function.MODULO && precision > Type.MAX_PRECISION) {
-      // The type is DuckDB's, but a remainder of doubles would make 1 % 0.1 nearly 0.1. Each
-      // operand
-      // keeps its scale, since it may not fit the other's.
+      // The type is DuckDB's, but a remainder of doubles would make 1 % 0.1 nearly 0.1.
+      // Each operand keeps its scale, since it may not fit the other's.
       Expr dividend = Coercion.to(Coercion.asDecimal(left.type()), left);
       Expr divisor = Coercion.to(Coercion.asDecimal(right.type()), right);
       return Coercion.to(Type.DOUBLE, Call.of(operator, type, dividend, divisor));

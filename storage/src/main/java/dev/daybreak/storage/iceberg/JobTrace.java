@@ -1,6 +1,5 @@
 package dev.daybreak.storage.iceberg;
 
-import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -84,7 +83,7 @@ record JobTrace(StoreIo io, String root, String job) {
 
   /** Whether the table, of whatever name, lies in the folder that the job writes to. */
   boolean sharesFolderWith(TableMetadata table) {
-    return IcebergUrl.place(IcebergUrl.of(StoreIo.plain(table.location()))).equals(root);
+    return StoreIo.folderOf(table).equals(root);
   }
 
   /** Whether the URL is of a manifest, or a list of them, that the job wrote. */

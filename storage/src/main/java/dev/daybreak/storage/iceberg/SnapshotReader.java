@@ -80,7 +80,7 @@ public final class SnapshotReader {
           if (IcebergUrl.catalogName(url) instanceof String name) {
             TableMetadata table = inCatalog(catalog, name);
             // The catalog gives the metadata to anyone who asks through the pool.
-            String folder = IcebergUrl.place(IcebergUrl.of(StoreIo.plain(table.location())));
+            String folder = StoreIo.folderOf(table);
             var _ = Catalog.checkFolder(url, "read", () -> io.urlOf(folder + "/metadata"));
             requireFolder(url, name, folder);
             return new SnapshotReader(io, table, url).read(folder, beforeFiles);

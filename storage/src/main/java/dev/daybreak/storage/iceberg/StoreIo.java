@@ -88,6 +88,11 @@ final class StoreIo implements FileIO {
     return IcebergUrl.withoutHadoopScheme(withoutFileScheme(location));
   }
 
+  /** Where the table's own metadata says that it lies. */
+  static String folderOf(TableMetadata table) {
+    return IcebergUrl.place(IcebergUrl.of(plain(table.location())));
+  }
+
   static String withoutFileScheme(String location) {
     return FILE_SCHEME.matcher(location).replaceFirst("");
   }

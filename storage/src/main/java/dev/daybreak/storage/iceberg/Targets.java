@@ -172,7 +172,7 @@ public final class Targets {
           root,
           "it belongs to a catalog, which would not see the commit. Name it as NAMESPACE.TABLE");
     }
-    if (!IcebergUrl.place(IcebergUrl.of(StoreIo.plain(table.location()))).equals(root)) {
+    if (!StoreIo.folderOf(table).equals(root)) {
       return unsupported(root, "its metadata says that it lies at " + table.location());
     }
     if (table.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {

@@ -25,11 +25,7 @@ public final class Footer {
    * @param offset where its first chunk starts, which decides the piece that it belongs to
    * @param chunks one for each of the file's columns
    */
-  public record Group(int number, long offset, long rows, List<Chunk> chunks) {
-    public long storedBytes() {
-      return chunks.stream().mapToLong(Chunk::length).sum();
-    }
-  }
+  public record Group(int number, long offset, long rows, List<Chunk> chunks) {}
 
   /**
    * One column of a row group.
