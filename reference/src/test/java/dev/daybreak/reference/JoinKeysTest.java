@@ -241,8 +241,35 @@ class JoinKeysTest extends StagedQueries {
   }
 
   @Test
-  void fiveNestedNotInsWithCastsAreNotRefused() {
-    KnownIssue.shows("deep-not-in-refused", "Split it into jobs", () -> explain(nestedNotIns(5)));
+  void sixNestedNotInsWithCastsAreNotRefused() {
+    run("SELECT id FROM " + nestedNotIns(5));
+    run("SELECT id FROM " + nestedNotIns(6));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "a o WHERE EXISTS (FROM a WHERE a.id = o.id + 1 AND 0 < (SELECT count(*) FROM b WHERE b.id = o.small + 2 AND b.id >= a.small)) | 69998",
+        "a o WHERE EXISTS (FROM a WHERE a.id = o.id + 1 AND (a.kind = 0 OR EXISTS (FROM b WHERE b.id = o.small AND b.id >= a.small))) | 6999",
+        "b WHERE (SELECT sum(length(p)) FROM a, unnest(string_split(concat(b.code, ',7'), ',')) u(p) WHERE a.id = b.id) = 3 | 90",
+        "b WHERE EXISTS (FROM unnest(string_split(concat(b.code, ',7'), ',')) u(p), a WHERE a.id = b.id AND a.small > p::INT) | 69992",
+        "a o WHERE EXISTS (FROM a, b WHERE a.id = o.id + 1 AND b.id = o.small + 2) | 69998",
+        "a o WHERE EXISTS (FROM a, b WHERE a.id = o.id AND b.id = o.small AND o.kind < 9 AND b.body::INT > 3) | 62996"
+      })
+  void tablesThatOnlyTheOuterRowTiesAreJoinedThroughIt(String from, int count) throws IOException {
+    assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount(from, count);
+  }
+
+  @Test
+  void aCastThatMatchesNullsIsAKeyInAGuardToo() throws IOException {
+    String from =
+        """
+        a WHERE EXISTS (FROM few WHERE code::INT IS NOT DISTINCT FROM a.id)
+          OR EXISTS (FROM b WHERE b.id = a.id AND b.code::INT > 69989)""";
+    assertThat(joinsOfCount(from, 110)).noneMatch(join -> join.keys().isEmpty());
   }
 
   private static String nestedNotIns(int levels) {

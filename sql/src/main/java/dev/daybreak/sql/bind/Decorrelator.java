@@ -43,7 +43,12 @@ final class Decorrelator {
   private final List<Expr> reach;
 
   /** Rows that do not depend on the outer row, and the conditions that pick those that are its. */
-  record Lifted(Node node, List<Expr> conditions) {}
+  record Lifted(Node node, List<Expr> conditions) {
+    /** Whether the conditions took with them all that kept two tables from being paired in full. */
+    boolean lostItsKey() {
+      return Links.tieOnlyThroughOuterRow(conditions, node);
+    }
+  }
 
   /**
    * @param reach conditions on the outer rows that need the subquery; the others may get anything
@@ -313,7 +318,8 @@ final class Decorrelator {
    * an outer row picks whole groups of those columns, so the conditions can pass an aggregate.
    */
   private Optional<Lifted> byEquality(Lifted lifted) {
-    if (!lifted.conditions.isEmpty() && comparesWithOutermostRow(lifted.node)) {
+    if (lifted.lostItsKey()
+        || (!lifted.conditions.isEmpty() && comparesWithOutermostRow(lifted.node))) {
       return Optional.empty();
     }
     Set<Symbol> inner = new HashSet<>(lifted.node.outputs());
@@ -369,7 +375,7 @@ final class Decorrelator {
   }
 
   private Lifted orOverDomain(Optional<Lifted> lifted, Node rows) {
-    if (lifted.isPresent()) {
+    if (lifted.isPresent() && !lifted.get().lostItsKey()) {
       return lifted.get();
     }
     Node ready = Nodes.rewrite(rows, this::withRightSideLifted);
@@ -386,7 +392,8 @@ final class Decorrelator {
         && join.kind() != JoinKind.INNER
         && join.kind().mayCopyRight()
         && isCorrelated(join.right())
-        && lift(join.right()).orElse(null) instanceof Lifted right)) {
+        && lift(join.right()).orElse(null) instanceof Lifted right
+        && !right.lostItsKey())) {
       return node;
     }
     return new Node.Join(

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Tells which of a tree's tables a condition reads, and which of them conditions tie together. */
 final class Links {
@@ -48,10 +50,28 @@ final class Links {
    */
   static boolean needsPairs(Expr key, Node tree, Collection<Symbol> columns) {
     List<Collection<Symbol>> all = new ArrayList<>(List.of(columns));
-    collect(tree, false, all);
+    collect(tree, _ -> true, _ -> true, all);
     List<Collection<Symbol>> keys = new ArrayList<>();
-    collect(tree, true, keys);
+    collect(tree, JoinKind.INNER::equals, Links::isEquality, keys);
     return ties(all, (Call) key) && !ties(keys, (Call) key);
+  }
+
+  /** Whether these equalities with an outer row read tables of the tree that no key of it ties. */
+  static boolean tieOnlyThroughOuterRow(List<Expr> conditions, Node tree) {
+    List<Set<Symbol>> sides =
+        conditions.stream()
+            .filter(Links::isEquality)
+            .<Set<Symbol>>map(
+                each -> Sets.intersection(Exprs.symbols(each), Set.copyOf(tree.outputs())))
+            .filter(side -> !side.isEmpty())
+            .toList();
+    if (sides.size() < 2) {
+      return false;
+    }
+    List<Collection<Symbol>> keys = new ArrayList<>(sides);
+    collect(tree, JoinKind::emitsRight, Links::isEquality, keys);
+    Set<Symbol> tied = reachedFrom(sides.getFirst(), keys);
+    return !sides.stream().allMatch(tied::containsAll);
   }
 
   private static boolean ties(List<Collection<Symbol>> links, Call key) {
@@ -72,12 +92,16 @@ final class Links {
     return reached;
   }
 
-  private static void collect(Node node, boolean keysOnly, List<Collection<Symbol>> links) {
+  private static void collect(
+      Node node,
+      Predicate<JoinKind> joins,
+      Predicate<Expr> conditions,
+      List<Collection<Symbol>> links) {
     switch (node) {
-      case Node.Join join when keysOnly && join.kind() != JoinKind.INNER -> {}
+      case Node.Join join when !joins.test(join.kind()) -> {}
       case Node.Join _, Node.Filter _ ->
           Trees.exprs(node).stream()
-              .filter(each -> !keysOnly || isEquality(each))
+              .filter(conditions)
               .forEach(each -> links.add(Exprs.symbols(each)));
       case Node.Project project -> {
         for (int i = 0; i < project.outputs().size(); i++) {
@@ -91,6 +115,6 @@ final class Links {
         return;
       }
     }
-    Nodes.inputs(node).forEach(input -> collect(input, keysOnly, links));
+    Nodes.inputs(node).forEach(input -> collect(input, joins, conditions, links));
   }
 }

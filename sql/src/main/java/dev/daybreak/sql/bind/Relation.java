@@ -110,7 +110,12 @@ final class Relation {
     rows.await(later.stream().filter(each -> Links.isKey(each, node())).toList());
     for (Expr conjunct : later) {
       boolean negated = conjunct instanceof Call call && call.function() == Function.NOT;
-      Node tested = subqueries.testedRows(negated ? ((Call) conjunct).args().getFirst() : conjunct);
+      Expr search = negated ? ((Call) conjunct).args().getFirst() : conjunct;
+      Node tested = subqueries.testedRows(search);
+      if (negated) {
+        // After the search, their guard would repeat it, at each level of a nest.
+        joinSubqueries(subqueries.guardedTotals(search));
+      }
       if (tested != null && !Trees.freeSymbols(tested).isEmpty()) {
         rows.narrow(joined(negated ? JoinKind.ANTI : JoinKind.SEMI, tested, List.of()), conjunct);
       } else {

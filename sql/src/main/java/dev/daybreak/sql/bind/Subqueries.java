@@ -48,6 +48,9 @@ final class Subqueries {
   /** For each one-row tree that may fail, its copy which cannot. */
   private final IdentityHashMap<Node, Node> lenientRows = new IdentityHashMap<>();
 
+  /** For the search of each IN, a column of the totals that tell whether a miss is unknown. */
+  private final Map<Expr, Symbol> totals = new HashMap<>();
+
   Subqueries(Context context) {
     this.context = context;
   }
@@ -75,6 +78,13 @@ final class Subqueries {
   /** The rows that this tests, if it is an EXISTS. */
   @Nullable Node testedRows(Expr expr) {
     return expr instanceof Symbol symbol ? tested.get(symbol) : null;
+  }
+
+  /** The totals of the IN whose search this is, if they need a guard. */
+  List<Symbol> guardedTotals(Expr search) {
+    return totals.get(search) instanceof Symbol total && mayFail(total)
+        ? List.of(total)
+        : List.of();
   }
 
   Expr scalar(Table table) {
@@ -143,6 +153,9 @@ final class Subqueries {
                   Exprs.test(comparison, left, summary.min),
                   Exprs.test(comparison, left, summary.max));
         };
+    if (comparison == Function.EQUAL) {
+      totals.put(found, summary.rows);
+    }
     Expr unknown =
         Build.and(
             Comparisons.compare(Function.GREATER, summary.rows, Build.bigint(0)),
@@ -265,7 +278,15 @@ final class Subqueries {
         ? node
         : Trees.mapExprs(
             Nodes.mapInputs(node, this::withoutFailures),
-            expr -> Failures.nullIfRejected(withLenientResults(expr)));
+            expr -> nullIfRejected(withLenientResults(expr)));
+  }
+
+  /** An equality stays one, so that it can be a key. */
+  private static Expr nullIfRejected(Expr expr) {
+    return expr instanceof Call(var function, var sides, var type)
+            && function == Function.NOT_DISTINCT
+        ? new Call(function, sides.stream().map(Failures::nullIfRejected).toList(), type)
+        : Failures.nullIfRejected(expr);
   }
 
   /** Replaces parts of an expression, also where its subqueries use them. */
