@@ -2,7 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), trying the fixes to joins
-- **Test:** `MisreadTextTest.decimalCommasAreSeenInLateRowsAndBeforeAUnit`, `decimalCommasAreSeenInAnotherPart`
+- **Test:** `MisreadTextTest.decimalCommasAreSeenInLateRowsAndBeforeAUnit`, `decimalCommasAreSeenInAnotherPart`, `decimalCommasAreSeenBeyondTheSample`, `decimalCommasAreSeenInAFileThatIsNotExamined`
 
 ## How it showed
 
@@ -20,5 +20,8 @@ The two facts are gathered apart, over the samples of all files, and meet only w
 values that hold a comma: most must be amounts such as `4,55`, `€4,55` or `4,5 kg`, and none a list such as `1,2,3`.
 `otherCommasCastNoDoubtOnAPoint` has addresses, remarks and dollars that must not count.
 
-Types come from the sample. If no sampled row of any file has a decimal comma, `1.200` is 1.2, as in a file that has none at all.
-A scan cannot make up for that without reading the columns that the query leaves out.
+That first fix missed commas that come after every sample, and supposed that a scan could not see them. It can, since it finds every field of a CSV record anyway.
+The schema now lists the columns whose points could all group thousands. A scan that reads one follows the commas of the columns that had none in the sample
+(`LateCommas`), and fails at the end of a piece in which they are decimal. Only such scans pay, with a second pass over those fields.
+
+A job judges only the pieces that it reads to their end. If a `LIMIT` or a partition filter keeps it from all the commas, `1.200` is 1.2, as in a table that has none.

@@ -4,6 +4,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Select;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
@@ -22,6 +23,7 @@ import dev.daybreak.planner.Explain;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.OrderedShapes;
 import dev.daybreak.sql.PartialStars;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
@@ -215,9 +217,9 @@ public final class Reference {
       pinned.put(name, table);
       schemas.put(name, table.schema());
     }
-    return target.queryOf(
-        SqlCompiler.compile(sql, schemas, environment, target::misfits),
-        PartialStars.guard(sql, pinned, environment));
+    Select select = SqlCompiler.compile(sql, schemas, environment, target::misfits);
+    Map<String, PinnedTable> guarded = PartialStars.guard(sql, pinned, environment);
+    return target.queryOf(select, OrderedShapes.guard(select, guarded));
   }
 
   private static void publish(Stage last, LocalStages stages, String url, ObjectStore store) {

@@ -181,6 +181,80 @@ class MisreadTextTest {
     assertRefused("SELECT sum(n) FROM t", "decimal_mark");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",", "\t"})
+  void decimalCommasAreSeenBeyondTheSample(String delimiter) throws IOException {
+    String rows = ("discount|n\n" + "|1.500\n".repeat(800_000)).replace("|", delimiter);
+    String late = (delimiter.equals(",") ? "\"4,55\"" : "4,55") + delimiter + "800\n";
+    write("a.csv", rows + late);
+    assertRefused("SELECT sum(n) FROM t", "decimal_mark");
+    assertThat(run("SELECT count(discount) FROM t")).isEqualTo("1");
+    options = options(null, null, ".");
+    assertThat(run("SELECT sum(n) FROM t")).isEqualTo("1200800.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"discount,n\n\"4,55\",1.500\n", "discount;n\n4;1.500\n"})
+  void decimalCommasAreSeenInAFileThatIsNotExamined(String odd) throws IOException {
+    writeUnexamined("discount,n\n,1.500\n", odd);
+    assertRefused("SELECT sum(n) FROM t", "decimal_mark");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        ",0.500|4,55|1200000.5",
+        "\"wet, torn\",|4,55|1200000.0",
+        ",|Oslo, Norway|1200000.0"
+      })
+  void notEveryLateCommaCastsDoubtOnAPoint(String first, String late, String sum)
+      throws IOException {
+    write("a.csv", "note,kg\n%s\n%s\"%s\",\n".formatted(first, ",1.500\n".repeat(800_000), late));
+    assertThat(run("SELECT sum(kg) FROM t")).isEqualTo(sum);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"00001, 99999, 100000", "09:30, 12:00, 9:45"})
+  void aLateValueOfAnotherWidthIsNotOrderedAsText(String first, String usual, String late)
+      throws IOException {
+    String rows = "x\n" + first + "\n" + (usual + "\n").repeat(900_000);
+    write("a.csv", rows);
+    assertThat(run("SELECT max(x) FROM t")).isEqualTo(usual);
+    write("a.csv", rows + late + "\n");
+    assertRefused("SELECT max(x) FROM t", late);
+    assertThat(run("SELECT count(DISTINCT x) FROM t")).isEqualTo("3");
+    declared = List.of(new Field("x", Type.VARCHAR));
+    assertThat(run("SELECT min(x) FROM t")).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Report:,Sales\nRun by:,ann\n\n",
+        "Report:,Sales\n",
+        "Report,Sales\nYear,2026\n,\n",
+        "Account name:,Ann\n\n"
+      })
+  void aTitleMayBeAsWideAsTheTable(String title) throws IOException {
+    write("a.csv", title + "id,amt\n1,5\n2,7\n");
+    assertRefused("SELECT count(*) FROM t", "title");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,size\n\nann,large\nbob,5\n",
+        "Name:,Size:\nann,large\nbob,5\n",
+        "who,size\n\nA,large\n\nB,5\n",
+        "who,size\n\nA,large\nB,5\n",
+        "Name:,size\nann,large\nbob,5\n"
+      })
+  void aRecordOfWordsIsNoSecondHeader(String text) throws IOException {
+    write("a.csv", text);
+    assertThat(run("SELECT count(*) FROM t")).isEqualTo("2");
+  }
+
   @Test
   void decimalCommasAreSeenInAnotherPart() throws IOException {
     write("a.csv", "discount,n\n,1.200\n");

@@ -22,6 +22,7 @@ import dev.daybreak.planner.Explain;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.OrderedShapes;
 import dev.daybreak.sql.PartialStars;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
@@ -94,7 +95,8 @@ public final class SqlPlanning implements Planning {
     Map<String, TableSchema> schemas = new TreeMap<>();
     pinned.forEach((name, table) -> schemas.put(name, table.schema()));
     Select select = SqlCompiler.compile(sql, schemas, environment, target::misfits);
-    Query query = target.queryOf(select, PartialStars.guard(sql, pinned, environment));
+    Map<String, PinnedTable> guarded = PartialStars.guard(sql, pinned, environment);
+    Query query = target.queryOf(select, OrderedShapes.guard(select, guarded));
     var _ = PlanSize.check(query.select());
     // Each leader explains it as it loads it, and all jobs wait for that.
     var _ = Explain.of(query);

@@ -26,17 +26,29 @@ public record TextSchema(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> dateSeparators,
     Map<String, Doubt> doubts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> versionLike,
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Assumptions.None.class)
+        Assumptions assumed,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String headerDoubt,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean refusesEmptyEnd,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean refusesOnlyEmpty) {
   public static final TextSchema PLAIN =
-      new TextSchema(TextOptions.NONE, Map.of(), Map.of(), Map.of(), List.of(), null, false, false);
+      new TextSchema(
+          TextOptions.NONE,
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          List.of(),
+          Assumptions.NONE,
+          null,
+          false,
+          false);
 
   public TextSchema {
     dateSeparators = Objects.requireNonNullElse(dateSeparators, Map.of());
     versionLike = Objects.requireNonNullElse(versionLike, List.of());
+    assumed = Objects.requireNonNullElse(assumed, Assumptions.NONE);
   }
 
   public TextSchema withDoubts(Map<String, Doubt> others) {
@@ -46,6 +58,20 @@ public record TextSchema(
         dateSeparators,
         others,
         versionLike,
+        assumed,
+        headerDoubt,
+        refusesEmptyEnd,
+        refusesOnlyEmpty);
+  }
+
+  public TextSchema assuming(Assumptions others) {
+    return new TextSchema(
+        options,
+        dateOrders,
+        dateSeparators,
+        doubts,
+        versionLike,
+        others,
         headerDoubt,
         refusesEmptyEnd,
         refusesOnlyEmpty);
@@ -53,12 +79,28 @@ public record TextSchema(
 
   public TextSchema refusingEmptyEnd() {
     return new TextSchema(
-        options, dateOrders, dateSeparators, doubts, versionLike, headerDoubt, true, false);
+        options,
+        dateOrders,
+        dateSeparators,
+        doubts,
+        versionLike,
+        assumed,
+        headerDoubt,
+        true,
+        false);
   }
 
   public TextSchema refusingOnlyEmpty() {
     return new TextSchema(
-        options, dateOrders, dateSeparators, doubts, versionLike, headerDoubt, false, true);
+        options,
+        dateOrders,
+        dateSeparators,
+        doubts,
+        versionLike,
+        assumed,
+        headerDoubt,
+        false,
+        true);
   }
 
   /** Tells Jackson which value to leave out. */

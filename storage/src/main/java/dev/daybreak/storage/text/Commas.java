@@ -36,6 +36,10 @@ final class Commas {
     }
   }
 
+  boolean sawAny() {
+    return decimals + others > 0;
+  }
+
   boolean areDecimal() {
     return decimals > others && !sawList;
   }

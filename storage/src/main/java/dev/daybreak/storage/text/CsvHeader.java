@@ -68,7 +68,7 @@ record CsvHeader(
     boolean quoted = IntStream.range(0, tokens.fields()).anyMatch(tokens::quoted);
     List<String> fields = fieldsOf(tokens, text.bytes());
     int length = end - text.position();
-    Basis basis = basisOf(file, fields, records(text, length, dialect));
+    Basis basis = basisOf(file, fields, lines(text, length, dialect));
     long start = text.offset();
     text.moveTo(text.position() + length);
     return new CsvHeader(
@@ -80,7 +80,8 @@ record CsvHeader(
         text.offset());
   }
 
-  private static Basis basisOf(TextFile file, List<String> fields, List<List<String>> below) {
+  private static Basis basisOf(TextFile file, List<String> fields, List<List<String>> lines) {
+    List<List<String>> below = records(lines);
     boolean declared =
         file.options().header() != null
             || fields.stream()
@@ -89,7 +90,8 @@ record CsvHeader(
     if (!declared) {
       // Data frames are saved with an unnamed first column, which is no sign of a title.
       long unnamed = fields.stream().skip(1).filter(String::isEmpty).count();
-      require(unnamed * 2 < fields.size(), TITLE + ". " + DECLARE);
+      require(
+          unnamed * 2 < fields.size() && !FirstLine.isTitle(fields, lines), TITLE + ". " + DECLARE);
       require(
           !FirstLine.isData(fields, below),
           "its values make it look like data, not a header. " + DECLARE);
@@ -105,7 +107,7 @@ record CsvHeader(
 
   private static CsvHeader byPosition(TextFile file, TextWindow text) {
     CsvDialect dialect = CsvDialect.of(CsvDelimiter.of(file, text), file.options());
-    List<List<String>> first = records(text, 0, dialect);
+    List<List<String>> first = records(lines(text, 0, dialect));
     List<String> names = file.declared().columns();
     if (names.isEmpty()) {
       int count = first.isEmpty() ? 1 : first.getFirst().size();
@@ -186,12 +188,20 @@ record CsvHeader(
     }
   }
 
-  /** The fields of the first few records from {@code skip} bytes after the window's position. */
-  private static List<List<String>> records(TextWindow text, int skip, CsvDialect dialect) {
+  private static List<List<String>> records(List<List<String>> lines) {
+    return lines.stream().filter(line -> !line.isEmpty()).toList();
+  }
+
+  /**
+   * The fields of the first few records from {@code skip} bytes after the window's position. A run
+   * of blank lines is one line with none.
+   */
+  private static List<List<String>> lines(TextWindow text, int skip, CsvDialect dialect) {
     CsvTokenizer tokens = new CsvTokenizer(dialect);
     List<List<String>> records = new ArrayList<>();
     try {
-      while (records.size() < RECORDS_COMPARED
+      int count = 0;
+      while (count < RECORDS_COMPARED
           && skip <= MAX_RECORD_BYTES
           && !(text.ended() && text.position() + skip == text.limit())) {
         int next = tokens.read(text, text.position() + skip, false);
@@ -201,10 +211,13 @@ record CsvHeader(
         }
         skip = next - text.position();
         if (!tokens.blank()) {
+          count++;
           records.add(
               IntStream.range(0, tokens.fields())
                   .mapToObj(field -> tokens.written(text.bytes(), field).strip())
                   .toList());
+        } else if (records.isEmpty() || !records.getLast().isEmpty()) {
+          records.add(List.of());
         }
       }
     } catch (MalformedException e) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of a piece of a CSV file.
@@ -33,6 +34,7 @@ final class CsvRecords implements Records {
   private final int[] wantedFields;
   private final Spelling spelling;
   private final byte[][] names;
+  private final @Nullable LateCommas commas;
 
   /** The fields for which the header has no name. */
   private final BitSet unnamed = new BitSet();
@@ -72,6 +74,7 @@ final class CsvRecords implements Records {
       throw file.located(e, header.start(), "");
     }
     tokens = header.tokenizer();
+    commas = columns.lateCommas(header);
     spelling = new Spelling(file.options().nullText());
     checksQuotes = QuoteCheck.appliesTo(file, header);
     sampling = columns.sampling();
@@ -158,6 +161,9 @@ final class CsvRecords implements Records {
       if (rows == 0 && end != Long.MAX_VALUE && !endChecked) {
         checkEnd();
       }
+      if (rows == 0 && commas != null && !last.isEmpty()) {
+        commas.requireNone();
+      }
     } catch (MalformedException e) {
       throw file.located(e, text.offset(), "");
     }
@@ -197,6 +203,9 @@ final class CsvRecords implements Records {
   }
 
   private void check(int recordEnd) {
+    if (commas != null) {
+      commas.add(tokens, text.bytes());
+    }
     MalformedException.require(
         !checksRepeats || !repeatsHeader(),
         "it repeats the header, as when files are joined end to end. Remove the line");

@@ -45,6 +45,38 @@ final class FirstLine {
   }
 
   /**
+   * Whether the line is the first of a title. It then ends its label in a colon or has a gap below
+   * it, and a later line is plainly the header.
+   *
+   * @param lines those below it, of which a blank one has no fields
+   */
+  static boolean isTitle(List<String> fields, List<List<String>> lines) {
+    if (fields.size() < 2
+        || isHeader(fields, lines)
+        || fields.stream().anyMatch(FirstLine::isUsualName)) {
+      return false;
+    }
+    boolean setApart = fields.getFirst().endsWith(":") && !fields.getLast().endsWith(":");
+    for (int i = 0; i < lines.size(); i++) {
+      List<String> line = lines.get(i);
+      if (line.stream().allMatch(String::isEmpty)) {
+        setApart = true;
+      } else if (setApart
+          && line.stream().allMatch(field -> !field.isEmpty() && Look.of(field) == Look.TEXT)
+          && line.stream().anyMatch(FirstLine::isUsualName)
+          && isHeader(line, lines.subList(i + 1, lines.size()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A single letter is as usual a value. */
+  private static boolean isUsualName(String field) {
+    return field.length() > 1 && USUAL_NAME.matcher(field).matches();
+  }
+
+  /**
    * Whether the line looks like the records below it.
    *
    * @param below the first few, or none if the file ends

@@ -2,6 +2,7 @@ package dev.daybreak.storage.text;
 
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.TableFormat;
+import org.jspecify.annotations.Nullable;
 
 /** The records that begin in one piece of a text file. */
 sealed interface Records permits CsvRecords, JsonRecords {
@@ -15,6 +16,11 @@ sealed interface Records permits CsvRecords, JsonRecords {
 
     /** Hears of a CSV file's header, before any of its names. */
     void sawHeader(CsvHeader header);
+
+    /** What must look for decimal commas in a CSV file, if the answer depends on them. */
+    default @Nullable LateCommas lateCommas(CsvHeader header) {
+      return null;
+    }
 
     /** Whether a CSV file that ends in an empty row is an error. */
     default boolean refusesEmptyEnd() {

@@ -38,6 +38,9 @@ final class TextColumn {
   /** Whether it was planned in the belief that no number is a version such as 1.10. */
   private final boolean refusesVersions;
 
+  /** The shape in whose belief the query orders this text. */
+  private final @Nullable String shape;
+
   private final Utf8 utf8 = new Utf8();
   private final boolean[] nulls;
   private final int[] starts;
@@ -64,6 +67,7 @@ final class TextColumn {
             && options.nullText().isEmpty()
             && (doubt == null || doubt.extent().compareTo(Doubt.Extent.VALUES) < 0);
     refusesVersions = !",".equals(decimalMark) && text.versionLike().contains(symbol.name());
+    shape = text.assumed().shapes().get(symbol.name());
     parser = type.bytes() ? null : new TextParser(type);
     nulls = new boolean[capacity];
     starts = new int[type.bytes() ? capacity : 0];
@@ -95,6 +99,9 @@ final class TextColumn {
                 """
                 "\\N" may stand for null. Declare the option null_text=\\N if it does, or \
                 declare the column as VARCHAR if it is text""");
+          }
+          if (shape != null && !nulls[i]) {
+            requireShape(shape, cells.bytes, starts[i], length);
           }
         } else if (nulls[i]) {
           low[i] = 0;
@@ -141,6 +148,24 @@ final class TextColumn {
             """
             %s may be a version, whose last zero counts. Declare the column as DOUBLE if it is a \
             number, or as VARCHAR if it is text"""
+                .formatted(Utf8.show(value)));
+      }
+    }
+  }
+
+  private static void requireShape(String shape, byte[] bytes, int start, int length) {
+    boolean same = length == shape.length();
+    for (int i = 0; same && i < length; i++) {
+      byte next = bytes[start + i];
+      same = shape.charAt(i) == (next >= '0' && next <= '9' ? '9' : next);
+    }
+    if (!same) {
+      String value = new String(bytes, start, length, UTF_8);
+      if (Look.of(value).isMeasure()) {
+        throw new MalformedException(
+            """
+            %s is not written like the values at the start of the files, so as text it may be out \
+            of order. Convert the column with CAST or strptime, or declare it as VARCHAR if it is text"""
                 .formatted(Utf8.show(value)));
       }
     }

@@ -2,13 +2,16 @@ package dev.daybreak.storage.text;
 
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.Assumptions;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.plan.table.TextSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Records what the sampled values of a table's columns mean for its readers and its queries. */
 public final class TextSchemas {
@@ -50,8 +53,41 @@ public final class TextSchemas {
             .map(column -> column.getKey().name())
             .sorted()
             .toList();
+    Assumptions assumed = whole ? Assumptions.NONE : assumptions(spec, columns);
     return new TextSchema(
-        options, dateOrders, dateSeparators, doubts, versionLike, firstLines.doubt(), false, false);
+        options,
+        dateOrders,
+        dateSeparators,
+        doubts,
+        versionLike,
+        assumed,
+        firstLines.doubt(),
+        false,
+        false);
+  }
+
+  private static Assumptions assumptions(TableSpec spec, Map<Field, TextValues> columns) {
+    if (!spec.columns().isEmpty()) {
+      return Assumptions.NONE;
+    }
+    Map<String, String> shapes = new TreeMap<>();
+    Set<String> thousandsLike = new TreeSet<>();
+    Set<String> withCommas = new TreeSet<>();
+    columns.forEach(
+        (column, values) -> {
+          if (isText(column)) {
+            shapes.compute(column.name(), (_, _) -> values.sortableShape());
+          } else if (values.pointsMayGroup()) {
+            thousandsLike.add(column.name());
+          }
+          if (values.sawComma()) {
+            withCommas.add(column.name());
+          }
+        });
+    return new Assumptions(
+        shapes,
+        List.copyOf(thousandsLike),
+        thousandsLike.isEmpty() ? List.of() : List.copyOf(withCommas));
   }
 
   private static boolean isText(Field column) {

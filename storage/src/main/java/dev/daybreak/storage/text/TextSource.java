@@ -4,6 +4,7 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.Assumptions;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.FileKind;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of CSV and JSON Lines pieces, which must be opened in the order given here. */
@@ -110,6 +112,21 @@ public final class TextSource implements RowSource {
             column, _ -> new TextFolderCheck(Objects.requireNonNull(file), name));
       }
       return column;
+    }
+
+    @Override
+    public @Nullable LateCommas lateCommas(CsvHeader header) {
+      Assumptions assumed = request.schema().text().assumed();
+      return assumed.thousandsLike().stream()
+          .filter(name -> columnByKey.containsKey(ScanRequest.keyOf(name)))
+          .filter(name -> keysOf(header.names()).contains(ScanRequest.keyOf(name)))
+          .findFirst()
+          .map(name -> new LateCommas(name, header, keysOf(assumed.withOtherCommas())))
+          .orElse(null);
+    }
+
+    private static Set<String> keysOf(List<String> names) {
+      return names.stream().map(ScanRequest::keyOf).collect(Collectors.toSet());
     }
 
     @Override

@@ -55,6 +55,7 @@ public final class TextValues {
   private @Nullable Example groupedByPoint;
   private boolean pointIsDecimal;
   private boolean besideDecimalCommas;
+  private boolean sawComma;
   private boolean sawBlank;
   private long measureCount;
   private long quotedCount;
@@ -83,9 +84,22 @@ public final class TextValues {
     besideDecimalCommas = true;
   }
 
-  /** A value such as 1.200 that may be twelve hundred, as no other shows what points mean. */
+  void addComma() {
+    sawComma = true;
+  }
+
+  boolean sawComma() {
+    return sawComma;
+  }
+
+  /** Whether there is a value such as 1.200, and no other shows what points mean. */
+  boolean pointsMayGroup() {
+    return groupedByPoint != null && !pointIsDecimal;
+  }
+
+  /** Such a value, if it may be twelve hundred. */
   private @Nullable Example maybeThousands() {
-    return besideDecimalCommas && !pointIsDecimal ? groupedByPoint : null;
+    return besideDecimalCommas && pointsMayGroup() ? groupedByPoint : null;
   }
 
   public boolean sawDumpedNull() {
@@ -206,6 +220,7 @@ public final class TextValues {
     groupedByPoint = groupedByPoint == null ? other.groupedByPoint : groupedByPoint;
     pointIsDecimal |= other.pointIsDecimal;
     besideDecimalCommas |= other.besideDecimalCommas;
+    sawComma |= other.sawComma;
     sawBlank |= other.sawBlank;
     measureCount += other.measureCount;
     quotedCount += other.quotedCount;
@@ -321,6 +336,11 @@ public final class TextValues {
   private boolean areMeasures() {
     return measureCount > 0
         && (measureCount + quotedCount >= wordCount || words.size() <= MAX_REMARKS);
+  }
+
+  /** The shape of all values, if that makes their order as text the right one. */
+  @Nullable String sortableShape() {
+    return haveOneSortableShape() ? shapes.iterator().next() : null;
   }
 
   private boolean haveOneSortableShape() {
