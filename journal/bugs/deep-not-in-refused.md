@@ -2,8 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** the author of the fix
-- **Test:** `JoinKeysTest.fiveNestedNotInsWithCastsAreNotRefused`
-- **Open:** the fix of `nested-casts-multiply-plan` raised the depth from two to four
+- **Test:** `JoinKeysTest.sixNestedNotInsWithCastsAreNotRefused`
 
 ## How it showed
 
@@ -16,4 +15,5 @@ plan grows fourfold at each level.
 
 ## Fix
 
-None yet. Joining the totals before the search for a match should leave the guard nothing to test again.
+Totals that need a guard are joined before the search for a match, so the plan only doubles. They are then computed for the rows that have a match too.
+Seven levels answer on a pool of two workers, in about twice 0.2.0's time, measured once on a loaded machine. With the tests' tiny thresholds, seven pass the limit of 2,000 stages.

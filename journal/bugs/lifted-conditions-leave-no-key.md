@@ -12,7 +12,7 @@ In the other, a subquery joins a table by its key and unnests the outer row's te
 ## Cause
 
 `Decorrelator` lifted both equalities with the outer row into the join above, and so left the join between the two tables with no key.
-`EXISTS (FROM a, b WHERE a.id = o.x AND b.id = o.y)` has the same plan, and those fixes had given more queries that shape.
+`EXISTS (FROM a, b WHERE a.id = o.x AND b.id = o.y)` had the same plan in 0.2.0 too, and those fixes had given more queries that shape.
 
 ## Fix
 

@@ -10,6 +10,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.planner.stage.Sizing;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,14 @@ class GuardsTest extends StagedQueries {
         "SELECT i AS device, i % 30 < 2 AS used, (i % 7)::INTEGER AS n FROM range(600) t(i)");
     table("kinds", "FROM (VALUES ('count'), ('size')) k(kind)");
     table("tied", "FROM (VALUES (1, 9, 0), (2, 5, 0)) t(a, b, c)");
+  }
+
+  @Test
+  void anUncorrelatedSubqueryThatNoRowReachesDoesNotFail() {
+    String sql =
+        "SELECT CASE WHEN n > 9 THEN (SELECT sum(body::INT) FROM events) END AS x FROM devices";
+    KnownIssue.shows(
+        "unreached-subquery-fails", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
   }
 
   @ParameterizedTest
