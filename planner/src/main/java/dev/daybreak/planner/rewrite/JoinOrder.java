@@ -359,7 +359,10 @@ public final class JoinOrder {
       }
       moves.removeIf(move -> deep && attachments.stream().anyMatch(each -> guards(each, move)));
       return moves.stream()
-          .filter(move -> moves.stream().noneMatch(other -> mustFollow(move, other)))
+          .filter(
+              move ->
+                  move.attachment() == null
+                      || moves.stream().noneMatch(other -> mustFollow(move, other)))
           .toList();
     }
 
