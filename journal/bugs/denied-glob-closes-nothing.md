@@ -15,3 +15,6 @@ The fix of `denied-closes-nothing` looked only for `*`.
 ## Fix
 
 Such an entry closes its name and all that it matches. Refusing it would leave no way to close a folder such as `scans [2026]`.
+
+A second tester found that a glob below such a folder still closed nothing, which is mended. A glob is matched against real paths, as all rights are, so it does not close
+the target of a link whose name it matches.

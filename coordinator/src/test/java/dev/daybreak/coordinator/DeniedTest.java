@@ -7,6 +7,7 @@ import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.witness.Member;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +44,13 @@ class DeniedTest {
           .hasMessageContaining("closed to jobs");
     }
     guard.checkRead("s3://lake/hrs/pay.csv", null);
+  }
+
+  @Test
+  void aGlobMayLieBelowAFolderWithBracketsInItsName() {
+    PathGuard guard = denying("s3://lake/x [2026]/sec-?").guard();
+    assertThatThrownBy(() -> guard.checkRead("s3://lake/x [2026]/sec-1/a.csv", null))
+        .hasMessageContaining("closed to jobs");
   }
 
   @ParameterizedTest

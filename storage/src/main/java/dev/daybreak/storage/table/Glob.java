@@ -57,11 +57,28 @@ public final class Glob {
     add();
   }
 
-  /** Whether the text is a glob that matches the path, or a folder above it. */
+  /**
+   * Whether the text is a glob that matches the path, or a folder above it. Its first folders may
+   * stand for themselves.
+   */
   public static boolean covers(String text, String path) {
+    int from = 0;
+    do {
+      String rest = text.substring(from);
+      if (!ObjectStores.WILDCARD.matcher(rest).find()) {
+        return false;
+      }
+      if (names(rest, path.substring(from))) {
+        return true;
+      }
+      from = text.indexOf('/', from) + 1;
+    } while (from > 0 && path.regionMatches(0, text, 0, from));
+    return false;
+  }
+
+  private static boolean names(String glob, String path) {
     try {
-      return ObjectStores.WILDCARD.matcher(text).find()
-          && new Glob(text, MAX_STEPS).match(path).named();
+      return new Glob(glob, MAX_STEPS).match(path).named();
     } catch (JobException malformed) {
       return false;
     }
