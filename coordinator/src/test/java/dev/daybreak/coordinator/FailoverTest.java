@@ -3,6 +3,7 @@ package dev.daybreak.coordinator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.Submission;
@@ -96,6 +97,22 @@ class FailoverTest {
         .hasMessageContaining("needs a majority of the 3 coordinators");
     cluster.start((leader + 1) % 3);
     assertAllSucceed(List.of(cluster.submit("a")));
+  }
+
+  @Test
+  void aMemberThatIsInNoGenerationYetDoesNotMiscountThePool() {
+    cluster.stopAll();
+    cluster.heldAtStore.add(0);
+    var starting = CompletableFuture.runAsync(() -> cluster.start(0), Thread::startVirtualThread);
+    Client impatient = cluster.client(TestCluster.TOKEN, Duration.ofSeconds(1));
+    try {
+      TestCluster.await(
+          () -> catchThrowable(impatient::pool).getMessage().contains("knows of no leader"));
+      assertThatThrownBy(impatient::pool).hasMessageNotContaining("the 1 coordinators");
+    } finally {
+      cluster.heldAtStore.clear();
+      starting.join();
+    }
   }
 
   /** Plain Raft loses these jobs: the two members that are left have never heard of them. */

@@ -59,6 +59,7 @@ final class TestCluster implements AutoCloseable {
   final Path root;
   final List<Member> members = new ArrayList<>();
   final Set<Integer> cutFromStore = ConcurrentHashMap.newKeySet();
+  final Set<Integer> heldAtStore = ConcurrentHashMap.newKeySet();
   final Set<Integer> outOfThreads = ConcurrentHashMap.newKeySet();
   final Map<Integer, Path> otherStates = new ConcurrentHashMap<>();
   final List<String> alsoAllowed = new ArrayList<>();
@@ -164,6 +165,7 @@ final class TestCluster implements AutoCloseable {
                   && Thread.currentThread().getName().equals("supervisor")) {
                 throw new OutOfMemoryError("unable to create native thread");
               }
+              await(() -> !heldAtStore.contains(node));
               if (cutFromStore.contains(node)) {
                 throw new StoreException(StoreException.Kind.TRY_AGAIN, "No route to the store.");
               }

@@ -50,12 +50,15 @@ final class Directory {
     if (leader != null) {
       return new ApiError(ErrorCode.NO_LEADER.name(), leader.name() + " leads.", urlOf(leader));
     }
+    // Between generations it does not know how many there are.
+    String count =
+        supervisor.raft().map(raft -> raft.generation().members().size() + " ").orElse("");
     String cause =
         supervisor
             .trouble()
             .orElse(
-                "A leader needs a majority of the %d coordinators to be up and to reach each other."
-                    .formatted(members().size()));
+                "A leader needs a majority of the %scoordinators to be up and to reach each other."
+                    .formatted(count));
     return new ApiError(
         ErrorCode.NO_LEADER.name(), self.name() + " knows of no leader. " + cause, null);
   }
