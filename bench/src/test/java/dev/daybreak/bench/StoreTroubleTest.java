@@ -2,6 +2,7 @@ package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.api.Explanation;
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.Submission;
@@ -192,6 +193,23 @@ class StoreTroubleTest {
     }
     assertSucceeds(job);
     assertThat(refusals).hasValueGreaterThan(12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"403, InvalidAccessKeyId", "400, InvalidToken"})
+  void aRequestIsToldToTryAgainWhileTheLeadersKeysAreRefused(int status, String code)
+      throws Exception {
+    Submission job = total("s3://abroad", code);
+    var refusals = new AtomicInteger();
+    proxy.follow(
+        request ->
+            request.target().startsWith("/abroad") && refusals.incrementAndGet() <= 12
+                ? request.error(status, code, "x-amz-request-id: 1")
+                : request.pass());
+    var explain = new Explanation.Request(job.sql(), job.tables(), Map.of(), null);
+    assertThat(cluster.client().explain(explain).plan()).isNotEmpty();
+    refusals.set(0);
+    assertSucceeds(cluster.client().submit(job).id());
   }
 
   @Test

@@ -30,6 +30,12 @@ public class JobException extends RuntimeException {
     return code;
   }
 
+  /** The code that a leader gives it. Keys that the store does not know are no request's fault. */
+  public ErrorCode codeAtLeader() {
+    boolean badKeys = code == ErrorCode.ACCESS_DENIED && getMessage().contains(BAD_KEYS);
+    return badKeys ? ErrorCode.STORE_UNAVAILABLE : code;
+  }
+
   @Override
   public String getMessage() {
     return String.valueOf(super.getMessage());
