@@ -17,6 +17,9 @@ import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.Versions;
 import dev.daybreak.testkit.StandInPlanning;
 import java.time.Instant;
 import java.util.List;
@@ -39,6 +42,11 @@ public final class FakePlanning extends StandInPlanning implements Planning {
               .mapToObj(i -> new PinnedFile("s3://b/" + i, i, Long.toHexString(random.nextLong())))
               .toList();
       tables.put("t", new PinnedTable(null, pinned, 1, Map.of()));
+    }
+    if (submission.parameters().get("local") instanceof String file) {
+      ObjectInfo found = Versions.pin(ObjectStores.fromEnvironment(), file).orElseThrow();
+      var pinned = new PinnedFile(file, found.size(), found.etag());
+      tables.put("t", new PinnedTable(null, List.of(pinned), 1, Map.of()));
     }
     if (IcebergUrl.is(submission.output())) {
       return new Query(select, tables, OutputFormat.PARQUET, FakeTable.outputOf(submission));

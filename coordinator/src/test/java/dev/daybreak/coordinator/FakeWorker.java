@@ -17,6 +17,7 @@ import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -42,6 +43,7 @@ public final class FakeWorker {
   private boolean holdsTasks;
   private boolean defersTasks;
   private boolean lacksInput;
+  private String input = "It";
 
   public FakeWorker(ObjectStore store) {
     this.store = store;
@@ -60,6 +62,12 @@ public final class FakeWorker {
   /** Its scans meanwhile do not find their local file. */
   public synchronized void lacksInput(boolean lacks) {
     lacksInput = lacks;
+  }
+
+  /** The same, and they name the file. */
+  public synchronized void lacksInput(Path file) {
+    input = file.toString();
+    lacksInput = true;
   }
 
   /** Does the tasks that it has held after all, and gives their reports. */
@@ -180,7 +188,7 @@ public final class FakeWorker {
         return new ToLeader.TaskFailed(task.task(), code, e.getMessage(), 1);
       }
     } else if (lacksInput) {
-      String message = "It was deleted. " + JobException.UNSEEN_HERE;
+      String message = input + " was deleted. " + JobException.UNSEEN_HERE;
       return new ToLeader.TaskFailed(task.task(), ErrorCode.INPUT_CHANGED, message, 1);
     } else {
       scansDone++;

@@ -15,6 +15,7 @@ import dev.daybreak.plan.stage.SharedExchange;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.wire.Transport;
@@ -55,9 +56,11 @@ public sealed interface BlockingCall {
   /**
    * Looks whether the disks of a job's inputs are mounted.
    *
-   * @param stage that has failed because no worker found a file
+   * @param unseen a file that no worker found, if it is to be looked for too
+   * @param stage that has failed for want of a file
    */
-  record SeeDisks(String job, List<String> places, int stage, Failed cause)
+  record SeeDisks(
+      String job, List<String> places, @Nullable PinnedFile unseen, int stage, Failed cause)
       implements BlockingCall {}
 
   /**
@@ -173,6 +176,9 @@ public sealed interface BlockingCall {
 
   record DisksSeen() implements Result {}
 
+  /** The file is there as it was pinned, so the workers lack its disk. */
+  record InputSeen(String url) implements Result {}
+
   record Opened(String uploadId) implements Result {}
 
   /** The list is in the state store under this digest, which the log holds as the only ETag. */
@@ -210,12 +216,8 @@ public sealed interface BlockingCall {
   record Cleaned() implements Result {}
 
   record Failed(ErrorCode code, String message) implements Result {
-    /** Keys that the store does not know are the leader's fault, and no job's. */
     static Failed of(JobException failure) {
-      String message = failure.getMessage();
-      boolean badKeys =
-          failure.code() == ErrorCode.ACCESS_DENIED && message.contains(JobException.BAD_KEYS);
-      return new Failed(badKeys ? ErrorCode.STORE_UNAVAILABLE : failure.code(), message);
+      return new Failed(failure.codeAtLeader(), failure.getMessage());
     }
   }
 

@@ -20,6 +20,7 @@ import dev.daybreak.plan.stage.SharedExchange;
 import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectContent;
@@ -27,6 +28,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.store.Versions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +88,7 @@ public final class BlockingCalls {
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.SeeDisks see ->
-            disks.reading(see.places(), null, BlockingCall.DisksSeen::new);
+            disks.reading(see.places(), null, () -> lookFor(see.unseen()));
         case BlockingCall.ListFiles list -> listFiles(list);
         case BlockingCall.Open open ->
             onDisk(
@@ -132,6 +134,12 @@ public final class BlockingCalls {
       }
     }
     return BlockingCall.Failed.of(failure);
+  }
+
+  private BlockingCall.Result lookFor(@Nullable PinnedFile unseen) {
+    return unseen != null && Versions.isUnchanged(store, unseen)
+        ? new BlockingCall.InputSeen(unseen.url())
+        : new BlockingCall.DisksSeen();
   }
 
   public KnownDisks disks() {

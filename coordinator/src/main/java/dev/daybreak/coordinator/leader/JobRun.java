@@ -150,6 +150,8 @@ final class JobRun implements Commit.Context {
   /** The stages that have run again for a file that was not found, since a disk was last missed. */
   private final Set<Integer> retried = new HashSet<>();
 
+  private int waitsForWorkersDisks;
+
   /** The end that the job has come to by itself, unless the log has refused it. */
   private @Nullable Change proposedEnd;
 
@@ -411,6 +413,7 @@ final class JobRun implements Commit.Context {
       case BlockingCall.Opened(String uploadId) ->
           commit.opened(job.upload(), uploadId, cleanup.inDoubt());
       case BlockingCall.DisksSeen() -> disksSeen((BlockingCall.SeeDisks) call);
+      case BlockingCall.InputSeen(String url) -> inputSeen((BlockingCall.SeeDisks) call, url);
       case BlockingCall.FilesListed list -> commit.listed(list);
       case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
       case BlockingCall.NoneRecalled() -> mustRecall = false;
@@ -592,7 +595,8 @@ final class JobRun implements Commit.Context {
       Stream<String> tables =
           logged().submission().tables().values().stream().map(TableDefinition::path);
       List<String> places = Stream.concat(tables, plan.someInputs()).toList();
-      run(new BlockingCall.SeeDisks(id, places, stage, new BlockingCall.Failed(code, message)));
+      var cause = new BlockingCall.Failed(code, message);
+      run(new BlockingCall.SeeDisks(id, places, plan.inputIn(message), stage, cause));
     } else if (!uploadsAnew || !plan.uploads(stage)) {
       failThrough(stage, code, message);
     } else if (plan.uploadsTo(stage, upload)) {
@@ -613,6 +617,14 @@ final class JobRun implements Commit.Context {
     } else {
       failThrough(see.stage(), see.cause().code(), see.cause().message());
     }
+  }
+
+  /** The stage runs again after a pause, as often as the leader sees what no worker does. */
+  private void inputSeen(BlockingCall.SeeDisks see, String url) {
+    trouble = "No worker finds %s, though the leader does. Check their mounts.".formatted(url);
+    retried.remove(see.stage());
+    var again = new BlockingCall.SeeDisks(id, see.places(), null, see.stage(), see.cause());
+    runAfterFailures(again, ++waitsForWorkersDisks);
   }
 
   void stopSharing() {

@@ -22,6 +22,7 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.scheduler.Event;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -307,6 +308,15 @@ final class Staging {
     return query.tables().values().stream()
         .flatMap(table -> table.files().stream().limit(1))
         .map(PinnedFile::url);
+  }
+
+  /** The pinned file that a worker's message names. */
+  @Nullable PinnedFile inputIn(String message) {
+    return query.tables().values().stream()
+        .flatMap(table -> table.files().stream())
+        .filter(file -> message.contains(file.url()))
+        .max(Comparator.comparingInt(file -> file.url().length()))
+        .orElse(null);
   }
 
   /** Makes the stage that writes to an open upload, once the output's layout is known. */

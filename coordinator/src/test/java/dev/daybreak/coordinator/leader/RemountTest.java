@@ -143,6 +143,30 @@ class RemountTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"mounted,SUCCEEDED", "deleted,FAILED", "cancelled,CANCELLED"})
+  void aFileThatTheLeaderSeesWaitsForTheWorkersDisks(String then, JobState end) throws IOException {
+    World world = world(store);
+    Path file = disk.resolve("a.csv");
+    world.worker.lacksInput(file);
+    var tables = Map.of("t", TableDefinition.of(file.toString()));
+    var pins = Map.of("local", file.toString());
+    String output = root + "/out.csv";
+    var job =
+        new Submission("FROM t", tables, pins, output, false, "a", null, null, null, List.of());
+    world.submit(JOB, job, null);
+    world.runUntil(() -> world.micros() > 100_000_000 || world.logged(JOB).ending() != null);
+    assertThat(world.logged(JOB).ending()).isNull();
+    world.runUntil(() -> String.valueOf(world.status(JOB).reason()).contains("No worker finds"));
+    switch (then) {
+      case "mounted" -> world.worker.lacksInput(false);
+      case "deleted" -> Files.delete(file);
+      default -> world.answerTo(world.askToCancel(JOB));
+    }
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(end);
+  }
+
+  @ParameterizedTest
   @CsvSource({"disk", "disk/a.csv"})
   void aTableWithALinkToTheDiskIsNeitherPinnedNorFailedWithoutIt(String target) throws IOException {
     Path table = Files.createDirectory(root.resolve("lake/table"));
@@ -151,7 +175,7 @@ class RemountTest {
     var job =
         Submission.of("FROM t", Map.of("t", TableDefinition.of(table.toString())), root + "/o.csv");
     var cause = new BlockingCall.Failed(ErrorCode.INPUT_CHANGED, "No worker finds it.");
-    var see = new BlockingCall.SeeDisks(JOB, List.of(table.toString()), 0, cause);
+    var see = new BlockingCall.SeeDisks(JOB, List.of(table.toString()), null, 0, cause);
     unmount();
     assertThatThrownBy(() -> calls.compile(job, Instant.EPOCH, null))
         .hasMessageContaining("does not see the disk");

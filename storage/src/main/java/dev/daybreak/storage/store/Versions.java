@@ -38,7 +38,8 @@ public final class Versions {
     }
   }
 
-  private static boolean isUnchanged(ObjectStore store, PinnedFile file) {
+  /** Whether the file is still the one that was pinned. */
+  public static boolean isUnchanged(ObjectStore store, PinnedFile file) {
     return ObjectStores.isLocal(file.url())
         ? LocalStore.has(file.url(), file.etag())
         : store
