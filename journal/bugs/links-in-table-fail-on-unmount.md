@@ -18,4 +18,4 @@ as it holds the table's own. It enters no folder outside the team's grants. A li
 To judge only the link that `PathGuard` refuses would have missed [a link to the mount point itself](link-to-bare-mount-point-drops-rows.md).
 The earlier test of `PathGuard` alone is replaced, since the guard rightly still refuses.
 
-It costs a second walk over a local table's folders. An output whose own path passes through such a link is still refused at submission.
+It costs a second walk over a local table's folders. An output whose own path passes through such a link was [a bug of its own](link-to-absent-disk-is-refused.md).

@@ -2,17 +2,23 @@ package dev.daybreak.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.coordinator.witness.Witness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.ratis.util.FileUtils;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +97,51 @@ class LateMountTest {
     Files.move(root.resolve("mnt"), root.resolve("bare"));
     Files.move(root.resolve("away"), root.resolve("mnt"));
     cluster.assertSucceeds(cluster.client().submit(job).id());
+  }
+
+  @Test
+  void aPathThroughALinkToAMissingDiskIsNotRefusedForGood() throws IOException {
+    Path shared = root.resolve("mnt/shared");
+    Files.writeString(Files.createDirectories(shared.resolve("x")).resolve("a.csv"), "n\n1\n");
+    Files.createDirectories(root.resolve("bare/shared"));
+    Path link = Files.createSymbolicLink(root.resolve("link"), shared.resolve("x"));
+    Path broken = Files.createSymbolicLink(root.resolve("broken"), root.resolve("nowhere"));
+    cluster.stopAll();
+    cluster.alsoAllowed.add(shared.toString());
+    cluster.startAll();
+    cluster.startWorker();
+    Client operator = cluster.client();
+    operator.grant("red", new Grants(List.of(shared + "/x"), List.of(shared + "/x")));
+    Client red = cluster.client(operator.createToken("red").secret(), Duration.ofSeconds(1));
+    Client blue = cluster.client(operator.createToken("blue").secret(), Duration.ofSeconds(60));
+    var job = Submission.of("SELECT 1", Map.of(), link + "/out.csv").withKey("out");
+
+    Files.move(root.resolve("mnt"), root.resolve("away"));
+    Files.move(root.resolve("bare"), root.resolve("mnt"));
+    assertThatThrownBy(() -> blue.submit(job)).hasMessageContaining("outside the team's grants");
+    assertThatThrownBy(
+            () -> operator.submit(Submission.of("SELECT 1", Map.of(), broken + "/o.csv")))
+        .hasMessageContaining("Cannot tell where");
+    for (Client hasty : List.of(red, cluster.client(TestCluster.TOKEN, Duration.ofSeconds(1)))) {
+      awaitMiss(() -> hasty.submit(job));
+      awaitMiss(() -> hasty.declareTable("red", "t", TableDefinition.of(link + "/*.csv")));
+    }
+
+    Files.move(root.resolve("mnt"), root.resolve("bare"));
+    Files.move(root.resolve("away"), root.resolve("mnt"));
+    cluster.assertSucceeds(operator.submit(job).id());
+  }
+
+  /** The leader hands over meanwhile, so an answer may be that there is none. */
+  private static void awaitMiss(ThrowingCallable request) {
+    TestCluster.await(
+        () -> {
+          Throwable failure = catchThrowable(request);
+          assertThat(failure instanceof RefusedException refusal && refusal.blamesRequest())
+              .as("refused for good: %s", failure)
+              .isFalse();
+          return failure.getMessage().contains("does not see the disk");
+        });
   }
 
   private long epoch() {

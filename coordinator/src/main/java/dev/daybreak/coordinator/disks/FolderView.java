@@ -18,6 +18,7 @@ import java.util.Map;
  * @param mountDepth the number of names in the path of its file system's mount point
  * @param layers as in {@link MountPoints.Mount}
  * @param mountId this node's number for that mount
+ * @param storesBirth as in {@link MountPoints.Mount}
  */
 record FolderView(
     Path real,
@@ -26,6 +27,7 @@ record FolderView(
     int mountDepth,
     int layers,
     long mountId,
+    boolean storesBirth,
     Instant born,
     Instant written,
     Instant changed) {
@@ -50,6 +52,7 @@ record FolderView(
         mounts.of(folder).getNameCount(),
         mount.layers(),
         mount.id(),
+        mount.storesBirth(),
         timeIn(status, "creationTime"),
         timeIn(status, "lastModifiedTime"),
         timeIn(status, "ctime"));

@@ -2,6 +2,8 @@ package dev.daybreak.coordinator.disks;
 
 import dev.daybreak.api.Grants;
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.source.Partitions;
@@ -25,6 +27,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -81,6 +84,9 @@ public final class KnownDisks {
 
   /** The noted folders that this process has had, mounted or bare. */
   private final Set<String> hadHere = ConcurrentHashMap.newKeySet();
+
+  /** For a noted disk, the id of the mount that this process has seen its mount point lie on. */
+  private final Map<String, Long> mountBelow = new ConcurrentHashMap<>();
 
   private volatile @Nullable Copy copy;
 
@@ -152,7 +158,7 @@ public final class KnownDisks {
     for (Sighting sighting : stored.sightings()) {
       Path folder = Path.of(sighting.folder());
       if (mounts.has(folder)) {
-        hadHere.add(sighting.folder());
+        sawHere(folder, mounts);
       } else if (isAllowed(folder) && !mounts.holding(sighting.folder()).isAutomounter()) {
         try {
           if (wasRemoved(sighting, viewOf(folder), stored.sightings())) {
@@ -165,6 +171,13 @@ public final class KnownDisks {
     }
     if (!left.equals(stored.sightings())) {
       var _ = tryToReplace(stored, left);
+    }
+  }
+
+  private void sawHere(Path folder, MountPoints mounts) {
+    hadHere.add(folder.toString());
+    if (mounts.has(folder) && folder.getParent() instanceof Path parent) {
+      mountBelow.put(folder.toString(), mounts.holding(parent.toString()).id());
     }
   }
 
@@ -248,6 +261,38 @@ public final class KnownDisks {
     }
   }
 
+  /**
+   * Asks a guard about a place. A link to a missing disk leads nowhere, so its refusal stands only
+   * with that disk there. Takes the folders that are granted, or null for an operator.
+   */
+  public String guarding(String url, @Nullable List<String> granted, Supplier<String> guard) {
+    try {
+      return guard.get();
+    } catch (JobException refusal) {
+      if (refusal.code() != ErrorCode.ACCESS_DENIED || !isLinkedInto(granted, url)) {
+        throw refusal;
+      }
+      return using(List.of(url), _ -> guard.get());
+    }
+  }
+
+  /** A team learns nothing of what lies outside its grants, not even by way of "..". */
+  private static boolean isLinkedInto(@Nullable List<String> granted, String url) {
+    String place = IcebergUrl.place(url);
+    if (!place.startsWith("/")) {
+      return false;
+    }
+    Path path = Path.of(place);
+    try {
+      Path real = FolderView.realPath(path);
+      return path.equals(path.normalize())
+          && !real.equals(path)
+          && (granted == null || Grants.anyHolds(granted, real.toString()));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Whether a call has missed a disk since this was last asked. */
   public boolean takeMiss() {
     return missed.getAndSet(false);
@@ -263,6 +308,29 @@ public final class KnownDisks {
     var _ = check(table, files.isEmpty() ? Need.EMPTY_TABLE : Need.JOB);
     for (String file : oneOnEachMount(files)) {
       requireMounted(file);
+    }
+    if (table.startsWith("/") && !allowed.isEmpty()) {
+      noteDisksWithin(table);
+    }
+  }
+
+  /** A disk that holds only links is on no file's real path. */
+  private void noteDisksWithin(String table) {
+    Reach reach = Reach.of(table);
+    try {
+      Path start = FolderView.realPath(reach.start());
+      for (String mount : MountPoints.read(mountinfo).visible().keySet()) {
+        if (mount.startsWith(start + "/")
+            && !isShared(mount)
+            && overlaps(Path.of(mount), start, reach.glob())
+            && Mounts.hasFile(Path.of(mount))) {
+          var _ = tryToNote(mount);
+        }
+      }
+    } catch (InvalidPathException _) {
+      // No listing names a file there.
+    } catch (IOException e) {
+      throw cannotLook(table, e);
     }
   }
 
@@ -356,6 +424,7 @@ public final class KnownDisks {
     try {
       var _ = state.call(() -> store.put(url, bytes, old.unchanged()));
       hadHere.retainAll(sightings.stream().map(Sighting::folder).toList());
+      mountBelow.keySet().retainAll(hadHere);
       return true;
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
@@ -372,6 +441,11 @@ public final class KnownDisks {
       throws IOException {
     if (view.inode() != FolderView.NO_FOLDER) {
       hadHere.add(sighting.folder());
+      // A folder of its name in another parent may be a stray one, below an outer mount point.
+      boolean isBare = view.mountDepth() < sighting.mountDepth() && sighting.hasParentOf(view);
+      if (isBare && view.isUnmoved(mountinfo)) {
+        mountBelow.putIfAbsent(sighting.folder(), view.mountId());
+      }
       return false;
     }
     MountPoints mounts = MountPoints.read(mountinfo);
@@ -391,7 +465,11 @@ public final class KnownDisks {
                 each -> folder.startsWith(each.folder()) && !folder.equals(Path.of(each.folder())))
             .max(Comparator.comparing(Sighting::folder));
     if (above.isEmpty()) {
-      return sighting.hasParentOf(view);
+      // Its parent may have gone with it, but not by way of an outer disk that nobody has noted.
+      // A clone has the same parent, so that shows something only in a pool of one machine.
+      return sighting.marks() == null
+          || Objects.equals(mountBelow.get(sighting.folder()), view.mountId())
+          || (sighting.hasParentOf(view) && !isShared(sighting.folder()));
     }
     // A machine's own folder may never have had the mount point, and a clone's has the same inode.
     return above.get().is(viewOf(Path.of(above.get().folder())))
@@ -409,7 +487,8 @@ public final class KnownDisks {
       return;
     }
     // A new machine's mount point is new too, so only a file shows a disk for certain.
-    if (!sighting.admits(view) || (need == Need.EMPTY_TABLE && !Mounts.hasFile(view.real()))) {
+    boolean needsFile = need == Need.EMPTY_TABLE || sighting.hadFilesOnADiskAbove(view);
+    if (!sighting.admits(view) || (needsFile && !Mounts.hasFile(view.real()))) {
       if (need != Need.CHORE) {
         missed.set(true);
       }
@@ -455,7 +534,7 @@ public final class KnownDisks {
     if ((hasFile || isHollowDisk) && view.isUnmoved(mountinfo)) {
       known.removeIf(each -> each.folder().equals(folder));
       known.add(Sighting.of(view, hasFile));
-      hadHere.add(folder);
+      sawHere(real, mounts);
     }
   }
 

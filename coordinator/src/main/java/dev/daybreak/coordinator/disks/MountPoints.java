@@ -23,18 +23,29 @@ import java.util.regex.Pattern;
 record MountPoints(Map<String, Mount> visible, Set<String> hidden) {
   private static final int MOUNT_POINT_FIELD = 4;
   private static final Pattern OCTAL = Pattern.compile("\\\\[0-7]{3}");
+  private static final String AUTOMOUNTER = "autofs";
+  private static final Set<String> STORING_BIRTH = Set.of("ext4", "xfs", "btrfs", "zfs");
 
   /** Paths start at the process's root, whatever is mounted under or over it. */
-  private static final Mount ROOT = new Mount(-1, 1, false);
+  private static final Mount ROOT = new Mount(-1, 1, "");
 
   /**
    * The uppermost mount on a folder.
    *
    * @param layers how many file systems lie on each other there, without an automounter's
    */
-  record Mount(long id, int layers, boolean isAutomounter) {}
+  record Mount(long id, int layers, String type) {
+    boolean isAutomounter() {
+      return type.equals(AUTOMOUNTER);
+    }
 
-  private record Line(long id, long parent, String folder, boolean isAutomounter) {}
+    /** Others make a folder's time of birth up at each mount, or give it to some nodes only. */
+    boolean storesBirth() {
+      return STORING_BIRTH.contains(type);
+    }
+  }
+
+  private record Line(long id, long parent, String folder, String type) {}
 
   private record Spot(long mount, String folder) {}
 
@@ -63,8 +74,8 @@ record MountPoints(Map<String, Mount> visible, Set<String> hidden) {
       int layers = 0;
       while (mountedOn.remove(new Spot(id, folder)) instanceof Line over) {
         id = over.id();
-        layers += over.isAutomounter() ? 0 : 1;
-        mounts.visible.put(folder, new Mount(id, layers, over.isAutomounter()));
+        layers += over.type().equals(AUTOMOUNTER) ? 0 : 1;
+        mounts.visible.put(folder, new Mount(id, layers, over.type()));
       }
       if (!mounts.visible.containsKey(folder)) {
         mounts.hidden.add(folder);
@@ -79,8 +90,9 @@ record MountPoints(Map<String, Mount> visible, Set<String> hidden) {
         OCTAL
             .matcher(fields[MOUNT_POINT_FIELD])
             .replaceAll(escape -> characterOf(escape.group().substring(1)));
-    return new Line(
-        Long.parseLong(fields[0]), Long.parseLong(fields[1]), folder, line.contains(" - autofs "));
+    int dash = List.of(fields).indexOf("-");
+    String type = dash < 0 ? "" : fields[dash + 1];
+    return new Line(Long.parseLong(fields[0]), Long.parseLong(fields[1]), folder, type);
   }
 
   private static String characterOf(String octal) {

@@ -19,8 +19,9 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
    * @param layers as in {@link MountPoints.Mount}
    * @param above the inode of the folder that it lay in
    * @param born null where the file system may keep no such time
+   * @param storesBirth as in {@link MountPoints.Mount}
    */
-  record Marks(int layers, long above, @Nullable Instant born) {}
+  record Marks(int layers, long above, @Nullable Instant born, boolean storesBirth) {}
 
   Sighting(String folder, long inode, int mountDepth, Instant at) {
     this(folder, inode, mountDepth, at, null);
@@ -34,7 +35,7 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
         view.inode(),
         view.mountDepth(),
         hasFile ? Instant.now() : NEVER,
-        new Marks(view.layers(), view.above(), born));
+        new Marks(view.layers(), view.above(), born, view.storesBirth()));
   }
 
   /** Whether it was an empty disk, or had files only on the disks below it. */
@@ -51,14 +52,24 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
 
   /**
    * Whether that is this folder. The tops of all disks of one kind have the same inode, so one that
-   * is mounted otherwise must be of the same age too.
+   * is mounted otherwise, or whose age can be trusted, must be of the same age too.
    */
   boolean is(FolderView view) {
-    return view.inode() == inode
-        && (rise(view) == 0
-            || marks == null
-            || marks.born() == null
-            || view.born().equals(marks.born()));
+    if (marks == null || marks.born() == null) {
+      return view.inode() == inode;
+    }
+    boolean ageTells =
+        rise(view) != 0 || (isTop() && !isHollow() && marks.storesBirth() && view.storesBirth());
+    return view.inode() == inode && (!ageTells || view.born().equals(marks.born()));
+  }
+
+  private boolean isTop() {
+    return Path.of(folder).getNameCount() <= mountDepth;
+  }
+
+  /** Then that may be a container's volume, which was bound before its host had the disk. */
+  boolean hadFilesOnADiskAbove(FolderView view) {
+    return !isHollow() && mountDepth > 0 && view.mountDepth() > mountDepth;
   }
 
   boolean hasParentOf(FolderView view) {
@@ -78,9 +89,6 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
       return rise(view) >= 0;
     }
     // Only a plain folder is made anew, and that within the folder that had the old one.
-    return rise(view) == 0
-        && Path.of(folder).getNameCount() > mountDepth
-        && hasParentOf(view)
-        && view.changed().isAfter(at);
+    return rise(view) == 0 && !isTop() && hasParentOf(view) && view.changed().isAfter(at);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.Api;
 import dev.daybreak.api.Explanation;
+import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.host.Leadership;
@@ -45,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes in submissions, on their requests' threads, which wait while others plan. */
 public final class Submitter {
@@ -174,7 +176,7 @@ public final class Submitter {
     String located =
         planning.catalog().locate(name == null ? request.output() : IcebergUrl.inCatalog(name));
     String output =
-        Catalog.checkFolder(located, "write", () -> guard.checkWrite(located, sender.grants()));
+        Catalog.checkFolder(located, "write", () -> checkWrite(located, sender.grants()));
     // A folder after a table's name is refused, but never stands in for the one that is judged.
     var _ = IcebergUrl.bareName(request.output());
     var _ = OutputFormat.of(output);
@@ -262,9 +264,19 @@ public final class Submitter {
     require(table.path() != null, "A table needs a 'path'.");
     // Where a table in the catalog lies is judged when it is pinned.
     if (IcebergUrl.catalogName(table.path()) == null) {
-      var _ = guard.checkRead(table.path(), sender.grants());
+      var _ = checkRead(table.path(), sender.grants());
     }
     var _ = table.toSpec(SqlCompiler::type);
+  }
+
+  private String checkRead(String url, @Nullable Grants grants) {
+    List<String> granted = grants == null ? null : grants.read();
+    return calls.disks().guarding(url, granted, () -> guard.checkRead(url, grants));
+  }
+
+  private String checkWrite(String url, @Nullable Grants grants) {
+    List<String> granted = grants == null ? null : grants.write();
+    return calls.disks().guarding(url, granted, () -> guard.checkWrite(url, grants));
   }
 
   private Map<String, TableDefinition> tablesUsed(

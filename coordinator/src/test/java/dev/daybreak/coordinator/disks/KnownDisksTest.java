@@ -8,6 +8,7 @@ import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KnownDisksTest {
@@ -267,11 +269,15 @@ class KnownDisksTest {
     Instant born = Instant.ofEpochSecond(1);
     Instant later = Instant.ofEpochSecond(2);
     Path top = Path.of("/lake");
-    Sighting disk = Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, born, later, later), true);
-    assertThat(disk.admits(new FolderView(top, 2, 2, 1, 2, 8, later, later, later))).isFalse();
-    assertThat(disk.admits(new FolderView(top, 2, 2, 1, 2, 8, born, later, later))).isTrue();
-    Sighting ageless = Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, born, born, born), true);
-    assertThat(ageless.admits(new FolderView(top, 2, 2, 1, 2, 8, later, later, later))).isTrue();
+    Sighting disk =
+        Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, false, born, later, later), true);
+    assertThat(disk.admits(new FolderView(top, 2, 2, 1, 2, 8, false, later, later, later)))
+        .isFalse();
+    assertThat(disk.admits(new FolderView(top, 2, 2, 1, 2, 8, false, born, later, later))).isTrue();
+    Sighting ageless =
+        Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, false, born, born, born), true);
+    assertThat(ageless.admits(new FolderView(top, 2, 2, 1, 2, 8, false, later, later, later)))
+        .isTrue();
   }
 
   @Test
@@ -305,6 +311,163 @@ class KnownDisksTest {
     first.noteMounts(new HashSet<>());
     Files.createDirectory(disk);
     nodeWith().requireMounted(disk + "/out.csv");
+  }
+
+  @Test
+  void aCloneDoesNotForgetADiskThatWasAddedToAnEmptyFolder() throws IOException {
+    Path disk = shared.resolve("scans");
+    Path mountinfo = setMounts(disk);
+    KnownDisks first = nodeReading(mountinfo);
+    first.noteMounts(new HashSet<>());
+    Files.move(disk, root.resolve("unmounted"));
+    KnownDisks clone = nodeWith();
+    clone.noteMounts(new HashSet<>());
+    assertMissed(clone, () -> clone.requireMounted(disk + "/out.csv"));
+    setMounts();
+    first.noteMounts(new HashSet<>());
+    nodeWith().requireMounted(disk + "/out.csv");
+  }
+
+  @Test
+  void anEmptyVolumeDoesNotPassForAFolderOnADiskThatIsMountedFurtherUp() throws IOException {
+    nodeWith(shared.getParent()).lookAround();
+    swapDisk();
+    KnownDisks container = nodeWith(shared);
+    container.lookAround();
+    container.noteMounts(new HashSet<>());
+    assertMissed(container, () -> container.requireMounted(shared + "/out.csv"));
+    swapDisk();
+    nodeWith(shared).requireMounted(shared + "/out.csv");
+    nodeWith(shared.getParent()).requireMounted(shared + "/out.csv");
+  }
+
+  @Test
+  void aDiskThatGivesATableOnlyLinksIsNotedAtItsFirstUse() throws IOException {
+    Path disk = Files.createDirectory(shared.resolve("links"));
+    Path file = shared.resolve("scans/a.csv");
+    Files.createSymbolicLink(disk.resolve("b.csv"), file);
+    laptop(disk).requireMounted(shared.toString(), List.of(new PinnedFile(file.toString(), 1, "")));
+    Files.move(disk, root.resolve("unmounted"));
+    Files.createDirectory(disk);
+    KnownDisks bare = laptop();
+    assertMissed(bare, () -> bare.requireMounted(shared.toString()));
+  }
+
+  /** As {@code daybreak up} makes it: every folder is allowed, so few are noted. */
+  private KnownDisks laptop(Path... mounts) throws IOException {
+    var state = new StateFolder(root.resolve("state").toString(), () -> {});
+    return new KnownDisks(ObjectStores.fromEnvironment(), state, List.of("/"), setMounts(mounts));
+  }
+
+  private Path setMounts(Path... mounts) throws IOException {
+    return Files.write(root.resolve("mountinfo"), tableOf(mounts));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aMountPointThatGoesWithItsParentIsRemovedToo(boolean restarts, boolean remadeAtOnce)
+      throws IOException {
+    Path disk = shared.resolve("scans");
+    KnownDisks disks = laptop(disk);
+    disks.requireMounted(disk.toString());
+    Files.move(disk, root.resolve("unmounted"));
+    Files.createDirectory(disk);
+    setMounts();
+    if (restarts) {
+      disks = laptop();
+      disks.noteMounts(new HashSet<>());
+    }
+    Files.move(shared, root.resolve("old"));
+    if (remadeAtOnce) {
+      Files.createDirectory(shared);
+    }
+    disks.noteMounts(new HashSet<>());
+    Files.createDirectories(disk);
+    disks.requireMounted(shared.toString());
+    disks.requireMounted(disk + "/out.csv");
+  }
+
+  @Test
+  void aMountPointThatGoesWithAnUnnotedDiskAboveItIsNotRemoved() throws IOException {
+    Path outer = root.resolve("mnt");
+    Path disk = shared.resolve("scans");
+    KnownDisks disks = laptop(outer, disk);
+    disks.requireMounted(disk.toString());
+    disks.noteMounts(new HashSet<>());
+    swapDisk();
+    setMounts();
+    disks.noteMounts(new HashSet<>());
+    assertMissed(disks, () -> disks.requireMounted(disk + "/out.csv"));
+    // A stray folder of its name comes and goes.
+    Files.createDirectory(disk);
+    disks.noteMounts(new HashSet<>());
+    Files.delete(disk);
+    disks.noteMounts(new HashSet<>());
+    assertMissed(disks, () -> disks.requireMounted(disk + "/out.csv"));
+    KnownDisks other = laptop();
+    other.noteMounts(new HashSet<>());
+    assertMissed(other, () -> other.requireMounted(disk + "/out.csv"));
+  }
+
+  /** Notes the shared folder as the top of a disk of this type, and then gives it another age. */
+  private KnownDisks nodeWithAnotherDiskOf(String type) throws IOException {
+    String line = "2 1 7:0 / %s rw - %s disk rw".formatted(shared, type);
+    Path mountinfo = Files.writeString(root.resolve("mountinfo"), line);
+    FolderView now = FolderView.of(shared, mountinfo);
+    Instant earlier = Instant.ofEpochSecond(1);
+    var old =
+        new FolderView(
+            shared,
+            now.inode(),
+            now.above(),
+            now.mountDepth(),
+            now.layers(),
+            now.mountId(),
+            now.storesBirth(),
+            earlier,
+            now.written(),
+            now.changed());
+    remember(Sighting.of(old, true));
+    return nodeReading(mountinfo);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ext4", "xfs", "btrfs", "zfs"})
+  void aDiskThatIsMountedInsteadOfOneOfItsKindDoesNotPassForIt(String type) throws IOException {
+    KnownDisks other = nodeWithAnotherDiskOf(type);
+    assertMissed(other, () -> other.requireMounted(shared + "/out.csv"));
+    Files.delete(root.resolve("state/disks"));
+    for (int i = 0; i < 2; i++) {
+      nodeReading(root.resolve("mountinfo")).requireMounted(shared + "/out.csv");
+      writeTo(shared);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tmpfs", "exfat"})
+  void aDiskThatIsBornAtEachMountNeedsNoStep(String type) throws IOException {
+    nodeWithAnotherDiskOf(type).requireMounted(shared + "/out.csv");
+  }
+
+  @Test
+  void anotherExportThatIsMountedInsteadDoesNotPassForTheDisk() throws IOException {
+    KnownDisks other = nodeWithAnotherDiskOf("nfs4");
+    KnownIssue.shows(
+        "other-disk-passes",
+        "Expecting code to raise a throwable",
+        () -> assertMissed(other, () -> other.requireMounted(shared + "/out.csv")));
+  }
+
+  @Test
+  void aContainersBareMountPointDoesNotPassForAnEmptyDisk() throws IOException {
+    Files.delete(shared.resolve("scans/a.csv"));
+    nodeWith(shared).lookAround();
+    swapDisk();
+    KnownDisks bare = nodeWith(shared);
+    KnownIssue.shows(
+        "bare-volume-passes-for-empty-disk",
+        "Expecting code to raise a throwable",
+        () -> assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv")));
   }
 
   @Test
@@ -439,7 +602,8 @@ class KnownDisksTest {
   void aDiskThatIsMountedOverAKnownFolderTakesItsPlace() {
     var sighting = new Sighting("/mnt/shared", 7, 0, Instant.MAX);
     Instant old = Instant.EPOCH;
-    assertThat(sighting.admits(new FolderView(shared, 2, 1, 2, 1, 0, old, old, old))).isTrue();
+    assertThat(sighting.admits(new FolderView(shared, 2, 1, 2, 1, 0, false, old, old, old)))
+        .isTrue();
   }
 
   @Test
