@@ -27,7 +27,9 @@ final class Examiner {
   private final long roomBytes;
 
   private long offeredBytes;
-  private long largestBytes = 1;
+
+  /** The largest of late. It fades, or one large file would have all others read one at a time. */
+  private long expectedBytes = 1;
 
   /** {@code footers} starts to read that of the file at a position. */
   Examiner(IntFunction<CompletableFuture<Footer>> footers, long roomBytes) {
@@ -45,7 +47,7 @@ final class Examiner {
     for (int done = 0; done < positions.length; done++) {
       int window =
           Math.clamp(
-              roomBytes / largestBytes, 1, Math.min(READS_IN_FLIGHT, positions.length - done));
+              roomBytes / expectedBytes, 1, Math.min(READS_IN_FLIGHT, positions.length - done));
       while (ahead.size() > window) {
         ahead.removeLast();
       }
@@ -53,7 +55,7 @@ final class Examiner {
         ahead.addLast(read.apply(positions[done + ahead.size()]));
       }
       T found = BackgroundReads.await(ahead.removeFirst(), null);
-      largestBytes = Math.max(largestBytes, bytesOf.applyAsInt(found));
+      expectedBytes = Math.max(expectedBytes - expectedBytes / 8, bytesOf.applyAsInt(found));
       use.accept(found, positions[done]);
     }
   }
