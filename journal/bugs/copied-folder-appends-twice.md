@@ -13,9 +13,9 @@ A commit always looks for the job's id in the table's snapshots, but an expiry t
 history, and a put-back folder [looked like a restart](folder-restore-fails-published.md).
 
 ## Fix
-At each start a coordinator notes a file's time of last change, which no copy of files can keep. If it differs, and no other member runs, the coordinator notes in
-`state` that every job so far may have been restored. It costs an election one more read of the store, and a folder that was only moved to another disk, or
-given to another owner, while all coordinators were stopped counts as a restore.
+At each start a coordinator notes a file's [time of birth](chown-taken-for-restore.md), which no copy of files can keep. If it differs, and no other member runs, the coordinator notes in
+`state` that every job so far may have been restored. It costs an election one more read of the store, and a folder that was only moved to another disk
+while all coordinators were stopped counts as a restore.
 
 An image of a whole disk keeps that time, and still needs the manual's restore. Not built: to doubt every gap after a restart, which would fail ordinary jobs on tables with
 frequent expiries; a list of jobs in the table's properties, which has no bound.

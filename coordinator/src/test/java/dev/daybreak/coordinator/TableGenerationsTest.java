@@ -118,6 +118,20 @@ class TableGenerationsTest {
   }
 
   @Test
+  void norDoesSettingTheOwnerOfEveryFile() throws IOException {
+    cluster.stopAll();
+    for (int node = 0; node < 3; node++) {
+      try (Stream<Path> files = Files.walk(cluster.dir(node))) {
+        for (Path file : files.toList()) {
+          Files.setOwner(file, Files.getOwner(file));
+        }
+      }
+    }
+    cluster.startAll();
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
+  }
+
+  @Test
   void norDoesACopyThatJoinsARunningPool() throws IOException {
     cluster.stop(0);
     copyInPlace(0);
