@@ -1,5 +1,7 @@
 package dev.daybreak.coordinator.disks;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.daybreak.api.Grants;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.ErrorCode;
@@ -56,7 +58,14 @@ public final class KnownDisks {
   /** What is stored. */
   record Sightings(List<Sighting> all) {}
 
-  private record Copy(List<Sighting> sightings, Condition unchanged, long readNanos) {}
+  private record Copy(List<Sighting> sightings, Condition unchanged, long readNanos) {
+    Set<String> withFiles() {
+      return sightings.stream()
+          .filter(each -> !each.isHollow())
+          .map(Sighting::folder)
+          .collect(toSet());
+    }
+  }
 
   /** Where a listing starts, and a glob below that, or nothing for all that is there. */
   private record Reach(Path start, String glob) {
@@ -142,8 +151,21 @@ public final class KnownDisks {
           noted.add(done);
         }
       }
+      noteFirstFiles(shared, stored, mounts);
     } catch (IOException | StoreException | InvalidPathException _) {
       // The next look may fare better.
+    }
+  }
+
+  /** Until a folder is noted with a file, another can pass for it. */
+  private void noteFirstFiles(List<String> disks, Copy stored, MountPoints mounts) {
+    Set<String> folders = new HashSet<>(disks);
+    allowed.stream().map(Path::toString).filter(this::isShared).forEach(folders::add);
+    folders.removeAll(stored.withFiles());
+    for (String folder : folders) {
+      if (Mounts.hasFile(Path.of(folder), entry -> !mounts.has(entry))) {
+        var _ = tryToNote(folder);
+      }
     }
   }
 
@@ -322,6 +344,7 @@ public final class KnownDisks {
       for (String mount : MountPoints.read(mountinfo).visible().keySet()) {
         if (mount.startsWith(start + "/")
             && !isShared(mount)
+            && !stored(KEPT_FOR).withFiles().contains(mount)
             && overlaps(Path.of(mount), start, reach.glob())
             && Mounts.hasFile(Path.of(mount))) {
           var _ = tryToNote(mount);

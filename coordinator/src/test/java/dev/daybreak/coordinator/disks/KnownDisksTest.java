@@ -313,6 +313,24 @@ class KnownDisksTest {
     nodeWith().requireMounted(disk + "/out.csv");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskThatAnotherProgramFillsIsKnownBeforeAJobUsesIt(boolean mountedFurtherUp)
+      throws IOException {
+    Path file = shared.resolve("scans/a.csv");
+    Files.delete(file);
+    KnownDisks first = nodeWith(mountedFurtherUp ? shared.getParent() : shared);
+    Set<String> noted = new HashSet<>();
+    first.lookAround();
+    first.noteMounts(noted);
+    first.noteMounts(noted);
+    Files.createFile(file);
+    first.noteMounts(noted);
+    swapDisk();
+    KnownDisks container = nodeWith(shared);
+    assertMissed(container, () -> container.requireMounted(shared + "/out.csv"));
+  }
+
   @Test
   void aCloneDoesNotForgetADiskThatWasAddedToAnEmptyFolder() throws IOException {
     Path disk = shared.resolve("scans");

@@ -1,0 +1,18 @@
+# A disk that was empty at the start stayed noted as empty
+
+- **Harm:** lost data
+- **Found by:** an independent tester (a model), trying the fixes to shared disks
+- **Test:** `KnownDisksTest.aDiskThatAnotherProgramFillsIsKnownBeforeAJobUsesIt`
+
+## How it showed
+
+Another program filled a disk after the pool had started. Before any job used it, a machine with an empty volume in its place led, and an output succeeded there.
+
+## Cause
+
+Only a job's use brought a note up to date, and [a bare volume passes for an empty disk](bare-volume-passes-for-empty-disk.md).
+
+## Fix
+
+Each coordinator looks once a second for a first file on each such disk, and in each allowed folder that has had none. It costs a walk over their empty folders,
+which also keeps an automounter from unmounting them.
