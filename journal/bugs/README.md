@@ -6,23 +6,33 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## Lost data and false successes
 
 - [A cleared task succeeded with its old job](airflow-clear-runs-nothing.md)
+- [A dead try's late submission and its retry both run, if their outputs differ](airflow-late-submission-other-output.md) (open)
+- [A link in the output's path hid a task's job from its retry](airflow-link-appends-twice.md)
 - [A DAG run that was made again ran nothing](airflow-new-run-runs-nothing.md)
+- [A backup without metadata was restored as a nearly empty pool](backup-loses-checkpoint.md)
 - [A leader without the shared mount read its bare mount point as an empty table](bare-mount-point-is-empty-table.md)
+- [A container's bare mount point passes for an empty disk](bare-volume-passes-for-empty-disk.md) (open)
 - [A bucket's folder with brackets in its name was read as a glob](bucket-folder-taken-for-glob.md)
 - [lake.hubs@test overwrote lake.hubs](catalog-at-sign-overwrites.md)
 - [A gateway's 404 failed commits, and could delete a committed snapshot's files](catalog-gateway-404.md)
 - [Behind a 301 or 302, every write succeeded and committed nothing](catalog-redirect-loses-commit.md)
+- [A job that ran while the clock was behind lost its key at the next failover](clock-behind-forgets-newest.md)
+- [A cloned machine forgot a disk that it never had](clone-forgets-added-disk.md)
 - [Two files with one version's number lost a succeeded job's rows](compression-forks-version.md)
-- [A container's bare mount point is taken for the disk once it is written to](container-remount.md) (open)
+- [A container's bare mount point is taken for the disk once it is written to](container-remount.md)
 - [A coordinator deleted other programs' files, and another coordinator's live log](coordinator-deletes-raft-folder.md)
 - [A new table that was renamed after a lost reply was created again, or lost its files](created-then-renamed.md)
 - [After a cut read of its list, the sweep deleted a job's live manifest](cut-list-tidies-live-manifest.md)
 - [An empty page ended a listing, and the answer was short](cut-listing-drops-files.md)
 - [A whole read with no stated length was taken for whole wherever it ended](cut-read-is-short.md)
 - [An empty 200 to a completion gave success with no output](cut-reply-succeeds.md)
+- [After `disks` was deleted, the other disks were not noted again](deleted-record-leaves-disks-unnoted.md)
 - [Two columns got one field id, and the table was unreadable](dotless-columns.md)
+- [The command took `LINK/../NAME` for another file](dots-after-link.md)
 - [A late version hid a table that had been made anew](dropped-during-commit.md)
 - [An input with no rows gave an invented row, which replaced a partition](empty-input-replaces-partition.md)
+- [A container's empty volume passed for a disk that is mounted further up](empty-volume-replaces-disk-further-up.md)
+- [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md)
 - [A late commit took a freed number, and nobody read it](freed-version-number.md)
 - [Hadoop's rename replaced a version that a job had committed](hadoop-local-race.md)
 - [One team's large jobs erased another team's key](history-evicts-keys.md)
@@ -42,6 +52,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An output took the name of a folder in a bucket](output-hides-folder.md)
 - [Overwriting partitions put back rows that pyiceberg had deleted](pyiceberg-delete-undone.md)
 - [The Python client sent an enum's name for its value](python-enum-parameter.md)
+- [A restored job adds its rows again to a rebuilt table that it had created](rebuilt-new-table-doubles.md) (open)
 - [A refused look at a data file counted as a free name](refused-look-overwrites-data-file.md)
 - [A remount during a commit left a table unreadable](remount-breaks-table.md)
 - [A commit that was repeated unseen, after a rename, deleted the table's live files](renamed-after-retried-commit.md)
@@ -84,17 +95,23 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [ARRAY of a subquery was a list of one item](array-of-subquery-has-one-item.md)
 - [EXCEPT ALL BY NAME was a union](by-name.md)
 - [A late column's namesake kept its table from being read](captured-name-skips-its-scan.md)
+- [`max` of a column of parameters took 9 over 10](column-of-parameters-is-text.md)
 - [Tables before a comma took part in a later join](comma-before-a-lateral.md)
+- [After a pool's whole folder was put back, an append could be committed twice](copied-folder-appends-twice.md)
 - [Two uses of a correlated WITH kept different rows](correlated-with.md)
+- [A disk that a later mount hid was not missed](covered-mount-drops-rows.md)
 - [A file that Databricks replaced is read if it is named alone](databricks-file-named-alone.md)
 - [strptime took day 366 of a common year](day-366.md)
-- [`1.200` is read as 1.2 beside decimal commas that come late or have a unit](decimal-commas-unseen.md) (open)
+- [`1.200` was read as 1.2 beside decimal commas that come late or have a unit](decimal-commas-unseen.md)
 - [`decimal_mark` made numbers of addresses, and merged versions](decimal-mark.md)
 - [DECIMAL '0.0825' was rounded](decimal-of-trino.md)
 - [The default of lag or lead was rounded if it was text](default-as-text.md)
 - [A part with no header was split by the wrong delimiter](delimiter.md)
+- [A disk that gave a table only links was not noted](disk-of-links-is-not-noted.md)
+- [`ORDER BY` of its key made `DISTINCT ON` pick other rows](distinct-on-order-by-key.md)
 - [Parentheses right after DISTINCT ON were lost](distinct-on.md)
 - [In any case, i matched the dotless i](dotless-i.md)
+- [`2026.01.31` and `09:30` were compared with ISO constants as text](dotted-dates-compare-as-text.md)
 - [A date such as 1/2/2026 matched no date that came from a WITH](doubtful-date-through-with.md)
 - [Four clauses were accepted and then dropped](dropped-clauses.md)
 - [A new table that was dropped after a lost reply was made again](dropped-new-table-returns.md) (open)
@@ -124,13 +141,18 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A function read a key that the query did not name](hidden-key.md)
 - [An imported Iceberg file lost a column when another took its old name](imported-file-after-rename.md)
 - [Trino's instants were times on a clock](instant-of-trino.md)
+- [`INTERVAL (1.5) HOUR` was one hour](interval-drops-fraction.md)
 - [A join lost the order of a list's items](join-loses-list-order.md)
+- [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
 - [A null hid a key that came twice](json.md)
+- [`k` and `t.k` were different keys of grouping sets](key-depends-on-spelling.md)
 - [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
 - [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
 - [LIKE ANY dropped its ESCAPE](like-any-drops-escape.md)
 - [(?m)^ missed the last, empty line](line-after-the-last-line-feed.md)
+- [A link to a bare mount point was read as an empty folder](link-to-bare-mount-point-drops-rows.md)
 - [LISTAGG WITHIN GROUP had commas](listagg-without-separator.md)
+- [A local glob that ends in `/` also read files](local-folder-glob-takes-files.md)
 - [A loop that can match nothing ended a match early](loop-that-matches-nothing.md)
 - [A byte-order mark in a name made its column null](mark-in-a-name.md)
 - [The median of a date and infinity was in the year 148133](median-beside-infinity.md)
@@ -145,25 +167,32 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A CSV file of only empty rows made a group for its partition](only-padding-counts.md)
 - [The items of a list lost their order](order-of-a-list.md)
 - [Ties of arg_max and mode ignored a subquery's order](order-of-a-subquery.md)
+- [A disk that is mounted instead of another passes for it](other-disk-passes.md) (open)
 - [An aggregate of the outer query was computed in the subquery](outer-aggregate.md)
 - [An output below the name of an object was hidden from listings](output-hidden-below-object.md)
 - [A machine that never had a mount point forgot its disk](own-parent-without-mount-point.md)
+- [Padded ids that outgrew their width after the sample were ordered as text](padded-ids-outgrow-sample.md)
 - [Two parameters were compared as text beside a number](parameter-between-compares-text.md)
 - [A parameter was compared as a number with a text column that only had a folder's name](parameter-meets-namesake.md)
 - [A number parameter missed 09 in an optional filter, and two were ordered as text](parameter-misses-09-still.md)
+- [A number parameter missed 09 in a declared column](parameter-misses-declared-09.md)
 - [A number parameter missed month=09 in set operations and ASOF joins](parameter-misses-month-in-joins-and-sets.md)
 - [A number parameter still missed month=09 one step away](parameter-still-misses-month.md)
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
 - [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
 - [PIVOT dropped its aggregate's FILTER](pivot.md)
+- [Keys that were refused for a moment let a Delta table be read as plain files](refused-keys-hide-log.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
 - [A remount during a listing dropped a disk's rows](remount-drops-rows.md)
 - [A renamed table that failed to load counted as absent](renamed-table-fails-to-load.md)
 - [A repeated header was read as a row](repeated-header.md)
 - [Files that Databricks or Hudi had replaced were read](replaced.md)
+- [A restore by the manual was taken for a restart, and a job added its rows twice](restore-taken-for-restart.md)
 - [After a restore, a job that had waited added its rows again to a rebuilt table](restored-append-doubles-rebuilt-table.md)
+- [After a restore, a job was cancelled with its output in place if one look failed](restored-cancel-passes-failed-look.md)
 - [A restored first append added its rows to a rebuilt table](restored-first-append-doubles.md)
 - [After a restore, a job could still add its rows twice](restored-job-commits-twice.md)
+- [After a restore, a job failed with its output in place if its look was refused](restored-job-fails-on-refused-look.md)
 - [After a restore, a job failed with its output in place](restored-job-fails-though-published.md)
 - [The last second before a zone changed had the new offset, before 1970](second-before-a-zone-changes.md)
 - [A second mount of one disk was not missed](second-mount-of-disk-drops-rows.md)
@@ -173,6 +202,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Integers beyond their Parquet type were taken as they were stored](small-integer.md)
 - [Spark's date functions were a day off for text with an offset](spark-day-of-text.md)
 - [A filter pushed through long sums overflowed the planner's stack](stack.md)
+- [Some stand-ins for null were still counted](stand-ins-still-counted.md)
 - [False statistics in a Parquet footer blanked columns and hid rows](statistics.md)
 - [A file that shared no column with its table added rows of nulls](stranger.md)
 - [A version that landed after its table was dropped stayed in the folder](stray-version-stays.md) (open)
@@ -181,7 +211,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [1.200 was read as 1.2 beside a column of decimal commas](thousands-points-between-tabs.md)
 - [`1.000` between semicolons was read as 1](thousands.md)
 - [Hive's timestamps were shifted, and pandas' last nanosecond was infinity](time.md)
+- [A title as wide as the table was taken for the header](title-as-wide-as-table.md)
 - [A total below one row, rounded rows or subtotals was summed with them](total-row-counts-twice.md)
+- [A last row `Total,Total` below subtotals was summed with them](total-shares-subtotals-label.md)
 - [A last row of totals doubled a sum](total.md)
 - [trim and upper hid a stand-in for null](trim-counts-doubtful-nulls.md)
 - [TRIM with FROM left other spaces](trim-with-from.md)
@@ -192,6 +224,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [UNION BY NAME blanked a column that the sample missed](union-by-name-drops-late-key.md)
 - [A unit after ::INTERVAL became an alias](unit-after-a-cast.md)
 - [INTERVAL '2' dow counted seconds](unit-that-is-a-keyword.md)
+- [`UNPIVOT` dropped its subquery's order](unpivot-drops-order.md)
 - [UNPIVOT took a column once that was named twice](unpivot.md)
 - [A column that the sample missed was taken for an alias or an outer query's column](unsampled-column-captured.md)
 - [A WHERE without FROM hid an outer column](where-without-from.md)
@@ -206,6 +239,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Metadata that was added after planning killed leaders at the commit](commit-reads-unbounded-metadata.md)
 - [Large commits of Databricks ran the leader out of heap](databricks-commits-kill-leader.md)
 - [Odd spellings in `denied` closed nothing](denied-closes-nothing.md)
+- [`denied` took a glob with no star, and closed nothing](denied-glob-closes-nothing.md)
 - [A leader that woke from a pause served a revoked token](deposed-leader-serves-revoked-token.md)
 - [A coordinator exited as stuck while its disk stalled](disk-stall-ends-coordinators.md)
 - [Two survivors never elected a leader after one failed write](election-dies.md)
@@ -230,7 +264,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [New credentials left the lost operator's token in force, and had none of their own](new-credentials-keep-lost-token.md)
 - [A new generation held every testimony since the last checkpoint at once](new-generation-holds-all-testimonies.md)
 - [One unreadable plan stopped all scheduling](one-plan-stops-all.md)
+- [A backup with no owner could not be restored on new machines](ownerless-backup-needs-old-machines.md)
 - [One submission stopped every coordinator for good](poison-record.md)
+- [A coordinator whose threads had died lived on for another 22 s](ratis-hides-dead-threads.md)
 - [A gateway's redirect was taken for success](redirect-revokes-nothing.md)
 - [Refusals listed a closed folder](refusals-name-closed-files.md)
 - [A submission was refused, and its first try ran](refused-submission-runs.md)
@@ -244,10 +280,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A second pool on the same state took over the first's jobs and tokens](second-pool-takes-state.md)
 - [A silent bucket held up first uploads to any other](silent-bucket-holds-first-uploads.md)
 - [One folder's unanswered reads stopped another team's job](silent-prefix-stops-others.md)
-- [Pins below a slow prefix keep the turns that tables with many footers need](slow-pins-take-all-turns.md) (open)
+- [A large submission deposed a leader at every try on a slow link between coordinators](slow-link-between-coordinators.md)
+- [Pins below a slow prefix kept the turns that tables with many footers need](slow-pins-take-all-turns.md)
+- [A healthy submission waited behind the reads of another's slow prefix](slow-prefix-fills-read-window.md)
 - [Two tables below a slow prefix took all the threads that read footers](slow-prefix-takes-read-threads.md)
+- [A slow link to the store deposed every leader once a checkpoint was due](slow-store-checkpoint-loop.md)
 - [No leader was elected while the coordinators' disks took a second to sync](slow-sync-no-leader.md)
 - [One slow table held up every commit](slow-table-stalls-others.md)
+- [A coordinator that had missed two changes of the list put the first back](stale-list-returns.md)
 - [A state that was restored from plain files could not be read](state-backup-unreadable.md)
 - [Thousands of jobs that ended together deposed one leader after another](sweeps-depose-leaders.md)
 - [A few seconds without threads stopped all planning for good](thread-limit-stops-planning.md)
@@ -266,10 +306,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker without the shared mount called an upload gone](bare-mount-point-loses-upload.md)
 - [A disk that was away for a moment failed its readers](brief-unmount-fails-jobs.md)
 - [After a change of leader, disks that were full for a moment failed a job](briefly-full.md)
-- [After a restart, a cancel of an older job waits without limit for a look at its output](cancel-after-restart-waits-for-output.md) (open)
+- [After a restart, a cancel of an older job waited without limit for a look at its output](cancel-after-restart-waits-for-output.md)
 - [A committing job could not be cancelled, even while nothing could be published](cancel-loses-between-uploads.md)
 - [Searches of cancelled jobs piled up](cancelled-regexes-pile-up.md)
-- [A cast key between two subqueries pairs all rows](cast-key-between-subqueries-pairs.md) (open)
+- [A cast key between two subqueries pairs all rows](cast-key-between-subqueries-pairs.md)
 - [Two cast keys made a join store all pairs of a key with few values](cast-keys-store-all-pairs.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
 - [Writes failed as BAD_DATA if any writer's clock had been ahead of the leader's](clock-behind-fails-tables.md)
@@ -282,7 +322,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A coordinator exited with the code that is never retried, for a fault that would pass](coordinator-gives-up-on-temp-folder.md)
 - [A column of Parquet dates and CSV numbers broke every query of its table](crash.md)
 - [An empty 200 to the opening of an upload left the job running for ever](cut-create-hangs.md)
+- [Workers that could not reach each other undid each other's runs for minutes](cut-workers-crawl.md)
 - [A follower voted but took no entries, so no leader got ready](deaf-follower.md)
+- [Five nested `NOT IN` subqueries with casts are refused](deep-not-in-refused.md)
 - [A deposed leader aborted its successor's upload](deposed-leader-aborts-upload.md)
 - [A fetch never ended after the worker had been out of descriptors](descriptors-fetch.md)
 - [A worker that was out of descriptors never reconnected to a coordinator](descriptors-link.md)
@@ -290,7 +332,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A healthy duplicate was stopped because the task that it replaced still ran](duplicate-stopped-for-hung-twin.md)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
-- [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md) (open)
+- [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
 - [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
 - [A part that the store takes in late can leave its upload open](held-part.md) (open)
@@ -300,15 +342,19 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A healthy worker was blamed for ever for another's hung disk](hung-disk.md)
 - [A join on a cast tried every pair if a subquery was written before it](join-key-after-subquery.md)
 - [A join of an integer to a double tried every pair](join-of-integer-and-double.md)
+- [Planning 150 joins took ten times as long](join-order-compares-all-moves.md)
 - [A join's table copied a repeated text once for each row](join-unpacks-repeated-text.md)
+- [One large footer made a pin read all other files one at a time](large-footer-ends-read-ahead.md)
 - [A large output of wide rows failed after its scan, for the size of its plan](large-output-plan-limit.md)
 - [A late column failed a query that could not mean it](late-key-fails-unrelated-query.md)
 - [A late second PUT changed a data file's ETag under KMS, and failed a reader](late-put-changes-kms-etag.md)
-- [A lateral cast fails on a row that a comma join drops](lateral-cast-below-comma-join.md) (open)
+- [A lateral cast fails on a row that a comma join drops](lateral-cast-below-comma-join.md)
+- [A cast key that follows a subquery can still pair all rows](lateral-cast-hides-late-key.md) (open)
 - [A leader whose only worker hung never handed over](leader-among-hung-disks.md)
 - [The leader kept only workers that lacked the store](leader-among-the-cut-off.md)
 - [A leader whose workers could do nothing kept the lead](leader-among-useless-workers.md)
 - [A worker of 256 MiB could not write a full row group](least-worker-cannot-write-row-group.md)
+- [Two tables of a subquery that only the outer row ties were paired in full](lifted-conditions-leave-no-key.md)
 - [A disk that was full for a moment failed a job as ACCESS_DENIED](local-open-denied.md)
 - [A split that had to run alone waited for as long as every worker had a long task](lone-split-waits-for-long-tasks.md)
 - [A stream of short jobs kept a long one from its turn at the disks](long-job-never-gets-turn.md)
@@ -321,8 +367,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A sound table whose totals were too high was refused once its history had expired](miscounted-list-refused.md)
 - [Names such as interval, div and range were taken for syntax](name-as-syntax.md)
 - [The guard of a subquery inside another paired all rows](nested-cast-subquery-crosses.md)
-- [An `EXISTS` two levels down pairs its table with all the outermost rows](nested-exists-pairs.md) (open)
+- [Nested subqueries with casts made plans that doubled at each level](nested-casts-multiply-plan.md)
+- [An `EXISTS` two levels down pairs its table with all the outermost rows](nested-exists-pairs.md)
 - [A new leader charged a shared exchange to each of its readers](new-leader-bills-shared-exchange.md)
+- [A condition with a cast did not guard the next one](null-guard-passes-bad-row.md)
+- [A cast in `IS NOT DISTINCT FROM` was no key in a guard](null-safe-cast-key-lost-in-guard.md)
 - [A cast failed on a zone's name in a row that a join removes](objection-on-a-removed-row.md)
 - [Keys that the store did not know failed jobs, if `state` was local](old-keys-fail-jobs-with-local-state.md)
 - [One worker with a bad temporary folder failed Parquet jobs for good](one-bad-temp-folder-fails-jobs.md)
@@ -330,6 +379,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A new leader failed a job on the word of one worker with stale keys](one-stale-worker.md)
 - [A worker under another uid uploaded anew for ever](other-uid-never-uploads.md)
 - [A job with `overwrite` failed for an output that was written before it was accepted](overwrite-after-409-fails.md)
+- [A job that was accepted just as its output's last job ended failed as `OUTPUT_EXISTS`](overwrite-race-fails.md)
 - [One machine's own `/mnt` was taken for a shared disk](own-parent-folder-refused.md)
 - [id-$n was read as one name](parameter-after-minus.md)
 - [A condition on a number parameter stayed above joins](parameter-filter-stays-above-join.md)
@@ -337,9 +387,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker that was once out of descriptors failed every local read](poisoned-class.md)
 - [A rank of texts that begin alike grouped its rows again and again](rank-of-long-prefix.md)
 - [Reading ahead killed a small worker](read-ahead-exhausts-heap.md)
-- [A folder that is made where a mount point was removed still blocks jobs](remade-mount-point-still-blocks.md) (open)
+- [A token that AWS refused at a HEAD failed jobs](refused-token-fails-look.md)
+- [A folder that is made where a mount point was removed still blocks jobs](remade-mount-point-still-blocks.md)
 - [Runs that were made again counted twice against `--written`](remade-runs-pass-written-limit.md)
 - [A job below a removed mount point never ended](removed-mount-point-still-blocks.md)
+- [A folder that once held a mount point got 503 for good](removed-parent-of-mount-point-blocks.md)
 - [A window's sort sized its batches by codes, not by text](repeated-text-crashes-workers.md)
 - [After a NOT IN of several columns, a join on a cast tried every pair](row-not-in-hides-pairs.md)
 - [NOT IN of several columns tried every pair](rows-not-in-subquery.md)
@@ -366,10 +418,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job that had been throttled stood still when its one task hung](throttled-job-on-hung-disk.md)
 - [A job kept its turn at the disks while the leader could not open or complete its upload](throttled-open-keeps-turn.md)
 - [A job waited for the disks behind one that the store held up](throttled-turn.md)
+- [Each `AT TIME ZONE` multiplied the work of those inside it](time-zones-multiply.md)
 - [A job that fitted nowhere never failed while one worker was cut off from the store](too-large-beside-cut-off-worker.md)
 - [A job that fitted nowhere never failed beside a worker with stale keys](too-large.md)
 - [A coordinator's trial of the store left an upload open](trial-upload-left-open.md)
 - [A task that stuck on two workers was never tried on a third](two-hung-disks-stall-job.md)
+- [A month of tables under `UNION ALL BY NAME` could not be planned](union-by-name-chain-not-planned.md)
 - [A local `state` that was away for seconds failed appends for good](unmounted-state-fails-append.md)
 - [An unnest after two tables kept them from being joined by a key](unnest-hides-join-key.md)
 - [The runs of a job whose plan was unread kept other jobs off a disk](unread-plan-holds-disk.md)
@@ -380,13 +434,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A store that lost every upload was uploaded to for ever](upload-always-gone.md)
 - [A spilled part was read back a whole chunk at a time](uploads-exhaust-heap.md)
 - [A job that wrote to a view's name stayed committing for ever](view-name-hang.md)
-- [A scan of 50 columns of text, which 0.2.0 answered, fails on a worker of 512 MB](wide-dictionaries-now-fail.md) (open)
+- [A scan of 50 columns of text, which 0.2.0 answered, fails on a worker of 512 MB](wide-dictionaries-now-fail.md)
 - [550 million rows of 110 numbers failed after their scan](wide-output-bounds.md)
 - [A table of many wide partitions was written again for ever](wide-partitions-hang.md)
 - [A stage of wide rows was made again for ever, because its summary could not be sent](wide-rows-summary.md)
 - [A sort of 4,000 columns killed a small worker](wide-sort-merge-exhausts-heap.md)
 - [A subquery in ORDER BY could not read a WITH query](with-in-order-by.md)
 - [A small worker passed `--memory`](worker-passes-its-memory.md)
+- [A job failed at once if only the leader had its disk](workers-without-disk-fail-job.md)
 - [Text from `zstd --long` took a worker far past `--memory`](zstd-window-passes-memory.md)
 
 ## False statements
@@ -398,6 +453,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Templates in a `Table` were not rendered](airflow-table-not-templated.md)
 - [`airflow tasks test` reported an old job's success](airflow-tasks-test-runs-nothing.md)
 - [A task that timed out while submitting left its job to publish](airflow-timeout-leaves-job.md)
+- [A `chown` or `chmod` of the coordinators' folders was taken for a restore](chown-taken-for-restore.md)
 - [A job that only the leader had left to publish was said to wait for workers](committing-job-awaits-workers.md)
 - [A job that was shown as committing was then cancelled](committing-then-cancelled.md)
 - [The manual said that every copy of a grant gets the first answer](copy-of-grant-gets-another-answer.md)
@@ -406,6 +462,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`down` on a copy of a folder killed the original's nodes](down-on-copy-kills-original.md)
 - [`drain --wait` exited with 0 while the worker held the only copy of needed runs](drain-wait-returns-early.md)
 - [A table that is dropped just after a commit gives `OUTCOME_UNKNOWN`, with no lost reply](drop-before-look-is-unknown.md) (open)
+- [The fault check said that an output was written twice](embedded-store-mixes-versions.md)
 - [After a restore, the only advice was to lose what intact folders held](empty-folder-outruns-restore.md)
 - [A sound job was refused when a column had no value](empty-night-refused.md)
 - [An ended job's page stayed open after its token was revoked](ended-page-outlives-token.md)
@@ -419,35 +476,45 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Hadoop's temporary file made a table unusable](hadoop-temp-file.md)
 - [After `up` was stopped, `down` left nodes running](interrupted-up-orphans-nodes.md)
 - [A cast became the key of a large join ahead of the subquery that guarded it](key-passes-its-guard.md)
-- [Jobs fail instead of waiting when a link in their table leads to a disk that is away](links-in-table-fail-on-unmount.md) (open)
+- [A path through a link to an absent disk got 403](link-to-absent-disk-is-refused.md)
+- [Jobs fail instead of waiting when a link in their table leads to a disk that is away](links-in-table-fail-on-unmount.md)
 - [A job did not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md)
+- [A job that lost the race to create a table ended as `OUTCOME_UNKNOWN`](lost-creation-race-unknown.md) (open)
 - [A plain 409 ended as OUTCOME_UNKNOWN](lost-race-unknown.md)
 - [A submission with no answer could not be tried again safely](lost-submission-hides-key.md)
 - [The median of two tasks was the longer one](median-of-two-tasks.md)
 - [A file's name that is not UTF-8 was reported as a replaced input](message.md)
 - [Two odd partitions were reported as damage to the table](odd-partition-called-damage.md)
 - [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
+- [A pool of three spoke of "a majority of the 1 coordinators"](pool-of-one-between-generations.md)
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
 - [Work that the next leader redid was not counted as redone](redone-work-uncounted-after-failover.md)
 - [A job failed though a copy of its commit had landed](refused-commit-rejected-unseen.md)
+- [A submission got 403 while the leader's keys were refused](refused-keys-refuse-submission.md)
+- [A coordinator that was removed while it ran never exited](removed-coordinator-lives-on.md)
 - [A revocation that worked was reported as refused](repeated-revoke-reports-refusal.md)
 - [After a restore, a job that found its own object left its second upload open](restored-job-leaves-upload.md)
 - [A chain of NOT INs of three columns was refused as too large](row-in-chain-too-large.md)
 - [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
 - [A job's and the pool's slot time fell](slot-time-falls.md)
 - [A wait for slots was shown as running](slot-wait-shown-as-running.md)
+- [A slow link from the leader had healthy workers given up again and again](slow-link-from-leader.md)
 - [An upload that the store opened as it answered SlowDown stayed open](slowdown-leaves-upload.md)
 - [Four kinds of valid query were newly refused](small-new-refusals.md)
 - [Snappy manifests were called damaged](snappy-manifests.md)
 - [A session token that the store refused failed jobs](stale-session-token-fails-jobs.md)
 - [The manual promised a way out of a stuck commit that a new leader does not give for 15 minutes](stuck-commit-uncancellable-after-failover.md)
+- [A cancelled job's sweep aborted the next job's upload](sweep-aborts-next-job.md)
 - [A table's job ended as `OUTCOME_UNKNOWN` in ways that the promise rules out](table-unknown-without-cause.md)
 - [The browser tests' pool lost a port now and then](ui-pool-port-taken.md)
+- [An uncorrelated subquery fails the job in a branch that no row reaches](unreached-subquery-fails.md) (open)
 - [`up` took the nodes of a deleted folder for a new cluster's](up-adopts-deleted-pool.md)
+- [Two local clusters were given one port](up-shares-a-port.md)
 - [A job from 0.1.0 failed on a `\N` that it used to take for text](upgrade-fails-backslash-n.md)
 - [A job of 0.1.0 on a TIME of nanoseconds failed after the upgrade](upgrade-fails-nanosecond-time.md)
 - [A job from 0.1.0 failed on nanoseconds that it used to drop](upgrade-fails-nanoseconds.md)
 - [A local `--overwrite` job from 0.1.0 failed as `OUTPUT_EXISTS`](upgrade-fails-overwrite.md)
+- [After an upgrade, a job that wrote to a local table stalled for over a minute](upgrade-stalls-local-table.md)
 - [An upgrade to fewer coordinators was taken for a restore](upgrade-with-new-list-is-unknown.md)
 - [A worker's periodic report failed a test now and then](writing-report-fails-test.md)
 - [Commands exited with 0 when their result was lost, and `wait` with 2 on a terminal](wrong-exit-codes.md)

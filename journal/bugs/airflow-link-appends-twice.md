@@ -14,7 +14,7 @@ The operator knows its jobs from another Airflow's by their output, and the pool
 
 ## Fix
 
-A key now ends in a digest of the output as the task wrote it, and that is what is compared. A retry whose output is rendered anew still finds the earlier job, by
+A key now ends in a digest of the output as the task wrote it, and a job with that digest is its own too. A retry whose output is rendered anew still finds the earlier job, by
 the rest of its key. It can miss that job only if the submission was still on its way when its try died; the two jobs then have different outputs.
 
 The first fix followed links on Airflow's machine, and failed the task where it lacked the folder. Another tester broke it within minutes: a container can have the folder

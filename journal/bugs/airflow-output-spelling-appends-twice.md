@@ -2,7 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), trying the fixes to SQL and files
-- **Test:** `test_retries.py`, `test_a_job_is_found_however_the_pool_names_its_output`
+- **Test:** `test_retries.py`, `test_a_job_is_found_however_its_output_was_spelt`
 
 ## How it showed
 
@@ -14,4 +14,4 @@ That fix compares the task's output with the job's, which the pool has tidied.
 
 ## Fix
 
-At first both were tidied before they were compared. That [missed links](airflow-link-appends-twice.md), and the key now names the output.
+Both are tidied before they are compared. That [missed links](airflow-link-appends-twice.md), so the key also names the output.

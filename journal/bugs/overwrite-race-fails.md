@@ -16,3 +16,4 @@ and the new job kept the ETag from before that publication.
 ## Fix
 
 A batch that has an end stops before the next submission. Where ends and submissions alternate, that costs more rounds of the log.
+A tester saw bursts of jobs on a slow `state` take 18 to 33% longer than on 0.2.0, in three single comparisons on a busy machine; this may be why.

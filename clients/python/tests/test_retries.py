@@ -131,6 +131,21 @@ def test_a_job_is_found_however_the_pool_names_its_output(pool: Pool, given: str
     assert (len(pool.by_key), pool.cancelled) == (2, ["j1"])
 
 
+@pytest.mark.parametrize("given", ["iceberg:/lake//t/", "iceberg:./t", "iceberg:/lake/x/../t", "iceberg:../lake/t"])
+def test_a_job_is_found_however_its_output_was_spelt(pool: Pool, given: str) -> None:
+    pool.state = State.RUNNING
+    defer(1, output_url="iceberg:/lake/t")
+    defer(2, output_url=given, run_began=BEGAN + timedelta(hours=1))
+    assert (len(pool.by_key), pool.cancelled) == (1, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: airflow-late-submission-other-output")
+def test_a_late_submission_is_the_only_job_though_the_output_is_rendered_anew(pool: Pool) -> None:
+    run(1, output_url="try-1.csv")
+    pool.jobs = lambda **_: []  # type: ignore[method-assign]
+    assert run(2, output_url="try-2.csv") == "j1"
+
+
 def test_a_retry_whose_output_is_rendered_anew_follows_the_old_job(pool: Pool) -> None:
     assert [run(number, output_url=f"try-{number}.csv") for number in (1, 2)] == ["j1", "j1"]
 

@@ -1,6 +1,8 @@
 """Which job belongs to a try of an Airflow task."""
 
 import hashlib
+import posixpath
+import re
 import sys
 import uuid
 from collections.abc import Iterator
@@ -17,7 +19,7 @@ class Tries:
     """The jobs of a task's tries since it was last cleared. Their keys are one stem, a rising number and the output.
 
     A number is used again until it has a job. So a submission that is still on its way from a try
-    that died cannot become a second job.
+    that died cannot become a second job for its output.
     """
 
     def __init__(self, client: Client, team: str | None, context: Context) -> None:
@@ -63,7 +65,10 @@ class Tries:
     def _jobs(self, prefix: str) -> Iterator[Job]:
         """Another Airflow may have the same names and the same team, but not the same output."""
         jobs = self._client.jobs(team=self._team, key_prefix=prefix)
-        return (job for job in jobs if self._client._key_of(job.id).endswith(self._output))
+        output = _plain(str(self._operator.output_url))
+        return (
+            job for job in jobs if output in _plain(job.output) or self._client._key_of(job.id).endswith(self._output)
+        )
 
     def _latest(self) -> tuple[int, Job | None]:
         for number in range(self._task.try_number, 0, -1):
@@ -86,6 +91,11 @@ class Tries:
 
 def _digest(*values: object) -> str:
     return hashlib.sha256(repr(values).encode()).hexdigest()[:24]
+
+
+def _plain(output: str) -> str:
+    """A job's status gives its output with the path made absolute and tidy."""
+    return re.sub(r"^(s3[an]?:|file:|(\.\./)+)", "", posixpath.normpath(output.lower().removeprefix("iceberg:")))
 
 
 def _may_publish(job: Job) -> bool:
