@@ -126,6 +126,8 @@ class DigitParametersTest {
         "max(x) OVER () FROM p | 2026 2026",
         "arg_max(i, x) FROM p | 1",
         "string_agg(i, '' ORDER BY x) FROM p | 21",
+        "string_agg(x, '-' ORDER BY x) FROM p | 10-2026",
+        "string_agg(DISTINCT x, '-' ORDER BY x DESC) FROM p | 2026-10",
         "rank() OVER (ORDER BY x) FROM p ORDER BY i | 2 1",
         "x FROM p ORDER BY x DESC | 2026 10",
         "x FROM p ORDER BY x LIMIT 1 | 10"

@@ -246,6 +246,22 @@ class JoinKeysTest extends StagedQueries {
     run("SELECT id FROM " + nestedNotIns(6));
   }
 
+  @Test
+  void aNotInUnderAnOrIsNotRefused() {
+    run(
+        """
+        SELECT id FROM few b WHERE b.id < 50 AND (b.kind < 2 OR b.id NOT IN (
+          SELECT a.kind FROM (FROM few ORDER BY id LIMIT 9) a,
+            LATERAL (SELECT p::INT AS n FROM unnest(string_split(b.code, ',')) u(p)) z
+          WHERE b.code::INT <= (SELECT count(d.code::INT) FROM few d WHERE n BETWEEN 1 AND 7 AND d.kind = b.kind)
+            AND n > 1))""");
+  }
+
+  @Test
+  void aTruncatedAmountGivesWholeDays() {
+    run("SELECT day(INTERVAL (trunc(wide / 3)) DAY + INTERVAL 1 DAY) AS d FROM few");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

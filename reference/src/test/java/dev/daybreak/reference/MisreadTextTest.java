@@ -10,6 +10,7 @@ import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.testkit.DuckDb;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -253,6 +254,33 @@ class MisreadTextTest {
   void aRecordOfWordsIsNoSecondHeader(String text) throws IOException {
     write("a.csv", text);
     assertThat(run("SELECT count(*) FROM t")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"0,455", "3,3333333", "1.004,551", "4,55 Liter", "kr 4,55", "(4,55)", "4,55-"})
+  void decimalCommasHaveManyForms(String amount) throws IOException {
+    write("a.csv", "discount,n\n\"%s\",1.200\n".formatted(amount));
+    assertRefused("SELECT sum(n) FROM t", "decimal_mark");
+  }
+
+  @Test
+  void aTotalOfNoGroupIsNoSubtotal() throws IOException {
+    for (int rows : List.of(2, 500_000)) {
+      String lines =
+          "region,hub,n\nS,Rome,4\nS,Total,4\nW,Bern,3\nW,Total,3\n%sN,Total,%d\n,Total,%d\n";
+      write("a.csv", lines.formatted("N,Lyon,1\n".repeat(rows), rows, rows + 7));
+      assertRefused("SELECT sum(n) FROM t", "total of the rows above");
+    }
+  }
+
+  @Test
+  void aTotalOfAllGroupsIsNoSubtotal() throws IOException {
+    write("a.csv", "region,hub,n\nS,Rome,4\nS,Total,4\nW,Bern,3\nW,Total,3\nAll,Total,7\n");
+    KnownIssue.shows(
+        "total-of-all-is-summed",
+        "to raise a throwable",
+        () -> assertRefused("SELECT sum(n) FROM t", "total of the rows above"));
   }
 
   @Test

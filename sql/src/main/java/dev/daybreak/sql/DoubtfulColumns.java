@@ -104,7 +104,7 @@ final class DoubtfulColumns {
       case Node.Join join -> {
         for (int i = 0; i < join.leftKeys().size(); i++) {
           List<Expr> sides = List.of(join.leftKeys().get(i), join.rightKeys().get(i));
-          spellings.compare(sides);
+          spellings.compare(sides, false);
           sides.forEach(side -> equality(sides, doubtOf(side)));
         }
         join.residual().forEach(this::doubtOf);
@@ -164,7 +164,7 @@ final class DoubtfulColumns {
 
   private @Nullable Doubt doubtOf(Call call) {
     if (EQUALITIES.contains(call.function()) || ORDERS.contains(call.function())) {
-      spellings.compare(call.args());
+      spellings.compare(call.args(), ORDERS.contains(call.function()));
     }
     Doubt doubt = null;
     for (Expr arg : call.args()) {
@@ -177,20 +177,14 @@ final class DoubtfulColumns {
         refuse(doubts.get(text), READING);
       }
     }
-    if (doubt == null) {
-      return null;
+    if (doubt == null || onlyTidies(call)) {
+      return doubt;
     }
     switch (call.function()) {
       case IS_NULL, IS_NOT_NULL, COALESCE -> refuse(doubt, VALUES);
       case CAST -> {
         if (isOfAComparison(call)) {
           refuse(doubt, READING);
-        }
-      }
-      // A stand-in for null is still one after these.
-      case TRIM, LTRIM, RTRIM, UPPER, LOWER -> {
-        if (call.args().size() == 1 || isBlank(call.args().getLast())) {
-          return doubt;
         }
       }
       case CASE -> {
@@ -207,6 +201,15 @@ final class DoubtfulColumns {
       }
     }
     return call.type().equals(Type.VARCHAR) ? new Doubt(ORDER, doubt.reason()) : null;
+  }
+
+  /** After such a call a stand-in for null is still one, and a date has the shape that it had. */
+  static boolean onlyTidies(Call call) {
+    return switch (call.function()) {
+      case TRIM, LTRIM, RTRIM, UPPER, LOWER ->
+          call.args().size() == 1 || isBlank(call.args().getLast());
+      default -> false;
+    };
   }
 
   /** Text that is compared with a number is cast to the widest type, which queries seldom write. */

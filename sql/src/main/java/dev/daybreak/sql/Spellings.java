@@ -35,10 +35,11 @@ final class Spellings {
    * @param reason the refusal, if it is a file's column and not the query's own text
    */
   private record Spelling(String shape, @Nullable String reason) {
-    /** The query may give only the start of a value, such as the year. */
-    boolean admits(Spelling other) {
+    /** For an order, the query may give only the start of a value, such as the year. */
+    boolean admits(Spelling other, boolean ordered) {
       return shape.equals(other.shape)
-          || (other.reason == null
+          || (ordered
+              && other.reason == null
               && shape.startsWith(other.shape)
               && shape.charAt(other.shape.length()) != '9');
     }
@@ -62,19 +63,19 @@ final class Spellings {
   }
 
   /** The first side is compared with each of the others. */
-  void compare(List<? extends Expr> sides) {
+  void compare(List<? extends Expr> sides, boolean ordered) {
     for (Spelling first : of(sides.getFirst())) {
       for (Expr side : sides.subList(1, sides.size())) {
         for (Spelling other : of(side)) {
-          requireAdmits(first, other);
-          requireAdmits(other, first);
+          requireAdmits(first, other, ordered);
+          requireAdmits(other, first, ordered);
         }
       }
     }
   }
 
-  private static void requireAdmits(Spelling column, Spelling other) {
-    if (column.reason != null && !column.admits(other)) {
+  private static void requireAdmits(Spelling column, Spelling other, boolean ordered) {
+    if (column.reason != null && !column.admits(other, ordered)) {
       throw new JobException(ErrorCode.TYPE_MISMATCH, column.reason);
     }
   }
@@ -92,6 +93,7 @@ final class Spellings {
         call.args().forEach(arg -> all.addAll(of(arg)));
         yield all;
       }
+      case Call call when DoubtfulColumns.onlyTidies(call) -> of(call.args().getFirst());
       default -> isIsoDate.test(value) ? Set.of(new Spelling("9999-99-99", null)) : Set.of();
     };
   }

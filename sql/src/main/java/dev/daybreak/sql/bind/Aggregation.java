@@ -103,6 +103,11 @@ final class Aggregation {
       }
 
       @Override
+      public boolean mayHoldNumberParameters() {
+        return !context.numberParameters.isEmpty();
+      }
+
+      @Override
       public void follow(Expr value, Expr place) {
         ties.follow(value, place);
       }

@@ -156,7 +156,8 @@ final class Relation {
             .map(
                 value ->
                     Exprs.symbols(value).stream().anyMatch(this::needsGuards)
-                        ? Branches.replace(value, this::whereReached)
+                        ? Branches.replace(
+                            value, context.subqueries::isInWithTotals, this::whereReached)
                         : value)
             .toList();
     joinSubqueries(replaced);

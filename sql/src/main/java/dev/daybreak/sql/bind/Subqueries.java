@@ -213,6 +213,11 @@ final class Subqueries {
         && testedRows(call.args().getFirst()) != null;
   }
 
+  /** Its totals read what its search does, so they need no guard that repeats the search. */
+  boolean isInWithTotals(Expr expr) {
+    return isIn(expr) && totals.containsKey(((Call) expr).args().getFirst());
+  }
+
   /** The symbols that an expression uses, itself or in its subqueries, but for their results. */
   Set<Symbol> inputsOf(Expr expr) {
     Set<Symbol> inputs = new LinkedHashSet<>();

@@ -374,6 +374,11 @@ final class WindowBinder {
     }
 
     @Override
+    public boolean mayHoldNumberParameters() {
+      return !windows.context.numberParameters.isEmpty();
+    }
+
+    @Override
     public void follow(Expr value, Expr place) {
       windows.ties(spec).follow(value, place);
     }

@@ -59,7 +59,7 @@ final class Windows {
 
   private record Framed(Request request, WindowCall.Frame frame) {}
 
-  private final Context context;
+  final Context context;
   private final Map<Layout, Map<Symbol, Framed>> calls = new LinkedHashMap<>();
   private final Map<Over, Symbol> results = new HashMap<>();
   private final Map<Spec, Ties> ties = new LinkedHashMap<>();

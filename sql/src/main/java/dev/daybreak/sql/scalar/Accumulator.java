@@ -16,6 +16,9 @@ public interface Accumulator {
    */
   Expr choose(AggregateFunction function, List<Expr> args);
 
+  /** Whether text may be a parameter that is written as a number, whose order is checked. */
+  boolean mayHoldNumberParameters();
+
   /** Tells {@link #choose} of a call that takes a value from the row whose place is least. */
   void follow(Expr value, Expr place);
 

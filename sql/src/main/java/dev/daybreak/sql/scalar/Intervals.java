@@ -153,10 +153,21 @@ public final class Intervals {
 
   private static Expr days(Expr amount, int each) {
     boolean whole =
-        amount.type().whole() || Constants.fold(hasFraction(amount)).equals(Exprs.FALSE);
+        amount.type().whole()
+            || isRounded(amount)
+            || Constants.fold(hasFraction(amount)).equals(Exprs.FALSE);
     return reinterpret(
         whole ? Type.DAY_INTERVAL : Type.DAY_AND_TIME_INTERVAL,
         scaled(amount, each * MICROS_PER_DAY));
+  }
+
+  private static boolean isRounded(Expr amount) {
+    return amount instanceof Call(var function, var args, _)
+        && (function == Function.FLOOR
+            || function == Function.CEIL
+            || ((function == Function.TRUNCATE || function == Function.ROUND)
+                && args.getLast() instanceof Literal.Exact(_, var places)
+                && places.signum() <= 0));
   }
 
   private static Expr hasFraction(Expr amount) {

@@ -110,7 +110,10 @@ final class OrderedAggregates {
     if (order.size() == 1
         && key.value().equals(args.get(0))
         && key.value().type().equals(Type.VARCHAR)) {
-      return group.aggregate(kernel, parts);
+      // Without its key, the call could not be told from one that asks for no order.
+      return group.aggregate(
+          kernel,
+          group.mayHoldNumberParameters() ? Nodes.concat(parts, parts.subList(0, 1)) : parts);
     }
     return order.size() > 1 || key.nullsFirst()
         ? group.aggregate(

@@ -12,9 +12,9 @@ final class Commas {
   private static final Pattern DECIMAL =
       Pattern.compile(
           """
-          \\h*[-+]?(?:[A-Z]?\\p{Sc}\\h?|[A-Z]{3}\\h)?-?\
-          (?:\\d+|\\d{1,3}(?:[.\\h]\\d{3}){1,20}),\\d\\d?\
-          (?:\\h?(?:[\\p{Sc}%]|°?\\p{L}{1,4}(?:[.²³]|/\\p{L}{1,3})?))?\\h*""");
+          \\h*[-+(]?(?:[A-Z]?\\p{Sc}\\h?|[A-Z]{3}\\h|(?:kr|Fr)\\.?\\h?)?-?\
+          (?:(?:\\d+|\\d{1,3}(?:[.\\h]\\d{3}){1,20}),\\d\\d?|(?:0|\\d{1,3}(?:\\.\\d{3}){1,20}),\\d+|\\d\\d?,\\d{4,})\
+          (?:\\h?(?:[\\p{Sc}%]|°?\\p{L}{1,5}(?:[.²³]|/\\p{L}{1,3})?))?[-)]?\\h*""");
 
   /** Beside 1,2,3 the value 4,5 is a list too. */
   private static final Pattern LIST = Pattern.compile(" *\\d+,\\d+,\\d[\\d,]* *");

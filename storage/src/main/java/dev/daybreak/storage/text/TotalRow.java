@@ -3,6 +3,7 @@ package dev.daybreak.storage.text;
 import dev.daybreak.plan.table.TextOptions;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,6 +127,7 @@ final class TotalRow {
     return columns.size() > 1
         && columns.size() == lastRow.size()
         && labelled.length > 0
+        && !(labelled[0] > 0 && lastRow.subList(0, labelled[0]).stream().allMatch(String::isBlank))
         && IntStream.of(labelled).allMatch(i -> columns.get(i).hasAsCategory(lastRow.get(i)));
   }
 
@@ -146,12 +148,18 @@ final class TotalRow {
                     column.addsUp(levels) && ((column.amounts() > 1 && column.varies) || allAddUp));
   }
 
-  /** A bare label is a subtotal's if the last row has one that is no category of its column. */
+  /**
+   * A bare label is a subtotal's if the last row has one that is no category of its column, or
+   * names no group before it.
+   */
   private static boolean haveSubtotals(List<TotalRow> columns) {
     return columns.stream().anyMatch(column -> column.subtotals)
         || (columns.stream().anyMatch(column -> column.labels > (isBareLabel(column.last) ? 1 : 0))
-            && columns.stream()
-                .anyMatch(column -> isLabel(column.last) && !column.hasAsCategory(column.last)));
+            && !isCategory(
+                columns,
+                columns.stream()
+                    .map(column -> Objects.requireNonNullElse(column.last, ""))
+                    .toList()));
   }
 
   /** Whether the last row is the count that a database's shell prints below a result. */
