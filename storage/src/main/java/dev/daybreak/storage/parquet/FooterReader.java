@@ -38,9 +38,16 @@ final class FooterReader {
   /** A file this small is read whole with its footer. */
   private static final int SMALL_FILE_BYTES = 64 << 10;
 
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
   /** A parsed footer takes over ten times its bytes, which no reservation counts. */
-  private static final long MAX_HELD_BYTES =
-      Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
+  private static final long MAX_HELD_BYTES = Math.min(4 << 20, HEAP_BYTES / 256);
+
+  /**
+   * Of the bytes of footers, from before they are read until they are parsed. Usual ones are not
+   * counted, so they never wait for a slow prefix: a thousand threads can each hold one.
+   */
+  private static final ReadBudget FETCHED = new ReadBudget(HEAP_BYTES / 8, HEAP_BYTES / 16_384);
 
   /** Of footers that are being parsed. None waits for the store meanwhile. */
   private static final ReadBudget PARSING = new ReadBudget(4 * MAX_HELD_BYTES, TAIL_BYTES);
@@ -92,14 +99,16 @@ final class FooterReader {
     Bytes tail =
         tail(store, file, file.size() <= SMALL_FILE_BYTES ? (int) file.size() : TAIL_BYTES);
     int length = footerLength(tail, file.size());
-    if (length > MAX_HELD_BYTES) {
-      return indexed(store, file, length);
-    }
-    if (length + TRAILER_BYTES > tail.length()) {
-      tail = tail(store, file, length + TRAILER_BYTES);
-    }
-    try (ReadBudget.Share share = PARSING.newShare()) {
-      share.take(length);
+    try (ReadBudget.Share fetched = FETCHED.newShare();
+        ReadBudget.Share parsed = PARSING.newShare()) {
+      fetched.take(Math.min(length, LargeFooter.WINDOW_BYTES));
+      if (length > MAX_HELD_BYTES) {
+        return indexed(store, file, length);
+      }
+      if (length + TRAILER_BYTES > tail.length()) {
+        tail = tail(store, file, length + TRAILER_BYTES);
+      }
+      parsed.take(length);
       return held(tail, length, file.size());
     }
   }

@@ -26,7 +26,7 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
  * notes where its row groups are described, and they are read again, a few at a time, when needed.
  */
 final class LargeFooter {
-  private static final int WINDOW_BYTES = 4 << 20;
+  static final int WINDOW_BYTES = 4 << 20;
   private static final int SECTION_BYTES = 256 << 10;
 
   /** The most that is parsed at once: one row group, or all that is not a row group. */

@@ -3,7 +3,9 @@ package dev.daybreak.storage.table;
 import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.source.BackgroundReads;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -54,9 +56,31 @@ final class Examiner {
       while (ahead.size() < window) {
         ahead.addLast(read.apply(positions[done + ahead.size()]));
       }
+      trimUntilFirstEnds(ahead, bytesOf);
       T found = BackgroundReads.await(ahead.removeFirst(), null);
       expectedBytes = Math.max(expectedBytes - expectedBytes / 8, bytesOf.applyAsInt(found));
       use.accept(found, positions[done]);
+    }
+  }
+
+  /** Reads that overtake a late one must not pile up behind it. */
+  private <T> void trimUntilFirstEnds(
+      ArrayDeque<CompletableFuture<T>> ahead, ToIntFunction<T> bytesOf) {
+    while (!ahead.getFirst().isDone()) {
+      List<CompletableFuture<T>> running = new ArrayList<>(List.of(ahead.getFirst()));
+      for (CompletableFuture<T> read : ahead) {
+        if (!read.isDone()) {
+          running.add(read);
+        } else if (!read.isCompletedExceptionally()) {
+          expectedBytes = Math.max(expectedBytes, bytesOf.applyAsInt(read.resultNow()));
+        }
+      }
+      while (ahead.size() > Math.max(1, roomBytes / expectedBytes)) {
+        ahead.removeLast();
+      }
+      // A failure is thrown in its turn.
+      var any = CompletableFuture.anyOf(running.toArray(CompletableFuture<?>[]::new));
+      BackgroundReads.await(any.handle((_, _) -> true), null);
     }
   }
 
