@@ -17,5 +17,5 @@ At each start a coordinator notes a file's [time of birth](chown-taken-for-resto
 `state` that every job so far may have been restored. It costs an election one more read of the store, and a folder that was only moved to another disk
 while all coordinators were stopped counts as a restore.
 
-An image of a whole disk keeps that time, and still needs the manual's restore. Not built: to doubt every gap after a restart, which would fail ordinary jobs on tables with
+[An image of a whole disk](restored-image-appends-twice.md) keeps that time, and still needs the manual's restore. Not built: to doubt every gap after a restart, which would fail ordinary jobs on tables with
 frequent expiries; a list of jobs in the table's properties, which has no bound.

@@ -18,3 +18,6 @@ A request for a summary queues there too, so its 30 s now count from when it has
 The same case now has no event and sends 3.3 MB. The cost is one new message, in the protocol's unreleased version.
 With TLS, bytes show in records of 16 KB, so a worker needs about 50 kbit/s. At 500 kbit/s for four, three were given up once each, with no loop:
 probably TCP left them without a byte for 3 s, which looks like a cut.
+
+It can also cost time, since a job waits for a worker that is slow but not given up. With one of three workers at 7.5 kB/s, a tester's job with a program of 0.4 MB
+took 54 to 58 s, against 6 to 8 s in 0.2.0, which gave that worker up.

@@ -1,0 +1,19 @@
+# After images of a pool's disks are put back, an append can be committed twice
+
+- **Harm:** wrong answer
+- **Found by:** the author of the fix of [copied folders](copied-folder-appends-twice.md)
+- **Test:** `RestoredImagesTest.rowsThatHaveBeenRewrittenAreNotAddedAgain`
+- **Open:** only if the manual's restore is not followed, which empties the coordinators' folders
+
+## How it showed
+An append was unfinished when `state` and the coordinator's folder were saved, and then succeeded. The table was rewritten, and the job's snapshot expired.
+Once the very same files were back, the job added its rows again. The test moves them aside and back, in place of an image.
+
+## Cause
+Every byte and time that the pool keeps is then as after a restart, and the table has no trace of the job.
+
+## Fix
+None. Nothing in the pool's own files can tell the two apart, and its workers may have been stopped too. Considered, and not built:
+
+- To doubt every gap in a table's history after a restart of all coordinators. That fails healthy appends, as [a needless doubt](chown-taken-for-restore.md) showed.
+- A receipt for each job, in the table's properties or its folder. No time is safe for deleting it, and other engines' removal of orphan files deletes one in the folder.
