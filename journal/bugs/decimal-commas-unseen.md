@@ -20,6 +20,7 @@ The two facts are gathered apart, over the samples of all files, and meet only w
 values that hold a comma: most must be amounts such as `4,55`, `€4,55` or `4,5 kg`, and none a list such as `1,2,3`.
 `otherCommasCastNoDoubtOnAPoint` has addresses, remarks and dollars that must not count.
 A later tester added `0,455`, `3,3333333`, `1.004,551`, `4,55 Liter`, `kr 4,55`, `(4,55)` and `4,55-`, which count too.
+One `0,455` also keeps the `1,250` of its column from outvoting it (`oneLeadingZeroShowsThatCommasGroupNoThousands`), and a pair such as `(1,2)` is a list.
 
 That first fix missed commas that come after every sample, and supposed that a scan could not see them. It can, since it finds every field of a CSV record anyway.
 The schema now lists the columns whose points could all group thousands. A scan that reads one follows the commas of the columns that had none in the sample

@@ -274,13 +274,80 @@ class MisreadTextTest {
     }
   }
 
-  @Test
-  void aTotalOfAllGroupsIsNoSubtotal() throws IOException {
-    write("a.csv", "region,hub,n\nS,Rome,4\nS,Total,4\nW,Bern,3\nW,Total,3\nAll,Total,7\n");
+  @ParameterizedTest
+  @ValueSource(strings = {"All", "World", "\"North, south and west\""})
+  void aTotalOfAllGroupsIsNoSubtotal(String group) throws IOException {
+    for (int rows : List.of(2, 500_000)) {
+      String lines =
+          "region,hub,n\nS,Rome,4\nS,Total,4\nW,Bern,3\nW,Total,3\n%sN,Total,%d\n%s,Total,%d\n";
+      write("a.csv", lines.formatted("N,Lyon,1\n".repeat(rows), rows, group, rows + 7));
+      assertRefused("SELECT sum(n) FROM t", "total of the rows above");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "M,young,5 M,Total,5 F,young,7 F,Total,7 All,young,12 All,Total,12",
+        "M,young,5 F,young,7 All,young,12 M,Total,5 F,Total,7 All,Total,12",
+        "M,young,2 M,Total,2 F,young,3 F,Total,3 X,Total,12",
+        "1,Eni,9 2,Eni,7 3,BP,4 4,Total,8 5,Total,12"
+      })
+  void otherRowsThatAreNamedTotalAreData(String rows) throws IOException {
+    write("a.csv", "k,name,n\n" + rows.replace(' ', '\n'));
+    assertThat(run("SELECT max(n) FROM t")).isEqualTo("12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "W,Total,0\n"})
+  void aTotalOfOneGroupOrOfEmptyOnesIsNoSubtotal(String empty) throws IOException {
+    write("a.csv", "region,hub,n\nS,Rome,4\nS,Bari,3\nS,Total,7\n" + empty + "All,Total,7\n");
     KnownIssue.shows(
         "total-of-all-is-summed",
         "to raise a throwable",
         () -> assertRefused("SELECT sum(n) FROM t", "total of the rows above"));
+  }
+
+  @Test
+  void oneLeadingZeroShowsThatCommasGroupNoThousands() throws IOException {
+    String rows = "litres,n\n\"1,250\",1.200\n\"12,500\",800\n";
+    write("a.csv", rows);
+    assertThat(run("SELECT sum(n) FROM t")).isEqualTo("801.2");
+    write("a.csv", rows + "\"0,455\",9\n");
+    assertRefused("SELECT sum(n) FROM t", "decimal_mark");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "left(d, 10) = '2026-02-01' | left(d, 10) = '2026.02.01'",
+        "substr(d, 1, 7) <= '2026-12' | substr(d, 1, 7) >= '2026.02'",
+        "substr(d, 12) >= '09:00:00' | substr(d, 12) >= '09:00'",
+        "left(trim(d), 99) <= '2026-12-31' | substr(d, 6, 2) IN ('02', '2')",
+        "split_part(d, ' ', 1) = '2026-02-01' | split_part(d, ' ', 1) = '2026.02.01'",
+        "split_part(d, ' ', 2) = '9:00' | right(d, 5) = '09:00'",
+        "right(d, 5) = '9:00' | left(d, id + 8) = '2026.02.01'"
+      })
+  void aPartOfADateKeepsItsSpelling(String refused, String answered) throws IOException {
+    write("a.csv", "id,d\n1,2026.01.31 08:00\n2,2026.02.01 09:00\n");
+    assertThat(run("SELECT id FROM t WHERE " + answered)).isEqualTo("2");
+    assertRefused("SELECT id FROM t WHERE " + refused, "another way");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CASE WHEN id = 1 THEN left(d, 10) ELSE left(d, 7) END = '2026.02'",
+        "d >= (SELECT max(left(d, 10)) FROM t)",
+        "substr(d, 3, 8) = '26.02.01'",
+        "left(d, 10) >= '2026.02' AND left(d, 10) < '2027'",
+        "right(d, 5) = substr((TIMESTAMP '2026-02-01 07:00:00' + INTERVAL (id) HOUR)::VARCHAR, 12, 5)"
+      })
+  void aPartOfADateMeetsItsOwnSpelling(String condition) throws IOException {
+    write("a.csv", "id,d\n1,2026.01.31 08:30\n2,2026.02.01 09:00\n");
+    assertThat(run("SELECT id FROM t WHERE " + condition)).isEqualTo("2");
   }
 
   @Test
@@ -299,7 +366,9 @@ class MisreadTextTest {
         "12,5 Main Street|Oslo, Norway",
         "1,2-Dichloroethane|1,4 Dioxane",
         "late, wet|1,5|torn, open",
-        "1,2|3,4|1,2,3"
+        "1,2|3,4|1,2,3",
+        "(1,2)|(3,4)|(10,25)",
+        "1,200|3,400|4,55"
       })
   void otherCommasCastNoDoubtOnAPoint(String notes) throws IOException {
     write("a.csv", "kg,note\n1.250,\n,\"" + notes.replace("|", "\"\n,\"") + "\"\n");

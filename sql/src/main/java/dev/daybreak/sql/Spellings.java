@@ -1,6 +1,7 @@
 package dev.daybreak.sql;
 
 import com.google.common.collect.Sets;
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -10,10 +11,12 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.Doubt;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -30,14 +33,31 @@ final class Spellings {
   private static final Set<Function> CHOICES =
       Set.of(Function.CASE, Function.COALESCE, Function.LEAST, Function.GREATEST);
 
+  private static final Set<Function> CUTS =
+      Set.of(Function.LEFT, Function.RIGHT, Function.SUBSTRING, Function.SPLIT_PART);
+
   /**
    * @param shape with each digit as a 9
    * @param reason the refusal, if it is a file's column and not the query's own text
+   * @param whole the column's shape, if this is a part that the query has cut from it
    */
-  private record Spelling(String shape, @Nullable String reason) {
+  private record Spelling(String shape, @Nullable String reason, @Nullable String whole) {
+    Spelling(String shape, @Nullable String reason) {
+      this(shape, reason, null);
+    }
+
     /** For an order, the query may give only the start of a value, such as the year. */
     boolean admits(Spelling other, boolean ordered) {
-      return shape.equals(other.shape)
+      if (whole != null) {
+        // Any run of the column's fields will do, since one query may cut both days and months.
+        return shape.equals(other.shape)
+            || Pattern.compile("(?<!9)" + Pattern.quote(other.shape) + "(?!9)")
+                .matcher(whole)
+                .find();
+      }
+      // A part of a column judges for both.
+      return other.whole != null
+          || shape.equals(other.shape)
           || (ordered
               && other.reason == null
               && shape.startsWith(other.shape)
@@ -94,7 +114,25 @@ final class Spellings {
         yield all;
       }
       case Call call when DoubtfulColumns.onlyTidies(call) -> of(call.args().getFirst());
+      case Call call when CUTS.contains(call.function()) -> partsOf(call);
       default -> isIsoDate.test(value) ? Set.of(new Spelling("9999-99-99", null)) : Set.of();
     };
+  }
+
+  /** Cuts a column's shape as the call cuts its values. A single field is mere digits. */
+  private Set<Spelling> partsOf(Call cut) {
+    Set<Spelling> parts = new LinkedHashSet<>();
+    for (Spelling text : of(cut.args().getFirst())) {
+      List<Expr> args = new ArrayList<>(cut.args());
+      args.set(0, Literal.of(text.shape));
+      if (text.reason != null
+          && Constants.fold(new Call(cut.function(), args, cut.type())) instanceof Literal.Text part
+          && part.value().matches("9+[^9]9.*")) {
+        parts.add(
+            new Spelling(
+                part.value(), text.reason, Objects.requireNonNullElse(text.whole, text.shape)));
+      }
+    }
+    return parts;
   }
 }

@@ -16,11 +16,17 @@ final class Commas {
           (?:(?:\\d+|\\d{1,3}(?:[.\\h]\\d{3}){1,20}),\\d\\d?|(?:0|\\d{1,3}(?:\\.\\d{3}){1,20}),\\d+|\\d\\d?,\\d{4,})\
           (?:\\h?(?:[\\p{Sc}%]|°?\\p{L}{1,5}(?:[.²³]|/\\p{L}{1,3})?))?[-)]?\\h*""");
 
-  /** Beside 1,2,3 the value 4,5 is a list too. */
-  private static final Pattern LIST = Pattern.compile(" *\\d+,\\d+,\\d[\\d,]* *");
+  /** Beside 1,2,3 the value 4,5 is a list too, and beside the pair (1,2) so is (4,55). */
+  private static final Pattern LIST =
+      Pattern.compile(" *(?:\\d+,\\d+,\\d[\\d,]*|\\(-?\\d+,(?:\\d|\\d{3,})\\)) *");
+
+  /** Such as 1,250, which is a fraction only in a column that also has the like of 0,455. */
+  private static final Pattern THREE_PLACES = Pattern.compile(" *-?\\d{1,3},\\d{3} *");
 
   private int decimals;
   private int others;
+  private int withThreePlaces;
+  private boolean sawFraction;
   private boolean sawList;
 
   void add(byte[] bytes, int start, int length) {
@@ -28,11 +34,14 @@ final class Commas {
       return;
     }
     String value = new String(bytes, start, length, UTF_8);
+    boolean threePlaces = THREE_PLACES.matcher(value).matches();
+    sawList = sawList || LIST.matcher(value).matches();
     if (DECIMAL.matcher(value).matches()) {
       decimals++;
+      sawFraction |= threePlaces;
     } else {
       others++;
-      sawList = sawList || LIST.matcher(value).matches();
+      withThreePlaces += threePlaces ? 1 : 0;
     }
   }
 
@@ -41,7 +50,7 @@ final class Commas {
   }
 
   boolean areDecimal() {
-    return decimals > others && !sawList;
+    return decimals > others - (sawFraction ? withThreePlaces : 0) && !sawList;
   }
 
   private static boolean holdsComma(byte[] bytes, int start, int end) {

@@ -52,7 +52,10 @@ final class CsvRecords implements Records {
   /** The text of the last record so far that is not empty. */
   private String last = "";
 
-  /** Whether empty rows follow it, which may go on to the end of the file. */
+  /** That of the one before it, or nothing if this piece has no other. */
+  private String beforeLast = "";
+
+  /** Whether empty rows follow the last, which may go on to the end of the file. */
   private boolean endsEmpty;
 
   /** Where the last record starts if it has only delimiters, and otherwise -1. */
@@ -134,6 +137,8 @@ final class CsvRecords implements Records {
     int rows = 0;
     int lastStart = 0;
     int lastEnd = 0;
+    int earlierStart = 0;
+    int earlierEnd = 0;
     try {
       while (rows < cells.capacity && text.offset() < end && !text.exhausted()) {
         int next = tokens.read(text, text.position(), false);
@@ -147,6 +152,8 @@ final class CsvRecords implements Records {
               store(cells, rows++);
             }
             if (!endsEmpty) {
+              earlierStart = lastStart;
+              earlierEnd = lastEnd;
               lastStart = text.position();
               lastEnd = next;
             }
@@ -170,6 +177,10 @@ final class CsvRecords implements Records {
     cells.bytes = text.bytes();
     cells.semicolons = header.dialect().delimiter() == ';';
     if (lastEnd > 0) {
+      beforeLast =
+          earlierEnd > 0
+              ? new String(cells.bytes, earlierStart, earlierEnd - earlierStart, UTF_8)
+              : last;
       last = new String(cells.bytes, lastStart, lastEnd - lastStart, UTF_8);
     } else if (rows == 0) {
       checkLastRow();
@@ -191,14 +202,14 @@ final class CsvRecords implements Records {
             || endsEmpty
             || file.file().size() - text.offset() <= MAX_BLANK_TAIL_BYTES)
         && TotalRow.resembles(last)) {
-      LastRow.judge(file, fieldsOfLast());
+      LastRow.judge(file, fieldsOf(beforeLast), fieldsOf(last));
     }
   }
 
   /** A quoted delimiter gives too many, and then the whole file is judged. */
-  private List<String> fieldsOfLast() {
+  private List<String> fieldsOf(String record) {
     CsvDialect dialect = header.dialect();
-    String unquoted = last.replace(Character.toString(dialect.quote()), "");
+    String unquoted = record.replace(Character.toString(dialect.quote()), "");
     return List.of(unquoted.split(Pattern.quote(Character.toString(dialect.delimiter())), -1));
   }
 

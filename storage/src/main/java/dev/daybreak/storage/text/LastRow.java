@@ -19,13 +19,14 @@ final class LastRow {
   }
 
   /** Reads the file again from its start, for a scan that has found a likely last row. */
-  static void judge(TextFile file, List<String> fields) {
+  static void judge(TextFile file, List<String> rowAbove, List<String> lastRow) {
     try (TextWindow text = file.open(0, file.file().size(), TextFile.USUAL_BLOCK_BYTES)) {
-      judge(file, text, fields);
+      judge(file, text, rowAbove, lastRow);
     }
   }
 
-  private static void judge(TextFile file, TextWindow text, List<String> fields) {
+  private static void judge(
+      TextFile file, TextWindow text, List<String> rowAbove, List<String> lastRow) {
     long size = file.file().size();
     var cells = new Cells(0, ScanRequest.MAX_COLUMNS);
     Records records =
@@ -33,7 +34,8 @@ final class LastRow {
     var last = new LastRow(file);
     for (int rows; (rows = records.read(cells)) > 0; ) {
       last.add(cells, rows);
-      if (TotalRow.isCategory(last.columns, fields)) {
+      if (TotalRow.isCategory(last.columns, lastRow)
+          && !TotalRow.mayCloseSubtotals(last.columns, rowAbove, lastRow)) {
         return;
       }
     }

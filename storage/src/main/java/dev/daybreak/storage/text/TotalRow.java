@@ -42,6 +42,11 @@ final class TotalRow {
   private @Nullable String last;
   private @Nullable String lastGiven;
   private long labels;
+
+  /** How many bare labels stand right below another. */
+  private long stacked;
+
+  private boolean endsStacked;
   private boolean subtotals;
   private boolean varies;
 
@@ -99,6 +104,8 @@ final class TotalRow {
       subtotals = subtotals || SUBTOTAL.matcher(above.strip()).matches();
     }
     varies = varies || (value != null && lastGiven != null && !value.equals(lastGiven));
+    endsStacked = isBareLabel(value) && isBareLabel(last);
+    stacked += endsStacked ? 1 : 0;
     last = value;
     labels += isBareLabel(value) ? 1 : 0;
     lastGiven = value == null ? lastGiven : value;
@@ -131,13 +138,29 @@ final class TotalRow {
         && IntStream.of(labelled).allMatch(i -> columns.get(i).hasAsCategory(lastRow.get(i)));
   }
 
+  /** Whether {@link #closesSubtotals} may hold once the columns have seen all the rows. */
+  static boolean mayCloseSubtotals(
+      List<TotalRow> columns, List<String> rowAbove, List<String> lastRow) {
+    return IntStream.range(0, lastRow.size())
+        .filter(i -> isBareLabel(lastRow.get(i)) && columns.get(i).stacked <= 1)
+        .anyMatch(i -> rowAbove.size() != lastRow.size() || isBareLabel(rowAbove.get(i)));
+  }
+
+  /** A subtotal ends a group's rows, so only the total of all groups stands right below one. */
+  private boolean closesSubtotals() {
+    return endsStacked && stacked == 1 && labels > 2;
+  }
+
   private boolean hasAsCategory(@Nullable String label) {
     return isBareLabel(label) && labels > 1;
   }
 
   /** Whether the last row both calls itself a total and is one. */
   static boolean ends(List<TotalRow> columns) {
-    int levels = haveSubtotals(columns) ? MAX_LEVELS : 1;
+    int levels =
+        haveSubtotals(columns)
+            ? MAX_LEVELS
+            : columns.stream().anyMatch(TotalRow::closesSubtotals) ? 2 : 1;
     // A column of equal values may be a year or a code that the rows share.
     boolean allAddUp =
         columns.stream().allMatch(column -> column.amounts() == 0 || column.addsUp(levels));
