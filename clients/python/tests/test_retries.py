@@ -159,6 +159,14 @@ def test_a_cleared_task_cancels_its_old_job_and_no_other(pool: Pool) -> None:
     assert (len(pool.by_key), pool.cancelled) == (3, ["j1"])
 
 
+@pytest.mark.parametrize("other", ["/lake/t_staging", "/lake/t/staging", "/staging/lake/t", "/lake/T"])
+def test_a_job_for_a_like_output_is_another_airflows(pool: Pool, other: str) -> None:
+    pool.state = State.RUNNING
+    defer(1, output_url=f"iceberg:{other}")
+    defer(2, output_url="iceberg:/lake/t", run_began=BEGAN + timedelta(hours=1))
+    assert (len(pool.by_key), pool.cancelled) == (2, [])
+
+
 def test_a_task_that_is_tested_runs_a_job_of_its_own(pool: Pool, monkeypatch: pytest.MonkeyPatch) -> None:
     pool.state = State.RUNNING
     defer(1)

@@ -65,10 +65,12 @@ class Tries:
     def _jobs(self, prefix: str) -> Iterator[Job]:
         """Another Airflow may have the same names and the same team, but not the same output."""
         jobs = self._client.jobs(team=self._team, key_prefix=prefix)
-        output = _plain(str(self._operator.output_url))
-        return (
-            job for job in jobs if output in _plain(job.output) or self._client._key_of(job.id).endswith(self._output)
-        )
+        return (job for job in jobs if self._has_our_output(job))
+
+    def _has_our_output(self, job: Job) -> bool:
+        ours, its = _plain(str(self._operator.output_url)), _plain(job.output)
+        # The second holds only for a relative path.
+        return its == ours or its.endswith(f"/{ours}") or self._client._key_of(job.id).endswith(self._output)
 
     def _latest(self) -> tuple[int, Job | None]:
         for number in range(self._task.try_number, 0, -1):
@@ -95,7 +97,7 @@ def _digest(*values: object) -> str:
 
 def _plain(output: str) -> str:
     """A job's status gives its output with the path made absolute and tidy."""
-    return re.sub(r"^(s3[an]?:|file:|(\.\./)+)", "", posixpath.normpath(output.lower().removeprefix("iceberg:")))
+    return re.sub(r"^(s3[an]?:|file:|(\.\./)+)", "", posixpath.normpath(output.removeprefix("iceberg:")))
 
 
 def _may_publish(job: Job) -> bool:
