@@ -258,6 +258,20 @@ class JoinKeysTest extends StagedQueries {
   }
 
   @Test
+  void theLatestRowWithinALateralItemIsFoundByItsKey() {
+    String plan =
+        explain(
+            """
+            a o, LATERAL (SELECT z.id FROM a LEFT JOIN LATERAL (
+              SELECT b.id FROM b WHERE b.id = o.id AND b.wide < a.small ORDER BY b.id DESC LIMIT 1) z ON true
+            WHERE a.id = o.small + 1) y WHERE y.id > 0""");
+    KnownIssue.shows(
+        "nested-lateral-pairs-rows",
+        TOO_MANY_ROWS,
+        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+  }
+
+  @Test
   void aTruncatedAmountGivesWholeDays() {
     run("SELECT day(INTERVAL (trunc(wide / 3)) DAY + INTERVAL 1 DAY) AS d FROM few");
   }

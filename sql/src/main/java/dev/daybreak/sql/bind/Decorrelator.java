@@ -85,10 +85,11 @@ final class Decorrelator {
     if (kind == JoinKind.INNER && conditions.isEmpty() && rows.equals(FromBinder.ONE_ROW)) {
       return outer.node();
     }
-    if (kind == JoinKind.INNER
-        && conditions.isEmpty()
-        && isCorrelated(rows)
-        && lift(rows).isEmpty()) {
+    if (!isCorrelated(rows)) {
+      // Laterals knows its items by identity, so the rows must not be rebuilt.
+      return Trees.join(kind, outer.node(), rows, conditions);
+    }
+    if (kind == JoinKind.INNER && conditions.isEmpty() && lift(rows).isEmpty()) {
       // Above an inner join, these see the outer row as they would below it.
       if (rows instanceof Node.Project project) {
         return projected(joinAbove(kind, project.input(), conditions), project);

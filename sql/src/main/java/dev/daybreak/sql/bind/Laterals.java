@@ -1,10 +1,12 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
@@ -76,6 +78,9 @@ final class Laterals {
    */
   private Node filtered(Node node, List<Expr> safe, @Nullable List<Expr> where) {
     Item item = items.get(node);
+    if (item == null && node instanceof Node.Join join && hidesItem(join)) {
+      return belowOuterJoin(join, safe);
+    }
     List<Node> inputs = item == null ? filterable(node) : List.of(item.left);
     boolean keepsRows = item == null && (isCross(node) || node instanceof Node.Project);
     UnaryOperator<Node> narrow =
@@ -92,6 +97,47 @@ final class Laterals {
         safe.stream()
             .filter(each -> inputs.stream().noneMatch(input -> Exprs.within(each, input)))
             .toList());
+  }
+
+  /**
+   * A side that can be filled with nulls takes only conditions that those fail. They are tested
+   * again above, which drops the rows that lost their partners.
+   */
+  private Node belowOuterJoin(Node.Join join, List<Expr> safe) {
+    List<Expr> left =
+        join.kind().keepsUnmatchedRight()
+            ? failingNulls(join.left(), safe)
+            : within(join.left(), safe);
+    List<Expr> right =
+        join.kind().keepsUnmatchedLeft()
+            ? failingNulls(join.right(), safe)
+            : within(join.right(), safe);
+    Node narrowed =
+        Nodes.withInputs(
+            join, List.of(filtered(join.left(), left, null), filtered(join.right(), right, null)));
+    List<Expr> done = join.kind() == JoinKind.LEFT ? left : List.of();
+    return Nodes.filter(narrowed, safe.stream().filter(each -> !done.contains(each)).toList());
+  }
+
+  private static List<Expr> failingNulls(Node side, List<Expr> safe) {
+    List<Expr> nulls =
+        side.outputs().stream().<Expr>map(column -> new Literal.Null(column.type())).toList();
+    return within(side, safe).stream()
+        .filter(
+            each ->
+                Constants.fold(Exprs.substitute(each, side.outputs(), nulls))
+                        instanceof Literal value
+                    && !value.equals(Exprs.TRUE))
+        .toList();
+  }
+
+  /** Whether it is an outer join with an item on a side that {@link #filterable} leaves out. */
+  private boolean hidesItem(Node.Join join) {
+    return switch (join.kind()) {
+      case LEFT -> hasItem(join.right());
+      case RIGHT, FULL -> hasItem(join);
+      default -> false;
+    };
   }
 
   private Node rejoined(Item item, Node left, @Nullable List<Expr> where) {

@@ -1,0 +1,18 @@
+# A lateral subquery with a `LIMIT` inside another pairs all rows
+
+- **Harm:** never ends
+- **Found by:** an independent tester (a model), trying the fixes to SQL
+- **Test:** `JoinKeysTest.theLatestRowWithinALateralItemIsFoundByItsKey`
+- **Open:** only the plan was confirmed
+
+## How it showed
+
+`LEFT JOIN LATERAL (… b.k = c.id AND b.v < a.v ORDER BY … LIMIT 1)`, inside a lateral item of `c`, has a join of all `b` with all values of `a.v`. So has 0.2.0.
+
+## Cause
+
+The inner item runs over the distinct values of `a.v`. `Laterals` narrows those only by conditions that read no outer row, so they lack the key that ties `a` to `c`.
+
+## Fix
+
+None yet, and none was tried. Passing correlated conditions down too should tie the values to the outermost row.
