@@ -18,4 +18,4 @@ The table of mounts is read as the tree that it is, so a hidden mount is neither
 or on another number of mounts, must have the noted time of birth too. That time is not asked for otherwise: a tmpfs would then block its pool after each reboot.
 Device numbers were no choice, as they differ between nodes and boots.
 
-Where a file system keeps no time of birth, its top can still be mistaken for another's of its kind. So can [some disks that are mounted instead of one of their kind](other-disk-passes.md), not over it.
+Where a file system keeps no time of birth, its top [can still be mistaken](other-disk-passes.md) for another's of its kind. So can [some disks that are mounted instead of one of their kind](other-disk-passes.md), not over it.

@@ -26,4 +26,4 @@ That first fix missed commas that come after every sample, and supposed that a s
 The schema now lists the columns whose points could all group thousands. A scan that reads one follows the commas of the columns that had none in the sample
 (`LateCommas`), and fails at the end of a piece in which they are decimal. Only such scans pay, with a second pass over those fields.
 
-A job judges only the pieces that it reads to their end. If a `LIMIT` or a partition filter keeps it from all the commas, `1.200` is 1.2, as in a table that has none.
+A job judges only the pieces that it reads to their end. If a `LIMIT` or a partition filter keeps it from all the commas, [`1.200` is 1.2](late-decimal-commas-missed.md), as in a table that has none.

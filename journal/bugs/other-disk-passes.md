@@ -2,8 +2,8 @@
 
 - **Harm:** wrong answer
 - **Found by:** the author of the fix of `container-remount`, by reasoning
-- **Test:** `KnownDisksTest.aDiskThatIsMountedInsteadOfOneOfItsKindDoesNotPassForIt`, `anotherExportThatIsMountedInsteadDoesNotPassForTheDisk`
-- **Open:** for other kinds of disk, such as NFS, for empty ones, and for a disk that is mounted above the allowed folder
+- **Test:** `KnownDisksTest.aDiskThatIsMountedInsteadOfOneOfItsKindDoesNotPassForIt`, `anotherExportThatIsMountedInsteadDoesNotPassForTheDisk`, `aCoveringDiskDoesNotPassForOneWithNoTimeOfBirth`
+- **Open:** for other kinds of disk, such as NFS, for empty ones, for a disk that is mounted above the allowed folder, and for one [mounted over a disk](covered-mount-drops-rows.md) that keeps no time of birth
 
 ## How it showed
 

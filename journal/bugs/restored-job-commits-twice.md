@@ -15,4 +15,4 @@ late, the history had to be whole from the time of its submission, by the stamps
 ## Fix
 A new table has the property `daybreak.created-by`, which no expiry removes, and any file in `metadata/` starts the search. A job that waits for others
 logs its table's version when it is submitted, and the history must be whole from that version on. That costs such a submission one look at the table, and
-adds an optional field to its record. If the look fails, or the record is older, all of the history must be there.
+adds an optional field to its record. If the look fails, [the job is refused](unread-table-taken-for-none.md). If the record is older, all of the history must be there.

@@ -15,4 +15,4 @@ The sweep spared only the upload that the log named as it began.
 A coordinator remembers each upload from before it asks for it, and a sweep consults that after it has listed. If an id for that key is still on its way, the sweep is tried again.
 So the abort is never sent, and how late it would land does not matter. Holding the next job back until the sweep has returned would let one hung listing stop it.
 
-A deposed leader that wakes in the middle of a sweep does not know of its successor's uploads. Its abort still makes such a job upload anew, or, with a lost reply too, end in doubt.
+A deposed leader that wakes in the middle of a sweep does not know of its successor's uploads. Its abort still makes such a job upload anew, or, with a lost reply too, [end in doubt](deposed-sweep-aborts-upload.md).

@@ -15,4 +15,4 @@ A title was known only by its missing or empty cells.
 ## Fix
 
 A first line that has no usual name and no word above numbers is a title if a later line has both, and a colon or a gap sets the two apart.
-All of that is asked for since `name,size`, `ann,large`, `bob,5` is an ordinary file. A title without those signs still reads as such a file.
+All of that is asked for since `name,size`, `ann,large`, `bob,5` is an ordinary file. A title without those signs [still reads as such a file](plain-title-is-counted.md).

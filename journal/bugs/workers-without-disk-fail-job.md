@@ -16,4 +16,4 @@ The disk was away from every worker for 3 s. A job failed as `INPUT_CHANGED`, th
 
 It looks at the file that the worker names. While that is as it was pinned, the job waits with the reason, and the stage is tried again, at least every 5 s. A file that has gone still fails it.
 
-So a job whose workers never get the disk waits until it is cancelled. A file of an Iceberg table's deletes is not looked for, and fails its job as before.
+So a job whose workers never get the disk waits until it is cancelled. The first fix did not look for a file of an Iceberg table's deletes, which still failed its job (`soDoesAFileOfDeletes`).

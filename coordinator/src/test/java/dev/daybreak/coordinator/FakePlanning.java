@@ -17,6 +17,7 @@ import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.SnapshotEntry;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Versions;
@@ -46,6 +47,11 @@ public final class FakePlanning extends StandInPlanning implements Planning {
     if (submission.parameters().get("local") instanceof String file) {
       ObjectInfo found = Versions.pin(ObjectStores.fromEnvironment(), file).orElseThrow();
       var pinned = new PinnedFile(file, found.size(), found.etag());
+      if (submission.parameters().containsKey("deletes")) {
+        var entry =
+            new SnapshotEntry("", Map.of(), List.of(new SnapshotEntry.Deletes(pinned, null)));
+        pinned = new PinnedFile("s3://b/data", 1, "", entry);
+      }
       tables.put("t", new PinnedTable(null, List.of(pinned), 1, Map.of()));
     }
     if (IcebergUrl.is(submission.output())) {

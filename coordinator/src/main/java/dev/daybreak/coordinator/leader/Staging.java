@@ -314,6 +314,7 @@ final class Staging {
   @Nullable PinnedFile inputIn(String message) {
     return query.tables().values().stream()
         .flatMap(table -> table.files().stream())
+        .flatMap(PinnedFile::withDeleteFiles)
         .filter(file -> message.contains(file.url()))
         .max(Comparator.comparingInt(file -> file.url().length()))
         .orElse(null);

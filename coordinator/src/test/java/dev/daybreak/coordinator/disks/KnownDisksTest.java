@@ -477,6 +477,31 @@ class KnownDisksTest {
   }
 
   @Test
+  void aCoveringDiskDoesNotPassForOneWithNoTimeOfBirth() {
+    Instant written = Instant.ofEpochSecond(1);
+    Instant later = Instant.ofEpochSecond(2);
+    Path top = Path.of("/lake");
+    Sighting disk =
+        Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, false, written, written, written), true);
+    var cover = new FolderView(top, 2, 2, 1, 2, 8, false, later, later, later);
+    KnownIssue.shows(
+        "other-disk-passes", "to be false", () -> assertThat(disk.is(cover)).isFalse());
+  }
+
+  @Test
+  void aCloneDoesNotForgetADiskWhereEveryFolderIsAllowed() throws IOException {
+    Path disk = shared.resolve("scans");
+    laptop(disk).requireMounted(disk.toString());
+    Files.move(disk, root.resolve("unmounted"));
+    KnownDisks clone = laptop();
+    clone.noteMounts(new HashSet<>());
+    KnownIssue.shows(
+        "clone-forgets-disk-below-root",
+        "Expecting code to raise a throwable",
+        () -> assertMissed(clone, () -> clone.requireMounted(disk + "/out.csv")));
+  }
+
+  @Test
   void aContainersBareMountPointDoesNotPassForAnEmptyDisk() throws IOException {
     Files.delete(shared.resolve("scans/a.csv"));
     nodeWith(shared).lookAround();

@@ -166,6 +166,22 @@ class RemountTest {
     assertThat(world.status(JOB).state()).isEqualTo(end);
   }
 
+  @Test
+  void soDoesAFileOfDeletes() {
+    World world = world(store);
+    Path file = disk.resolve("a.csv");
+    world.worker.lacksInput(file);
+    var pins = Map.of("local", file.toString(), "deletes", "");
+    String output = root + "/out.csv";
+    var job =
+        new Submission("FROM t", Map.of(), pins, output, false, "a", null, null, null, List.of());
+    world.submit(JOB, job, null);
+    world.runUntil(() -> world.micros() > 100_000_000 || world.logged(JOB).ending() != null);
+    world.worker.lacksInput(false);
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
   @ParameterizedTest
   @CsvSource({"disk", "disk/a.csv"})
   void aTableWithALinkToTheDiskIsNeitherPinnedNorFailedWithoutIt(String target) throws IOException {

@@ -6,9 +6,14 @@ import dev.daybreak.api.JobState;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
+import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Snapshot;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -17,13 +22,16 @@ import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A pool is restored from a backup in which a job had yet to publish what it then did. */
 class RestoredJobTest {
@@ -208,5 +216,70 @@ class RestoredJobTest {
     world.settle();
     assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
     assertThat(FakeTable.jobsIn(store, table)).containsExactly(JOB);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRY_AGAIN", "REFUSED"})
+  void aJobThatNeverRanHasAKnownOutcome(StoreException.Kind fault) {
+    var faulty = new AtomicBoolean(true);
+    var world = new World(failing(faulty, fault), store, root.resolve("state"));
+    world.workerIsUp(false);
+    world.submit("first", job("first", false), null);
+    world.submit(JOB, job(JOB, false, "first"), null);
+    // Every coordinator loses its disk, and the state is whole.
+    world.crash(true);
+    world.askToCancel(fault == StoreException.Kind.REFUSED ? "first" : JOB);
+    world.runUntil(() -> world.micros() > 60_000_000);
+    faulty.set(false);
+    world.runUntil(() -> world.status(JOB).state().ended());
+    assertThat(world.logged(JOB).query()).isNull();
+    KnownIssue.shows(
+        "unrun-job-is-unknown",
+        "OUTCOME_UNKNOWN",
+        () -> assertThat(world.status(JOB).errorCode()).isNotEqualTo("OUTCOME_UNKNOWN"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRY_AGAIN", "REFUSED"})
+  void aTableThatCannotBeReadAtSubmissionIsNotTakenForNone(StoreException.Kind fault)
+      throws IOException {
+    Submission job = job(JOB, true, "first");
+    String table = job.output();
+    FakeTable.append(store, table, "old");
+    TargetTable.Version version;
+    try {
+      ObjectStore faulty = failing(new AtomicBoolean(true), fault);
+      version = Targets.versionAt(faulty, Catalog.NONE, table, _ -> {});
+    } catch (JobException _) {
+      // The job is refused, and submitted again.
+      version = Targets.versionAt(store, Catalog.NONE, table, _ -> {});
+    }
+    var world = new World(store, store, root.resolve("state"));
+    world.workerIsUp(false);
+    world.submit("first", job("first", false), null);
+    world.propose(new Change.Submitted(JOB, job, "", null, Instant.EPOCH, false, version));
+    Snapshot backup = world.backUp();
+    world.workerIsUp(true);
+    world.settle();
+    assertThat(FakeTable.jobsIn(store, table)).containsExactly(JOB, "old");
+    FileUtils.deleteFully(root.resolve(JOB));
+    FakeTable.append(store, table, "rebuilder");
+    world.reported.clear();
+    world.worker.wipe();
+    world.restore(backup);
+    world.settle();
+    assertThat(FakeTable.jobsIn(store, table)).containsExactly("rebuilder");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  private ObjectStore failing(AtomicBoolean faulty, StoreException.Kind fault) {
+    return FaultyStore.of(
+        store,
+        (_, url, real) -> {
+          if (faulty.get() && url.startsWith(root.resolve(JOB).toString())) {
+            throw new StoreException(fault, "Not now.");
+          }
+          return real.get();
+        });
   }
 }

@@ -6,7 +6,10 @@ import dev.daybreak.coordinator.FakePlanning;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,5 +73,38 @@ class SweepTest {
     open("next");
     assertThat(sweep("ended")).isInstanceOf(BlockingCall.Cleaned.class);
     assertThat(store.listUploads(url)).containsExactly(opened);
+  }
+
+  @Test
+  void aDeposedLeadersSweepLeavesItsSuccessorsJobInNoDoubt(@TempDir Path state) {
+    store.abortUpload(url, opened);
+    List<String> lost = new ArrayList<>();
+    ObjectStore gateway =
+        FaultyStore.of(
+            store,
+            (method, _, real) -> {
+              if (method.equals("completeUpload") && lost.isEmpty()) {
+                lost.add(method);
+                throw new StoreException(StoreException.Kind.DOUBTFUL, "Bad gateway.");
+              }
+              return real.get();
+            });
+    var successor = new World(gateway, store, state);
+    successor.workerIsUp(false);
+    successor.submit("next", World.job(url), null);
+    successor.runUntil(() -> successor.logged("next").upload().id() != null);
+    before.put(
+        "abortUpload",
+        () -> {
+          successor.workerIsUp(true);
+          successor.runUntil(() -> !lost.isEmpty());
+        });
+    sweep("ended");
+    successor.workerIsUp(true);
+    successor.settle();
+    KnownIssue.shows(
+        "deposed-sweep-aborts-upload",
+        "OUTCOME_UNKNOWN",
+        () -> assertThat(successor.status("next").errorCode()).isNull());
   }
 }

@@ -69,7 +69,10 @@ public final class Targets {
     }
   }
 
-  /** How far the table's history has got. Null if there is none, or it cannot be read now. */
+  /**
+   * How far the table's history has got. Null only if there is no table: a restored job would
+   * otherwise add its rows again to one that was rebuilt from them.
+   */
   public static TargetTable.@Nullable Version versionAt(
       ObjectStore store, Catalog catalog, String url, Consumer<String> check) {
     String root = IcebergUrl.place(url);
@@ -78,8 +81,8 @@ public final class Targets {
       return io.briefly(root, catalog.homeOf(url, io)::current)
           .map(found -> versionOf(found.metadata()))
           .orElse(null);
-    } catch (JobException | StoreException _) {
-      return null;
+    } catch (StoreException e) {
+      throw e.asJobException();
     }
   }
 

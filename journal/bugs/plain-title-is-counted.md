@@ -1,0 +1,18 @@
+# A title as wide as the table is counted as rows if it has no usual signs
+
+- **Harm:** wrong answer
+- **Found by:** the author of the fix of `title-as-wide-as-table`, by reasoning
+- **Test:** `UnseenSignsTest.aTitleAsWideAsTheTableIsNoHeader`
+- **Open:** no sign is known that tells it from an ordinary file
+
+## How it showed
+
+With `Report,Sales` above `id,amt`, or `Report:,Sales` above `hub,amt`, `count(*)` of two rows is 3.
+
+## Cause
+
+[Such a title is known](title-as-wide-as-table.md) only by a colon or a gap, and by a header with a usual name in the next eight rows.
+
+## Fix
+
+None was tried. With fewer signs, ordinary files such as `name,size`, `ann,large`, `bob,5` would be refused.
