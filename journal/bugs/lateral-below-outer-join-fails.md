@@ -14,5 +14,5 @@ The manual says that a lateral item sees only rows that pass the `WHERE`. Below 
 
 ## Fix
 
-A side that can be filled with nulls gets the conditions that a row of nulls fails, and they are tested again above the join. Other conditions cannot go there, since the item's
+A side that can be filled with nulls gets the conditions that a row of nulls fails, and they are tested again above the join. [Other conditions](outer-join-unguards-lateral.md) cannot go there, since the item's
 rows decide which rows have no partner. An uncorrelated right side is joined as it is.

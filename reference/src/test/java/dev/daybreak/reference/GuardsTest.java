@@ -48,6 +48,17 @@ class GuardsTest extends StagedQueries {
         "unreached-subquery-fails", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
   }
 
+  @Test
+  void aLateralCastBelowARightJoinIsGuardedByAConditionThatNullsPass() {
+    String sql =
+        """
+        SELECT o.device, x FROM devices d
+        CROSS JOIN LATERAL (SELECT CAST(body AS INT) AS x FROM events e WHERE e.device = d.device)
+        RIGHT JOIN devices o ON o.device = x WHERE coalesce(d.used, true)""";
+    KnownIssue.shows(
+        "outer-join-unguards-lateral", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
