@@ -25,6 +25,10 @@ class CutWorkersTest {
   }
 
   private void failFetch(String consumer, String holder) {
+    failFetch(rig, consumer, holder);
+  }
+
+  private static void failFetch(Rig rig, String consumer, String holder) {
     Held producer =
         rig.finished.stream()
             .filter(task -> task.worker().equals(holder))
@@ -55,6 +59,22 @@ class CutWorkersTest {
     failFetch("w0", "w1");
     assertThat(rig.stateOf("w0")).isEqualTo(PoolView.State.UP);
     assertThat(rig.disks.get("w1")).isEmpty();
+  }
+
+  @Test
+  void thoseThatStoodAsideComeBackTogether() {
+    Rig three = new Rig(3, 1);
+    Stage scan = Rig.scan(0, 6);
+    three.submit("job", scan);
+    three.finishAll();
+    three.tell(Rig.stages("job", Rig.shuffle(1, 16, scan)));
+    failFetch(three, "w1", "w0");
+    failFetch(three, "w0", "w2");
+    assertThat(three.stateOf("w0")).isEqualTo(PoolView.State.SUSPECT);
+    while (three.stateOf("w1") != PoolView.State.UP) {
+      three.pass(SECOND / 10);
+    }
+    assertThat(three.stateOf("w0")).isEqualTo(PoolView.State.UP);
   }
 
   @Test

@@ -62,6 +62,18 @@ public final class Quarantine {
         new Command.Notice(Command.Notice.Kind.QUARANTINED, worker.name(), text, List.of()));
   }
 
+  /** Draws out the terms of those that are serving one, to end with the last of them. */
+  public void endTogether(Set<Member> members) {
+    List<Member> serving = members.stream().filter(quarantined::contains).toList();
+    long last = serving.stream().mapToLong(member -> member.quarantinedUntil).max().orElse(0);
+    serving.forEach(member -> member.quarantinedUntil = last);
+  }
+
+  /** Its next term will be a first one. */
+  public void forgetTerms(Member member) {
+    member.quarantineMicros = 0;
+  }
+
   /** A worker that has been restarted may have been mended. */
   public void pardon(Member member) {
     release(member);

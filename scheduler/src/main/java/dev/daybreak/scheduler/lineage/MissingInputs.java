@@ -6,6 +6,7 @@ import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.blame.Quarantine;
 import dev.daybreak.scheduler.core.State;
+import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,6 +55,9 @@ public final class MissingInputs {
 
   /** The one worker that partings have left in use, until any worker reaches another. */
   private @Nullable Worker survivor;
+
+  /** Those in a parting since a worker last reached another. */
+  private final Set<Member> parted = new LinkedHashSet<>();
 
   public MissingInputs(State state, Runs runs, Attempts attempts, Quarantine quarantine) {
     this.state = state;
@@ -151,6 +155,8 @@ public final class MissingInputs {
       judged.forEach(holder -> partWorkers(stage, complaint.attempt, holder, lacked.runs));
       if (!judged.isEmpty() && state.pool.usable.size() == 1) {
         survivor = state.pool.usable.iterator().next();
+        // It may be the only one that is still cut off, which takes two of the others to show.
+        quarantine.endTogether(parted);
       }
       return !judged.isEmpty();
     }
@@ -163,7 +169,11 @@ public final class MissingInputs {
 
   /** A worker has fetched something from another. */
   public void peerReached() {
+    if (survivor != null) {
+      parted.forEach(quarantine::forgetTerms);
+    }
     survivor = null;
+    parted.clear();
   }
 
   /**
@@ -187,6 +197,8 @@ public final class MissingInputs {
    */
   private void partWorkers(StageState stage, Attempt attempt, Worker holder, List<Run> lacked) {
     Worker consumer = attempt.worker;
+    parted.add(consumer.member);
+    parted.add(holder.member);
     if (holder != consumer && prevails(consumer)) {
       quarantine.impose(holder, "other workers cannot fetch from it", Tuning.RETURN_MICROS);
       runs.drop(holder, holder.runs.stream().filter(run -> run.stage == stage).toList());
