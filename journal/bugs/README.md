@@ -9,6 +9,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A dead try's late submission and its retry both run, if their outputs differ](airflow-late-submission-other-output.md) (open)
 - [A link in the output's path hid a task's job from its retry](airflow-link-appends-twice.md)
 - [A DAG run that was made again ran nothing](airflow-new-run-runs-nothing.md)
+- [An Airflow task took another Airflow's job for its own](airflow-takes-like-output.md)
 - [A backup without metadata was restored as a nearly empty pool](backup-loses-checkpoint.md)
 - [A leader without the shared mount read its bare mount point as an empty table](bare-mount-point-is-empty-table.md)
 - [A container's bare mount point passes for an empty disk](bare-volume-passes-for-empty-disk.md) (open)
@@ -18,6 +19,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Behind a 301 or 302, every write succeeded and committed nothing](catalog-redirect-loses-commit.md)
 - [A job that ran while the clock was behind lost its key at the next failover](clock-behind-forgets-newest.md)
 - [A cloned machine forgot a disk that it never had](clone-forgets-added-disk.md)
+- [A cloned machine can forget a disk in a pool that allows `/`](clone-forgets-disk-below-root.md) (open)
 - [Two files with one version's number lost a succeeded job's rows](compression-forks-version.md)
 - [A container's bare mount point is taken for the disk once it is written to](container-remount.md)
 - [A coordinator deleted other programs' files, and another coordinator's live log](coordinator-deletes-raft-folder.md)
@@ -75,6 +77,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A leader without the mount made its bare mount point look mounted](unmounted-leader-fills-mount-point.md)
 - [A leader without the shared mount read a table as empty](unmounted-leader-reads-nothing.md)
 - [A disk that no job had used was not missed](unnoted-disk-loses-output.md)
+- [A restored job added its rows twice if its table could not be read at its submission](unread-table-taken-for-none.md)
 - [A local output could succeed before its name was durable](unsynced-output-succeeds.md)
 - [`up` on a copied or renamed folder used the original's state and credentials](up-on-copy.md)
 - [A job that was uploading during an upgrade succeeded with a cut or unreadable output](upgrade-cuts-output.md)
@@ -146,6 +149,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
 - [A null hid a key that came twice](json.md)
 - [`k` and `t.k` were different keys of grouping sets](key-depends-on-spelling.md)
+- [`1.200` is 1.2 beside some decimal commas that come after the sample](late-decimal-commas-missed.md) (open)
 - [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
 - [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
 - [LIKE ANY dropped its ESCAPE](like-any-drops-escape.md)
@@ -181,6 +185,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
 - [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
 - [PIVOT dropped its aggregate's FILTER](pivot.md)
+- [A title as wide as the table is counted as rows if it has no usual signs](plain-title-is-counted.md) (open)
 - [Keys that were refused for a moment let a Delta table be read as plain files](refused-keys-hide-log.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
 - [A remount during a listing dropped a disk's rows](remount-drops-rows.md)
@@ -191,6 +196,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a restore, a job that had waited added its rows again to a rebuilt table](restored-append-doubles-rebuilt-table.md)
 - [After a restore, a job was cancelled with its output in place if one look failed](restored-cancel-passes-failed-look.md)
 - [A restored first append added its rows to a rebuilt table](restored-first-append-doubles.md)
+- [After images of a pool's disks are put back, an append can be committed twice](restored-image-appends-twice.md) (open)
 - [After a restore, a job could still add its rows twice](restored-job-commits-twice.md)
 - [After a restore, a job failed with its output in place if its look was refused](restored-job-fails-on-refused-look.md)
 - [After a restore, a job failed with its output in place](restored-job-fails-though-published.md)
@@ -201,17 +207,21 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [ORDER BY +1 was a position](signed-position.md)
 - [Integers beyond their Parquet type were taken as they were stored](small-integer.md)
 - [Spark's date functions were a day off for text with an offset](spark-day-of-text.md)
+- [A part of a dotted date was compared with an ISO date as text](spelling-lost-in-a-part.md)
+- [Dotted dates were still compared as text after `trim`, or with a day alone](spelling-lost-in-trim.md)
 - [A filter pushed through long sums overflowed the planner's stack](stack.md)
 - [Some stand-ins for null were still counted](stand-ins-still-counted.md)
 - [False statistics in a Parquet footer blanked columns and hid rows](statistics.md)
 - [A file that shared no column with its table added rows of nulls](stranger.md)
 - [A version that landed after its table was dropped stayed in the folder](stray-version-stays.md) (open)
+- [`string_agg(v ORDER BY v)` ordered number parameters as text](string-agg-orders-parameters-as-text.md)
 - [Subtotals named Total were summed, and a column of one year passed for a total](subtotals-named-total.md)
 - [A last row labelled Summe was summed with the rest](summe-row-counts-twice.md)
 - [1.200 was read as 1.2 beside a column of decimal commas](thousands-points-between-tabs.md)
 - [`1.000` between semicolons was read as 1](thousands.md)
 - [Hive's timestamps were shifted, and pandas' last nanosecond was infinity](time.md)
 - [A title as wide as the table was taken for the header](title-as-wide-as-table.md)
+- [A last `Total` row below subtotals of the same label is summed](total-of-all-is-summed.md) (open)
 - [A total below one row, rounded rows or subtotals was summed with them](total-row-counts-twice.md)
 - [A last row `Total,Total` below subtotals was summed with them](total-shares-subtotals-label.md)
 - [A last row of totals doubled a sum](total.md)
@@ -266,6 +276,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One unreadable plan stopped all scheduling](one-plan-stops-all.md)
 - [A backup with no owner could not be restored on new machines](ownerless-backup-needs-old-machines.md)
 - [One submission stopped every coordinator for good](poison-record.md)
+- [Pinning many tables with footers of megabytes still ran the leader out of heap](queued-footers-kill-leader.md)
 - [A coordinator whose threads had died lived on for another 22 s](ratis-hides-dead-threads.md)
 - [A gateway's redirect was taken for success](redirect-revokes-nothing.md)
 - [Refusals listed a closed folder](refusals-name-closed-files.md)
@@ -322,6 +333,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A coordinator exited with the code that is never retried, for a fault that would pass](coordinator-gives-up-on-temp-folder.md)
 - [A column of Parquet dates and CSV numbers broke every query of its table](crash.md)
 - [An empty 200 to the opening of an upload left the job running for ever](cut-create-hangs.md)
+- [The one worker that stayed cut off kept the healthy ones out of use](cut-worker-keeps-healthy-out.md)
 - [Workers that could not reach each other undid each other's runs for minutes](cut-workers-crawl.md)
 - [A follower voted but took no entries, so no leader got ready](deaf-follower.md)
 - [Five nested `NOT IN` subqueries with casts are refused](deep-not-in-refused.md)
@@ -369,7 +381,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The guard of a subquery inside another paired all rows](nested-cast-subquery-crosses.md)
 - [Nested subqueries with casts made plans that doubled at each level](nested-casts-multiply-plan.md)
 - [An `EXISTS` two levels down pairs its table with all the outermost rows](nested-exists-pairs.md)
+- [A lateral subquery with a `LIMIT` inside another pairs all rows](nested-lateral-pairs-rows.md) (open)
 - [A new leader charged a shared exchange to each of its readers](new-leader-bills-shared-exchange.md)
+- [Two levels of subqueries with a `NOT IN` under an `OR` were refused](not-in-under-or-refused.md)
 - [A condition with a cast did not guard the next one](null-guard-passes-bad-row.md)
 - [A cast in `IS NOT DISTINCT FROM` was no key in a guard](null-safe-cast-key-lost-in-guard.md)
 - [A cast failed on a zone's name in a row that a join removes](objection-on-a-removed-row.md)
@@ -459,6 +473,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The manual said that every copy of a grant gets the first answer](copy-of-grant-gets-another-answer.md)
 - [`credentials` replaced another pool's `cluster.json`](credentials-overwrites.md)
 - [A deposed leader answered 409 for a key whose job had succeeded](deposed-leader-refuses-key.md)
+- [A deposed leader's sweep can abort the next job's upload](deposed-sweep-aborts-upload.md) (open)
 - [`down` on a copy of a folder killed the original's nodes](down-on-copy-kills-original.md)
 - [`drain --wait` exited with 0 while the worker held the only copy of needed runs](drain-wait-returns-early.md)
 - [A table that is dropped just after a commit gives `OUTCOME_UNKNOWN`, with no lost reply](drop-before-look-is-unknown.md) (open)
@@ -476,6 +491,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Hadoop's temporary file made a table unusable](hadoop-temp-file.md)
 - [After `up` was stopped, `down` left nodes running](interrupted-up-orphans-nodes.md)
 - [A cast became the key of a large join ahead of the subquery that guarded it](key-passes-its-guard.md)
+- [A lateral cast below a `RIGHT` or `FULL` join failed on a row that the `WHERE` drops](lateral-below-outer-join-fails.md)
 - [A path through a link to an absent disk got 403](link-to-absent-disk-is-refused.md)
 - [Jobs fail instead of waiting when a link in their table leads to a disk that is away](links-in-table-fail-on-unmount.md)
 - [A job did not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md)
@@ -485,6 +501,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The median of two tasks was the longer one](median-of-two-tasks.md)
 - [A file's name that is not UTF-8 was reported as a replaced input](message.md)
 - [Two odd partitions were reported as damage to the table](odd-partition-called-damage.md)
+- [Below an outer join, a lateral cast is not guarded by a condition that nulls pass](outer-join-unguards-lateral.md) (open)
 - [An overwrite left a sound table that was then refused](overwrite-makes-table-unreadable.md)
 - [A pool of three spoke of "a majority of the 1 coordinators"](pool-of-one-between-generations.md)
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
@@ -506,8 +523,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The manual promised a way out of a stuck commit that a new leader does not give for 15 minutes](stuck-commit-uncancellable-after-failover.md)
 - [A cancelled job's sweep aborted the next job's upload](sweep-aborts-next-job.md)
 - [A table's job ended as `OUTCOME_UNKNOWN` in ways that the promise rules out](table-unknown-without-cause.md)
+- [`day` of a sum with `INTERVAL (trunc(x)) DAY` was refused](truncated-days-refused.md)
 - [The browser tests' pool lost a port now and then](ui-pool-port-taken.md)
 - [An uncorrelated subquery fails the job in a branch that no row reaches](unreached-subquery-fails.md) (open)
+- [A job that never ran can end as `OUTCOME_UNKNOWN`](unrun-job-is-unknown.md) (open)
 - [`up` took the nodes of a deleted folder for a new cluster's](up-adopts-deleted-pool.md)
 - [Two local clusters were given one port](up-shares-a-port.md)
 - [A job from 0.1.0 failed on a `\N` that it used to take for text](upgrade-fails-backslash-n.md)
