@@ -294,6 +294,17 @@ class JoinKeysTest extends StagedQueries {
   }
 
   @Test
+  void anExistsWithATinySecondTableStopsAtItsFirstMatch() {
+    String plan =
+        explain(
+            "a o WHERE EXISTS (FROM b, tags WHERE b.kind = o.kind AND tag = o.kind AND b.id + tag > o.id)");
+    KnownIssue.shows(
+        "exists-over-two-tables-pairs-rows",
+        TOO_MANY_ROWS,
+        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+  }
+
+  @Test
   void aCastThatMatchesNullsIsAKeyInAGuardToo() throws IOException {
     String from =
         """
