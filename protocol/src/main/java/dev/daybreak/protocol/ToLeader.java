@@ -153,9 +153,6 @@ public sealed interface ToLeader {
    */
   record Leaving() implements ToLeader {}
 
-  /** More of a long message from the leader has just arrived. Pings may be queued behind it. */
-  record Receiving() implements ToLeader {}
-
   /** Its disk is slow, but it is getting on with the summaries that it was asked for. */
   record Summarizing() implements ToLeader {}
 

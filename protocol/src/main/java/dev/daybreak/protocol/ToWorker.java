@@ -30,8 +30,8 @@ public sealed interface ToWorker {
   record Lead(long term) implements ToWorker {}
 
   /**
-   * Asks for a {@link ToLeader.Heartbeat} at once. Only that and {@link ToLeader.Receiving} count
-   * as signs of life, so a cut in either direction is noticed.
+   * Asks for a {@link ToLeader.Heartbeat} at once. Only answered pings count as signs of life, so a
+   * cut in either direction is noticed.
    *
    * @param poolSize how many workers are registered; the next leader is told, and waits for them
    */

@@ -333,13 +333,11 @@ public final class Scheduler {
           withAttempt(worker, report.task(), attempt -> missingInputs.complain(attempt, report));
       case ToLeader.Heartbeat(long ping, ToLeader.Disk disk, long movedBytes, _, _) -> {
         worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
-        worker.heardAtPing = state.ping;
         worker.disk = disk;
         if (movedBytes > 0) {
           missingInputs.peerReached();
         }
       }
-      case ToLeader.Receiving() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> accounts.poolTime.metered(worker, measured);
       case ToLeader.Crashed(String cause) -> {
         sessions.end(worker.member, "stopped");

@@ -30,9 +30,6 @@ public interface Link<O> {
 
     void received(Link<O> link, I message);
 
-    /** More of a message has arrived, but not all of it. */
-    default void receiving(Link<O> link) {}
-
     /** What to send in place of a message that cannot be encoded. With none, the link closes. */
     default Optional<O> substitute(O message, Throwable failure) {
       return Optional.empty();

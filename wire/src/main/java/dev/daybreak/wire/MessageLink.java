@@ -111,9 +111,6 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
           peer != null && channel.isOpen() && (message = Frames.decode(in, incoming)) != null; ) {
         listener.received(this, message);
       }
-      if (peer != null && channel.isOpen() && in.isReadable()) {
-        listener.receiving(this);
-      }
       intact = true;
     } finally {
       if (!intact) {

@@ -45,12 +45,6 @@ class TransportTest {
     final BlockingQueue<Link<O>> opened = new LinkedBlockingQueue<>();
     final BlockingQueue<I> received = new LinkedBlockingQueue<>();
     final BlockingQueue<Link<O>> closed = new LinkedBlockingQueue<>();
-    final BlockingQueue<Link<O>> receiving = new LinkedBlockingQueue<>();
-
-    @Override
-    public void receiving(Link<O> link) {
-      receiving.add(link);
-    }
 
     @Override
     public void opened(Link<O> link) {
@@ -153,17 +147,6 @@ class TransportTest {
   @Test
   void closesOnAMessageOverTheLimit() throws InterruptedException {
     assertClosedBy(Unpooled.buffer().writeInt(Frames.MAX_MESSAGE_BYTES + 1).writeInt(0));
-  }
-
-  @Test
-  @SuppressWarnings("FutureReturnValueIgnored") // A void promise has no result.
-  void tellsOfAMessageThatHasPartlyArrived() throws InterruptedException {
-    ByteBuf whole = frame(new ToLeader.TaskStarted(1));
-    ByteBuf first = Unpooled.wrappedBuffer(frame("name"), whole.readBytes(10));
-    Channel channel = connect(ours, serve(ours), to -> to.writeAndFlush(first, to.voidPromise()));
-    assertThat(server.receiving.take()).isSameAs(server.opened.take());
-    channel.writeAndFlush(whole, channel.voidPromise());
-    assertThat(server.received.take()).isEqualTo(new ToLeader.TaskStarted(1));
   }
 
   /** SPARK-4105, on the wire. */

@@ -40,7 +40,6 @@ final class HungDisk implements Consumer<Event> {
     look();
     switch (event) {
       case Event.Received(_, ToWorker.Ping _) when hung -> {}
-      case Event.Receiving _ when hung -> {}
       case Event.Received(long link, ToWorker.Lead _) when hung -> invitations.put(link, event);
       case Event.LinkClosed(long link) -> {
         invitations.remove(link);

@@ -13,14 +13,10 @@ import java.util.function.Consumer;
 
 /** Numbers a worker's links to the coordinators, and turns what they hear into events. */
 public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
-  /** As often as a leader pings. */
-  private static final long REPORT_EVERY_NANOS = 500_000_000;
-
   private final Consumer<Event> events;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Link<ToLeader>, Long> numbers = new ConcurrentHashMap<>();
   private final Map<Long, Link<ToLeader>> links = new ConcurrentHashMap<>();
-  private final Map<Long, Long> reportedNanos = new ConcurrentHashMap<>();
 
   public LeaderLinks(Consumer<Event> events) {
     this.events = events;
@@ -46,16 +42,6 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
     }
   }
 
-  @Override
-  public void receiving(Link<ToLeader> link) {
-    long now = System.nanoTime();
-    if (numbers.get(link) instanceof Long number
-        && !(reportedNanos.get(number) instanceof Long last && now - last < REPORT_EVERY_NANOS)) {
-      reportedNanos.put(number, now);
-      events.accept(new Event.Receiving(number));
-    }
-  }
-
   /** The leader would take a closed link for the worker's fault, and ask again for ever. */
   @Override
   public Optional<ToLeader> substitute(ToLeader message, Throwable failure) {
@@ -69,7 +55,6 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
   public void closed(Link<ToLeader> link) {
     if (numbers.remove(link) instanceof Long number) {
       links.remove(number);
-      reportedNanos.remove(number);
       events.accept(new Event.LinkClosed(number));
     }
   }

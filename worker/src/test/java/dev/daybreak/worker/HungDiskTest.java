@@ -34,14 +34,6 @@ class HungDiskTest {
   }
 
   @Test
-  void aLongOrderDoesNotBreakItsSilence() {
-    disk.accept(new Event.Receiving(1));
-    assertThat(answersPingsAfter(41)).isFalse();
-    disk.accept(new Event.Receiving(2));
-    assertThat(heard).containsExactly(new Event.Receiving(1));
-  }
-
-  @Test
   void itRegistersOnTheLinksThatAreStillOpenOnceItsDiskAnswers() {
     assertThat(answersPingsAfter(41)).isFalse();
     Event invitation = new Event.Received(2, new ToWorker.Lead(3));

@@ -66,16 +66,12 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
       Stream.of(messages).forEach(link::send);
     }
 
-    /**
-     * The next message, but for those of a task that starts or writes, or an order that arrives.
-     */
+    /** The next message, but for those that say that a task has started or is still writing. */
     <T> T next(Class<T> type) throws InterruptedException {
       ToLeader message;
       do {
         message = inboxes.get(link).take();
-      } while ((message instanceof ToLeader.TaskStarted
-              || message instanceof ToLeader.Writing
-              || message instanceof ToLeader.Receiving)
+      } while ((message instanceof ToLeader.TaskStarted || message instanceof ToLeader.Writing)
           && !type.isInstance(message));
       assertThat(message).isInstanceOf(type);
       return type.cast(message);

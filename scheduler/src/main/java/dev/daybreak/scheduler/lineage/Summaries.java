@@ -35,21 +35,7 @@ public final class Summaries {
     }
   }
 
-  private static final class Request {
-    private final Round round;
-    private final Worker holder;
-    private final long sentAtPing;
-
-    /** Its time counts from then: on a slow link, a request queues behind long orders. */
-    private long onItsWayAtPing;
-
-    private Request(Round round, Worker holder, long ping) {
-      this.round = round;
-      this.holder = holder;
-      sentAtPing = ping;
-      onItsWayAtPing = ping;
-    }
-  }
+  private record Request(Round round, Worker holder, long ping) {}
 
   private final State state;
   private final Runs runs;
@@ -172,11 +158,8 @@ public final class Summaries {
   public void giveUpOverdue() {
     requests.values().removeIf(request -> !request.round.current());
     for (Request request : requests.values()) {
-      if (request.holder.lastPingAnswered <= request.sentAtPing) {
-        request.onItsWayAtPing = Math.max(request.sentAtPing, request.holder.heardAtPing);
-      }
       // Counted in pings, like all silence.
-      if (state.ping - Math.max(request.onItsWayAtPing, request.holder.summarizedAtPing)
+      if (state.ping - Math.max(request.ping, request.holder.summarizedAtPing)
           >= Tuning.RETURN_MICROS / Tuning.PING_MICROS
               + request.holder.member.summaryPings
               - Tuning.SILENT_PINGS) {

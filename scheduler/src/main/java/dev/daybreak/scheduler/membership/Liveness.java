@@ -57,13 +57,9 @@ public final class Liveness {
     return silent;
   }
 
-  /**
-   * On a slow link, pings queue behind a long order, which the worker reports as it arrives.
-   * Heartbeats queue behind a summary.
-   */
+  /** Heartbeats queue behind a summary, which on a slow link may take long to cross. */
   private boolean isSilent(Worker worker, Predicate<Worker> owesSummary) {
-    long heard = Math.max(worker.heardAtPing, worker.summarizedAtPing);
-    long pings = state.ping - Math.max(worker.lastPingAnswered, heard);
+    long pings = state.ping - Math.max(worker.lastPingAnswered, worker.summarizedAtPing);
     return pings >= Tuning.SILENT_PINGS
         && (pings >= worker.member.summaryPings || !owesSummary.test(worker));
   }

@@ -34,9 +34,6 @@ public final class Worker {
   public boolean live = true;
   public long lastPingAnswered;
 
-  /** When it last showed that what the leader sends reaches it, however late. */
-  public long heardAtPing;
-
   /** When it last got on with a summary. */
   public long summarizedAtPing;
 

@@ -17,9 +17,6 @@ public sealed interface Event {
   /** A coordinator sent a message. Each link has a number of its own, zero or more. */
   record Received(long link, ToWorker message) implements Event {}
 
-  /** More of a coordinator's long message has arrived. */
-  record Receiving(long link) implements Event {}
-
   record LinkClosed(long link) implements Event {}
 
   /** The disk has this much room left, whoever has used the rest. */

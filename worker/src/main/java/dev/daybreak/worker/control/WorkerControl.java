@@ -60,11 +60,6 @@ public final class WorkerControl {
           holdings.hold(
               run.range(), blobs.recover(file, holdings.stage(run.stage()), run.range(), bytes));
       case Event.Received(long link, ToWorker message) -> receive(link, message);
-      case Event.Receiving(long link) -> {
-        if (out.obeys(link)) {
-          out.tell(new ToLeader.Receiving());
-        }
-      }
       case Event.LinkClosed(long link) -> out.closed(link);
       case Event.DiskMeasured(long freeBytes) -> blobs.measured(freeBytes);
       case Event.DiskRefused(Map<Long, Long> bytesByFile) -> blobs.tellWhoFills(bytesByFile);

@@ -65,14 +65,6 @@ class WorkerControlTest {
   }
 
   @Test
-  void saysThatALongMessageIsArrivingOnlyIfItIsTheLeaders() {
-    step(new Event.Receiving(link + 1));
-    assertThat(output).isEmpty();
-    step(new Event.Receiving(link));
-    assertThat(output).containsExactly(new ToLeader.Receiving());
-  }
-
-  @Test
   void startsByPriorityThenAgeAndReturnsOnlyWhatHasNotStarted() {
     order(
         produce(1, run(0, 1), 5, false),
