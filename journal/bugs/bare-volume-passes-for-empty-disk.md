@@ -2,7 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** the author of the fix of `container-remount`, by reasoning
-- **Test:** `KnownDisksTest.aContainersBareMountPointDoesNotPassForAnEmptyDisk`
+- **Test:** `KnownDisksTest.aContainersBareMountPointDoesNotPassForAnEmptyDisk`, `anEmptyVolumeWithinAnotherDoesNotPassForADiskThatIsMountedFurtherUp`
 - **Open:** no sign was found that tells the two apart
 
 ## How it showed
@@ -11,7 +11,7 @@ On real processes, a pool noted an empty bind mount, and started again with anot
 
 ## Cause
 
-An empty mount may itself have been the bare mount point, so any other on as many layers replaces it. One with stray files also replaces [a disk further up](empty-volume-replaces-disk-further-up.md).
+An empty mount may itself have been the bare mount point, so any other on as many layers replaces it. One with stray files, or within a volume at that disk's own mount point, also replaces [a disk further up](empty-volume-replaces-disk-further-up.md).
 
 ## Fix
 

@@ -19,4 +19,4 @@ Where the noted folder had files and lay on a mounted disk, the new mount must s
 To refuse it even with files was not built: stray files below a bare mount point may have been noted first, and the node that lacks the disk would then be the only one believed.
 For that reason a folder on the root file system is still replaced by an empty disk. [A volume with stray files still passes](bare-volume-passes-for-empty-disk.md).
 
-It costs a first file, or a deletion of `disks`, when an empty disk is mounted over an allowed folder that had files on another disk.
+The rule [refused a real, empty disk](stray-file-passes-for-empty-disk.md), and now holds only on a node that has no mount where the noted disk was.

@@ -510,7 +510,9 @@ public final class KnownDisks {
       return;
     }
     // A new machine's mount point is new too, so only a file shows a disk for certain.
-    boolean needsFile = need == Need.EMPTY_TABLE || sighting.hadFilesOnADiskAbove(view);
+    boolean needsFile =
+        need == Need.EMPTY_TABLE
+            || sighting.hadFilesOnAMissingDiskAbove(view, MountPoints.read(mountinfo));
     if (!sighting.admits(view) || (needsFile && !Mounts.hasFile(view.real()))) {
       if (need != Need.CHORE) {
         missed.set(true);

@@ -67,9 +67,15 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
     return Path.of(folder).getNameCount() <= mountDepth;
   }
 
-  /** Then that may be a container's volume, which was bound before its host had the disk. */
-  boolean hadFilesOnADiskAbove(FolderView view) {
-    return !isHollow() && mountDepth > 0 && view.mountDepth() > mountDepth;
+  /**
+   * Then that may be a container's volume, which was bound before its host had the disk. Where the
+   * mount above is there too, it is rather a new disk, and this was its bare mount point.
+   */
+  boolean hadFilesOnAMissingDiskAbove(FolderView view, MountPoints mounts) {
+    return !isHollow()
+        && mountDepth > 0
+        && view.mountDepth() > mountDepth
+        && !mounts.has(Path.of("/").resolve(view.real().subpath(0, mountDepth)));
   }
 
   boolean hasParentOf(FolderView view) {

@@ -359,6 +359,48 @@ class KnownDisksTest {
     nodeWith(shared.getParent()).requireMounted(shared + "/out.csv");
   }
 
+  /** Leaves an empty disk in the place of a folder with stray files that a node has noted. */
+  private void noteBareMountPointOn(Path ownDisk) throws IOException {
+    nodeWith(ownDisk).lookAround();
+    swapDisk();
+  }
+
+  @Test
+  void anEmptyDiskIsTakenThoughItsBareMountPointWasNotedWithAFile() throws IOException {
+    noteBareMountPointOn(root);
+    KnownDisks mounted = nodeWith(root, shared);
+    mounted.lookAround();
+    mounted.requireMounted(shared + "/out.csv");
+    assertThat(mounted.takeMiss()).isFalse();
+    Files.createFile(shared.resolve("out.csv"));
+    mounted.requireMounted(shared + "/out.csv");
+    swapDisk();
+    KnownDisks bare = nodeWith(root);
+    assertMissed(bare, () -> bare.requireMounted(shared + "/next.csv"));
+  }
+
+  @Test
+  void anEmptyDiskIsTakenThoughAMachineWithOtherMountsNotedItsMountPoint() throws IOException {
+    noteBareMountPointOn(root);
+    KnownDisks mounted = nodeWith(shared);
+    KnownIssue.shows(
+        "stray-file-passes-for-empty-disk",
+        "Check its mounts",
+        () -> mounted.requireMounted(shared + "/out.csv"));
+  }
+
+  @Test
+  void aBareMountPointWithAFileDoesNotPassForAnEmptyDisk() throws IOException {
+    noteBareMountPointOn(root);
+    nodeWith(root, shared).lookAround();
+    swapDisk();
+    KnownDisks bare = nodeWith(root);
+    KnownIssue.shows(
+        "stray-file-passes-for-empty-disk",
+        "Expecting code to raise a throwable",
+        () -> assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv")));
+  }
+
   @Test
   void aDiskThatGivesATableOnlyLinksIsNotedAtItsFirstUse() throws IOException {
     Path disk = Files.createDirectory(shared.resolve("links"));
@@ -507,6 +549,17 @@ class KnownDisksTest {
     nodeWith(shared).lookAround();
     swapDisk();
     KnownDisks bare = nodeWith(shared);
+    KnownIssue.shows(
+        "bare-volume-passes-for-empty-disk",
+        "Expecting code to raise a throwable",
+        () -> assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv")));
+  }
+
+  @Test
+  void anEmptyVolumeWithinAnotherDoesNotPassForADiskThatIsMountedFurtherUp() throws IOException {
+    nodeWith(shared.getParent()).lookAround();
+    swapDisk();
+    KnownDisks bare = nodeWith(shared.getParent(), shared);
     KnownIssue.shows(
         "bare-volume-passes-for-empty-disk",
         "Expecting code to raise a throwable",
