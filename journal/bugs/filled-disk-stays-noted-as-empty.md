@@ -3,6 +3,7 @@
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), trying the fixes to shared disks
 - **Test:** `KnownDisksTest.aDiskThatAnotherProgramFillsIsKnownBeforeAJobUsesIt`
+- **Open:** its fix was undone. The README lists it under `bare-volume-passes-for-empty-disk`
 
 ## How it showed
 
@@ -14,5 +15,4 @@ Only a job's use brought a note up to date, and [a bare volume passes for an emp
 
 ## Fix
 
-Each coordinator looks once a second for a first file on each such disk, and in each allowed folder that has had none. It costs a walk over their empty folders,
-which also keeps an automounter from unmounting them.
+Each coordinator looked once a second for a first file on each such disk. That was undone, since [a stray file on a follower then locked the real disk out](followers-stray-file-takes-outputs.md).

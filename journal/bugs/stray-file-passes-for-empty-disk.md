@@ -3,7 +3,7 @@
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), trying the fixes to shared disks
 - **Test:** `KnownDisksTest.anEmptyDiskIsTakenThoughItsBareMountPointWasNotedWithAFile`, `anEmptyDiskIsTakenThoughAMachineWithOtherMountsNotedItsMountPoint`, `aBareMountPointWithAFileDoesNotPassForAnEmptyDisk`
-- **Open:** while the disk has no file, if the node that lacks it leads, or if the others lack the mount that its mount point lies on
+- **Open:** while the disk has no file, if the node that lacks it leads, or if the others lack the mount that its mount point lies on. A container's volume with a stray file locks the disk out even once that has files
 
 ## How it showed
 

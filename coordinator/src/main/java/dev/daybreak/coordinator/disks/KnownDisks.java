@@ -151,21 +151,8 @@ public final class KnownDisks {
           noted.add(done);
         }
       }
-      noteFirstFiles(shared, stored, mounts);
     } catch (IOException | StoreException | InvalidPathException _) {
       // The next look may fare better.
-    }
-  }
-
-  /** Until a folder is noted with a file, another can pass for it. */
-  private void noteFirstFiles(List<String> disks, Copy stored, MountPoints mounts) {
-    Set<String> folders = new HashSet<>(disks);
-    allowed.stream().map(Path::toString).filter(this::isShared).forEach(folders::add);
-    folders.removeAll(stored.withFiles());
-    for (String folder : folders) {
-      if (Mounts.hasFile(Path.of(folder), entry -> !mounts.has(entry))) {
-        var _ = tryToNote(folder);
-      }
     }
   }
 
