@@ -34,7 +34,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A late version hid a table that had been made anew](dropped-during-commit.md)
 - [An input with no rows gave an invented row, which replaced a partition](empty-input-replaces-partition.md)
 - [A container's empty volume passed for a disk that is mounted further up](empty-volume-replaces-disk-further-up.md)
-- [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md)
+- [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md) (open)
+- [A stray file on a follower moved the pool's outputs there](followers-stray-file-takes-outputs.md)
 - [A late commit took a freed number, and nobody read it](freed-version-number.md)
 - [Hadoop's rename replaced a version that a job had committed](hadoop-local-race.md)
 - [One team's large jobs erased another team's key](history-evicts-keys.md)
@@ -71,6 +72,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker joined with a table that it had built for a lost plan](stale-join-table.md)
 - [A job that started over filtered a scan by its abandoned plan's keys](stale-key-filter.md)
 - [The first leader deleted a stranger's files under `plans` in its state folder](state-deletes-plans-folder.md)
+- [A file in a bare mount point made the pool refuse the real, empty disk](stray-file-passes-for-empty-disk.md) (open)
 - [A failed job's sweep deleted files that an older snapshot had](sweep-deletes-tagged-files.md)
 - [A job succeeded though a sync of its table's folder had failed](table-names-not-synced.md)
 - [An unfinished table's files were read as plain Parquet](uncommitted-table-is-read.md)
@@ -189,6 +191,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Keys that were refused for a moment let a Delta table be read as plain files](refused-keys-hide-log.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
 - [A remount during a listing dropped a disk's rows](remount-drops-rows.md)
+- [A rename there and back drops a disk's note](renamed-parent-forgets-disk.md) (open)
 - [A renamed table that failed to load counted as absent](renamed-table-fails-to-load.md)
 - [A repeated header was read as a row](repeated-header.md)
 - [Files that Databricks or Hudi had replaced were read](replaced.md)
@@ -343,7 +346,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A task that hung on a draining worker was never tried on the only other](drained-hung-disk-stalls-job.md)
 - [A healthy duplicate was stopped because the task that it replaced still ran](duplicate-stopped-for-hung-twin.md)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
+- [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md) (open)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
+- [A glob needs a disk that gave it no file](glob-needs-unrelated-disk.md) (open)
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
 - [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
@@ -490,6 +495,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job that would be late turned green as it started](green-as-chained-job-starts.md)
 - [Hadoop's temporary file made a table unusable](hadoop-temp-file.md)
 - [After `up` was stopped, `down` left nodes running](interrupted-up-orphans-nodes.md)
+- [One worker with a slow link from the leader held up every team's jobs](kept-slow-worker-holds-jobs.md)
 - [A cast became the key of a large join ahead of the subquery that guarded it](key-passes-its-guard.md)
 - [A lateral cast below a `RIGHT` or `FULL` join failed on a row that the `WHERE` drops](lateral-below-outer-join-fails.md)
 - [A path through a link to an absent disk got 403](link-to-absent-disk-is-refused.md)
@@ -507,7 +513,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
 - [Work that the next leader redid was not counted as redone](redone-work-uncounted-after-failover.md)
 - [A job failed though a copy of its commit had landed](refused-commit-rejected-unseen.md)
-- [A submission got 403 while the leader's keys were refused](refused-keys-refuse-submission.md)
+- [A submission got 403 while the leader's keys were refused](refused-keys-refuse-submission.md) (open)
 - [A coordinator that was removed while it ran never exited](removed-coordinator-lives-on.md)
 - [A revocation that worked was reported as refused](repeated-revoke-reports-refusal.md)
 - [After a restore, a job that found its own object left its second upload open](restored-job-leaves-upload.md)
@@ -515,7 +521,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
 - [A job's and the pool's slot time fell](slot-time-falls.md)
 - [A wait for slots was shown as running](slot-wait-shown-as-running.md)
-- [A slow link from the leader had healthy workers given up again and again](slow-link-from-leader.md)
+- [A slow link from the leader has healthy workers given up again and again](slow-link-from-leader.md) (open)
 - [An upload that the store opened as it answered SlowDown stayed open](slowdown-leaves-upload.md)
 - [Four kinds of valid query were newly refused](small-new-refusals.md)
 - [Snappy manifests were called damaged](snappy-manifests.md)

@@ -3,6 +3,7 @@
 - **Harm:** misleads
 - **Found by:** the author of an earlier fix, by reading, and an independent tester (a model)
 - **Test:** `StoreTroubleTest.aRequestIsToldToTryAgainWhileTheLeadersKeysAreRefused`
+- **Open:** a fix was undone
 
 ## How it showed
 
@@ -14,4 +15,5 @@ Only a job's own calls took such a refusal for the leader's fault.
 
 ## Fix
 
-Requests follow the same rule, `JobException.codeAtLeader`, and get 503, which clients try again. With keys that are simply wrong, a command now reports them only after its minute of tries.
+None. Requests were given 503, which clients try again (4e005119). A tester then mistyped a secret: every command was silent for a minute, and said first that no leader had
+answered. That is more common than a rotation, so it was undone. Not tried: 503 only if the store has accepted the same keys before.

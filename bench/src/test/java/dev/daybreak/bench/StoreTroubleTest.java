@@ -14,6 +14,7 @@ import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.ClusterFile.Node;
 import dev.daybreak.testkit.EmbeddedS3;
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -207,9 +208,14 @@ class StoreTroubleTest {
                 ? request.error(status, code, "x-amz-request-id: 1")
                 : request.pass());
     var explain = new Explanation.Request(job.sql(), job.tables(), Map.of(), null);
-    assertThat(cluster.client().explain(explain).plan()).isNotEmpty();
-    refusals.set(0);
-    assertSucceeds(cluster.client().submit(job).id());
+    KnownIssue.shows(
+        "refused-keys-refuse-submission",
+        code,
+        () -> {
+          assertThat(cluster.client().explain(explain).plan()).isNotEmpty();
+          refusals.set(0);
+          assertSucceeds(cluster.client().submit(job).id());
+        });
   }
 
   @Test

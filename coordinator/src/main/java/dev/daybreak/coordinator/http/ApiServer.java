@@ -178,21 +178,20 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static Route.Raw failure(JobException failure) {
-    ErrorCode code = failure.codeAtLeader();
     int status =
-        switch (code) {
+        switch (failure.code()) {
           case UNAUTHENTICATED -> 401;
           case ACCESS_DENIED -> 403;
           case JOB_NOT_FOUND -> 404;
           case OUTPUT_EXISTS -> 409;
           default ->
-              switch (code.fault()) {
+              switch (failure.code().fault()) {
                 case USER -> 400;
                 case ENVIRONMENT -> 503;
                 case INTERNAL -> 500;
               };
         };
-    return Route.Raw.json(status, new ApiError(code.name(), failure.getMessage(), null));
+    return Route.Raw.json(status, new ApiError(failure.code().name(), failure.getMessage(), null));
   }
 
   private void send(HttpExchange exchange, Route.Raw reply) throws IOException {

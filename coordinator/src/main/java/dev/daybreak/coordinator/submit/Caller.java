@@ -68,7 +68,7 @@ public record Caller(@Nullable String team, Precondition token, @Nullable String
 
   /** A failure as a refusal. One that only says to try again is thrown. */
   public static Verdict.Refused refusalOf(JobException failure) {
-    if (failure.codeAtLeader().fault() == ErrorCode.Fault.ENVIRONMENT) {
+    if (failure.code().fault() == ErrorCode.Fault.ENVIRONMENT) {
       throw failure;
     }
     return new Verdict.Refused(failure.code(), String.valueOf(failure.getMessage()));
