@@ -153,6 +153,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`k` and `t.k` were different keys of grouping sets](key-depends-on-spelling.md)
 - [`1.200` is 1.2 beside some decimal commas that come after the sample](late-decimal-commas-missed.md) (open)
 - [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
+- [A late `N/A` among padded ids is their maximum](late-stand-in-is-greatest.md) (open)
 - [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
 - [LIKE ANY dropped its ESCAPE](like-any-drops-escape.md)
 - [(?m)^ missed the last, empty line](line-after-the-last-line-feed.md)
@@ -323,9 +324,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a restart, a cancel of an older job waited without limit for a look at its output](cancel-after-restart-waits-for-output.md)
 - [A committing job could not be cancelled, even while nothing could be published](cancel-loses-between-uploads.md)
 - [Searches of cancelled jobs piled up](cancelled-regexes-pile-up.md)
+- [A `CASE` on the left of `IN` does not guard its subquery](case-before-in-unguarded.md) (open)
 - [A cast key between two subqueries pairs all rows](cast-key-between-subqueries-pairs.md)
 - [Two cast keys made a join store all pairs of a key with few values](cast-keys-store-all-pairs.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
+- [Clean CSV files are refused by the checks for totals, titles and decimal commas](clean-csv-refused-by-chance.md) (open)
 - [Writes failed as BAD_DATA if any writer's clock had been ahead of the leader's](clock-behind-fails-tables.md)
 - [A jump of the wall clock failed jobs for `--time`](clock-jump-passes-time-limit.md)
 - [A job waited for ever on a deleted bucket](committing-bucket-gone.md)

@@ -49,6 +49,17 @@ class GuardsTest extends StagedQueries {
   }
 
   @Test
+  void aCaseBeforeAnInGuardsItsSubquery() {
+    String sql =
+        """
+        SELECT device FROM devices d
+        WHERE CASE WHEN used THEN (SELECT max(body::INT) FROM events e WHERE e.device = d.device) END
+              IN (SELECT a FROM tied)""";
+    KnownIssue.shows(
+        "case-before-in-unguarded", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
+  }
+
+  @Test
   void aLateralCastBelowARightJoinIsGuardedByAConditionThatNullsPass() {
     String sql =
         """

@@ -215,6 +215,30 @@ class MisreadTextTest {
     assertThat(run("SELECT sum(kg) FROM t")).isEqualTo(sum);
   }
 
+  @Test
+  void aLateStandInAmongPaddedIdsIsNotTheGreatest() throws IOException {
+    write("a.csv", "x\n00001\n" + "00002\n".repeat(900_000) + "N/A\n");
+    KnownIssue.shows(
+        "late-stand-in-is-greatest",
+        "to raise a throwable",
+        () -> assertRefused("SELECT max(x) FROM t", "N/A"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "game,market,line\\n1,Spread,3\\n1,Total,41\\n2,Spread,7\\n2,Total,45\\n3,Total,48\\n|SELECT sum(line) FROM t|144|total of the rows above",
+        "Setting,Wert\\n\\nname,demo\\nport,80\\nthreads,4\\n|SELECT count(*) FROM t|3|title",
+        "at,kg\\n\"(10,20)\",1.250\\n\"(30,45)\",1.500\\n|SELECT sum(kg) FROM t|2.75|decimal_mark"
+      })
+  void aCleanFileThatLooksDoubtfulByChanceIsRead(
+      String text, String sql, String answer, String symptom) throws IOException {
+    write("a.csv", text);
+    KnownIssue.shows(
+        "clean-csv-refused-by-chance", symptom, () -> assertThat(run(sql)).isEqualTo(answer));
+  }
+
   @ParameterizedTest
   @CsvSource({"00001, 99999, 100000", "09:30, 12:00, 9:45"})
   void aLateValueOfAnotherWidthIsNotOrderedAsText(String first, String usual, String late)
