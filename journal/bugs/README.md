@@ -533,6 +533,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A cancelled job's sweep aborted the next job's upload](sweep-aborts-next-job.md)
 - [A table's job ended as `OUTCOME_UNKNOWN` in ways that the promise rules out](table-unknown-without-cause.md)
 - [`day` of a sum with `INTERVAL (trunc(x)) DAY` was refused](truncated-days-refused.md)
+- [A test asked which of two limits a plan meets first](costly-jobs-test-races-collector.md)
 - [The browser tests' pool lost a port now and then](ui-pool-port-taken.md)
 - [An uncorrelated subquery fails the job in a branch that no row reaches](unreached-subquery-fails.md) (open)
 - [A job that never ran can end as `OUTCOME_UNKNOWN`](unrun-job-is-unknown.md) (open)

@@ -79,7 +79,8 @@ class CostlyJobsTest {
       assertThat(ended.subList(0, 3))
           .allSatisfy(job -> assertThat(Path.of(job.output())).hasContent("n\n3\n"));
       assertThat(ended.get(3).reason()).contains("MiB of memory");
-      assertThat(ended.get(4).reason()).contains("plan is over 16 MiB");
+      // It is over two limits, and the collector's timing decides which is met first.
+      assertThat(ended.get(4).reason()).containsAnyOf("plan is over 16 MiB", "MiB of memory");
       assertThatThrownBy(() -> client.submit(job("loud", GLUTTON)))
           .hasMessageContaining("MiB of memory");
       assertThatThrownBy(
@@ -88,6 +89,17 @@ class CostlyJobsTest {
       assertThat(client.pool().term()).isEqualTo(term);
       assertThat(Stream.of(Role.values()).flatMap(role -> cluster.nodes(role).stream()))
           .allMatch(node -> node.process().isPresent());
+    }
+  }
+
+  @Test
+  void aPlanThatIsTooLargeIsRefusedWhateverTheBudget() throws Exception {
+    try (RealCluster cluster = start(3, "-Xmx1g -Ddaybreak.planningBytes=" + (1L << 40))) {
+      Client client = cluster.client();
+      String first = client.submit(job("quiet", "SELECT 1")).id();
+      long term = client.pool().term();
+      assertFails(client, job("loud", inList(8, 3_000_000), first), "plan is over 16 MiB");
+      assertThat(client.pool().term()).isEqualTo(term);
     }
   }
 
