@@ -72,6 +72,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker joined with a table that it had built for a lost plan](stale-join-table.md)
 - [A job that started over filtered a scan by its abandoned plan's keys](stale-key-filter.md)
 - [The first leader deleted a stranger's files under `plans` in its state folder](state-deletes-plans-folder.md)
+- [A state that was restored without its witness began an empty pool](state-without-witness-is-new-pool.md)
 - [A file in a bare mount point made the pool refuse the real, empty disk](stray-file-passes-for-empty-disk.md) (open)
 - [A failed job's sweep deleted files that an older snapshot had](sweep-deletes-tagged-files.md)
 - [A job succeeded though a sync of its table's folder had failed](table-names-not-synced.md)

@@ -515,6 +515,24 @@ class JoiningTest {
   }
 
   @Test
+  void aStateThatWasRestoredWithoutItsWitnessIsNoNewPool() throws IOException {
+    String job = cluster.submit("job");
+    backUpState();
+    restoreState();
+    FileUtils.deleteFully(cluster.state().resolve("witness"));
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+    }
+    var before = cluster.store.list(cluster.state().toString(), 1000);
+    assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("Restore all of the state");
+    assertThat(cluster.store.list(cluster.state().toString(), 1000)).isEqualTo(before);
+
+    copy(root.resolve("backup"), cluster.state());
+    cluster.startAll();
+    assertThat(cluster.submit("job")).isEqualTo(job);
+  }
+
+  @Test
   void aStateWithAGapEndsNoGenerationThatWorks() throws IOException {
     int leader = cluster.leader();
     String job = cluster.submit("job");

@@ -91,7 +91,8 @@ final class Joining {
     if (note == null) {
       note = disk.note().orElse(null);
     }
-    Testimony last = witness.latest().orElse(null);
+    // A disk with a log shows by itself that the pool is not new.
+    Testimony last = (disk.isEmpty() ? witness.latestUnlessNew() : witness.latest()).orElse(null);
     requireOwnDisk();
     requireOwnState(last);
     boolean copied = !joinedOnce && disk.isCopy();

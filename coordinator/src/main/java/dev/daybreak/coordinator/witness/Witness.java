@@ -93,6 +93,36 @@ public final class Witness {
     return numbersIn(testimonies).stream().max(Long::compare).map(this::read);
   }
 
+  /** The same, but it fails if there is none though a pool has run here. */
+  public Optional<Testimony> latestUnlessNew() {
+    Optional<Testimony> last = latest();
+    if (last.isPresent() || !hasRun()) {
+      return last;
+    }
+    // Another member may have founded the pool since the first look.
+    last = latest();
+    if (last.isEmpty()) {
+      throw new StoreException(
+          StoreException.Kind.REFUSED,
+          """
+          A pool has run in this state, but its records under %s are missing. Restore all of the \
+          state, empty objects too. To begin a new pool instead, delete all that is in it, and \
+          empty every coordinator's folder."""
+              .formatted(testimonies));
+    }
+    return last;
+  }
+
+  /** Whether the state has an object that is only ever written after the first testimony. */
+  private boolean hasRun() {
+    return Stream.concat(
+            namesIn(bases),
+            Stream.concat(namesIn(takeovers), namesIn(contents))
+                .filter(name -> !name.startsWith(nameOf(1))))
+        // The folder that was given as the state may have had other numbered files in it.
+        .anyMatch(name -> name.matches("0\\d{14}(\\.\\w+)?"));
+  }
+
   /**
    * Fails unless the state is this pool's.
    *

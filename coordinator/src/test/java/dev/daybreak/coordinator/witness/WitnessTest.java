@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WitnessTest {
@@ -121,6 +122,40 @@ class WitnessTest {
   private Set<String> teamsInANewGeneration() {
     Generation next = witness.join(MEMBERS, _ -> false);
     return JobLog.of(witness.base(next)).settings().weights().keySet();
+  }
+
+  @Test
+  void aPoolThatIsFoundedWhileAnotherMemberLooksHasLostNothing(@TempDir Path fresh) {
+    var founder = new Witness(store, fresh.toString());
+    ObjectStore overtaken =
+        FaultyStore.of(
+            store,
+            (_, url, real) -> {
+              if (url.endsWith("/generations/")) {
+                var _ = founder.base(founder.join(MEMBERS, _ -> true));
+              }
+              return real.get();
+            });
+    assertThat(new Witness(overtaken, fresh.toString()).latestUnlessNew()).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "takeovers/000000000000001, true",
+    "testimonies/000000000000001.ab, true",
+    "generations/2026.csv, true",
+    "generations/000000000000001, false",
+    "takeovers/000000000000002, false",
+    "testimonies/000000000000002.ab, false"
+  })
+  void aStateIsNewUnlessItHasWhatFollowsAFounding(String name, boolean isNew, @TempDir Path bare) {
+    store.put(bare.resolve(name).toString(), new byte[0], Condition.ALWAYS);
+    var found = new Witness(store, bare.toString());
+    if (isNew) {
+      assertThat(found.latestUnlessNew()).isEmpty();
+    } else {
+      assertThatThrownBy(found::latestUnlessNew).hasMessageContaining("are missing");
+    }
   }
 
   @Test
