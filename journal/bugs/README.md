@@ -253,6 +253,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job could publish just after its grant was revoked](commit-after-revoke.md)
 - [Metadata that was added after planning killed leaders at the commit](commit-reads-unbounded-metadata.md)
 - [Large commits of Databricks ran the leader out of heap](databricks-commits-kill-leader.md)
+- [`denied` missed a name with brackets that came after a wildcard](denied-bracket-after-wildcard.md)
 - [Odd spellings in `denied` closed nothing](denied-closes-nothing.md)
 - [`denied` took a glob with no star, and closed nothing](denied-glob-closes-nothing.md)
 - [A leader that woke from a pause served a revoked token](deposed-leader-serves-revoked-token.md)

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeniedTest {
@@ -51,6 +52,27 @@ class DeniedTest {
     PathGuard guard = denying("s3://lake/x [2026]/sec-?").guard();
     assertThatThrownBy(() -> guard.checkRead("s3://lake/x [2026]/sec-1/a.csv", null))
         .hasMessageContaining("closed to jobs");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          sec-?/x [2026]            | sec-1/x [2026]      | sec-1/x [2025]
+          sec-?/x [2026]            | sec-1/x 2           | sec-1/x 2026
+          sec-? [2026]              | sec-1 [2026]        | sec-12 [2026]
+          [ab]/x [2026]/[cd]        | a/x [2026]/d        | a/x [2026]/e
+          {hr,legal [old]}/{draft}  | legal [old]/{draft} | legal/{draft}
+          sec-?/x [2026-01]         | sec-1/x [2026-01]   | sec-1/x 2
+          sec-?/x [/y {/z []        | sec-1/x [/y {/z []  | sec-1/x [/y
+          sec-?/a\\b                | sec-1/a\\b          | sec-1/a
+          """)
+  void eachBracketMayStandForItself(String entry, String closed, String open) {
+    PathGuard guard = denying("s3://lake/" + entry).guard();
+    assertThatThrownBy(() -> guard.checkRead("s3://lake/" + closed + "/a.csv", null))
+        .hasMessageContaining("closed to jobs");
+    guard.checkRead("s3://lake/" + open + "/a.csv", null);
   }
 
   @ParameterizedTest

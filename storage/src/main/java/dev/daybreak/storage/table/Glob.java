@@ -39,6 +39,7 @@ public final class Glob {
 
   private final String text;
   private final boolean foldersOnly;
+  private final boolean alsoLiteral;
   private final long maxSteps;
   private final List<Place> places = new ArrayList<>();
   private int at;
@@ -46,6 +47,11 @@ public final class Glob {
   private long turnEnds = STEPS_PER_TURN;
 
   Glob(String glob, long maxSteps) {
+    this(glob, maxSteps, false);
+  }
+
+  private Glob(String glob, long maxSteps, boolean alsoLiteral) {
+    this.alsoLiteral = alsoLiteral;
     int end = glob.length();
     while (end > 0 && glob.charAt(end - 1) == '/') {
       end--;
@@ -58,30 +64,12 @@ public final class Glob {
   }
 
   /**
-   * Whether the text is a glob that matches the path, or a folder above it. Its first folders may
-   * stand for themselves.
+   * Whether the text is a glob that matches the path, or a folder above it. Each of its brackets,
+   * braces and backslashes may also stand for itself.
    */
   public static boolean covers(String text, String path) {
-    int from = 0;
-    do {
-      String rest = text.substring(from);
-      if (!ObjectStores.WILDCARD.matcher(rest).find()) {
-        return false;
-      }
-      if (names(rest, path.substring(from))) {
-        return true;
-      }
-      from = text.indexOf('/', from) + 1;
-    } while (from > 0 && path.regionMatches(0, text, 0, from));
-    return false;
-  }
-
-  private static boolean names(String glob, String path) {
-    try {
-      return new Glob(glob, MAX_STEPS).match(path).named();
-    } catch (JobException malformed) {
-      return false;
-    }
+    return ObjectStores.WILDCARD.matcher(text).find()
+        && new Glob(text, MAX_STEPS, true).match(path).named();
   }
 
   Match match(String path) {
@@ -141,18 +129,45 @@ public final class Glob {
 
   private void readSequence(int depth) {
     while (at < text.length() && (depth == 0 || ",}".indexOf(text.charAt(at)) < 0)) {
-      int c = take("");
-      switch (c) {
-        case '*' -> readStars();
-        case '?' -> add().takes = IN_NAME;
-        case '[' -> add().takes = IN_NAME.and(readClass());
-        case '{' -> readChoices(depth + 1);
-        default -> {
-          int literal = c == '\\' ? take("it ends in a backslash") : c;
-          add().takes = other -> other == literal;
-        }
+      if (alsoLiteral && "[{\\".indexOf(text.charAt(at)) >= 0) {
+        readBothWays(depth);
+      } else {
+        readElement(depth);
       }
     }
+  }
+
+  private void readElement(int depth) {
+    int c = take("");
+    switch (c) {
+      case '*' -> readStars();
+      case '?' -> add().takes = IN_NAME;
+      case '[' -> add().takes = IN_NAME.and(readClass());
+      case '{' -> readChoices(depth + 1);
+      default -> addLiteral(c == '\\' ? take("it ends in a backslash") : c);
+    }
+  }
+
+  /** An element, or its own text. Of a malformed one, just the first character. */
+  private void readBothWays(int depth) {
+    int from = at;
+    Place fork = add();
+    int first = places.size();
+    try {
+      readElement(depth);
+      fork.skips.add(first);
+    } catch (JobException malformed) {
+      places.subList(first, places.size()).clear();
+      at = from + 1;
+    }
+    Place end = add();
+    fork.skips.add(places.size());
+    text.substring(from, at).codePoints().forEach(this::addLiteral);
+    end.skips.add(places.size());
+  }
+
+  private void addLiteral(int literal) {
+    add().takes = other -> other == literal;
   }
 
   private void readStars() {
