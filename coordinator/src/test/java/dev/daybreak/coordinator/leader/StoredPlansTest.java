@@ -14,6 +14,7 @@ import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TextOptions;
+import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.planner.Explain;
 import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
@@ -57,6 +58,18 @@ class StoredPlansTest {
     assertThat(tables.get("rates").text().refusesOnlyEmpty()).isTrue();
     assertThat(tables.get("rates").text().options().emptyRows())
         .isEqualTo(TextOptions.EmptyRows.SKIP);
+  }
+
+  @Test
+  void whatScansMustCheckOfATextTableIsReadWhole() throws IOException {
+    Query query = readWhole(Path.of("src/test/resources/stored-v2/query-assumed"), Query.class);
+    TextSchema text = query.tables().get("big").schema().text();
+    assertThat(text.options().emptyRows()).isEqualTo(TextOptions.EmptyRows.KEEP);
+    assertThat(text.doubts().get("sent").extent()).isEqualTo(Doubt.Extent.SPELLING);
+    assertThat(text.doubts().get("sent").shape()).isEqualTo("99.99.9999");
+    assertThat(text.assumed().shapes()).isEqualTo(Map.of("code", "99999"));
+    assertThat(text.assumed().thousandsLike()).containsExactly("kg");
+    assertThat(text.assumed().withOtherCommas()).containsExactly("stops");
   }
 
   private static Query readQueryAndSteps(Path folder) throws IOException {

@@ -294,6 +294,13 @@ class StoredTest {
   }
 
   @Test
+  void aSavedWaitForSlotsStillMeansTheSame() throws IOException {
+    Path saved = SAMPLES.resolveSibling("stored-v2").resolve("profile-slot-wait");
+    assertThat(Stored.decode(Files.readAllBytes(saved), JobProfile.class))
+        .isEqualTo(new JobProfile("plan", List.of(), List.of(), 2.5));
+  }
+
+  @Test
   void aRecordWithAVeryLongNameIsReadBack() {
     var table = new TableDefinition("/t", null, Map.of("é".repeat(26_000), "INT"), Map.of());
     var batch = new Batch(1, List.of(new Change.TableSet("a", "t", table)));
