@@ -17,3 +17,7 @@ and restored a backup, and the job added its rows twice. That is worse than this
 
 In a catalog, asking also for a version of another table in the folder was built, and added a job's rows twice in `RestoredCatalogJobsTest`: a catalog
 need not keep its versions there. Comparing times would not do either, as either job may have written its list first.
+
+Nothing that the job writes can mend it. In one history its creation is lost on the way, and another writer creates the table. In the other it lands, the leader stops before its next call,
+and someone deletes the versions and rebuilds the table from the job's rows. The job has made the same calls in both, and left the same files. The first should go on, and the second would add its rows twice.
+So a marker that is written before the try, and deleted once the commit is seen, was not built: it would turn this false doubt into that wrong answer.

@@ -15,3 +15,9 @@ Plans of over 64 KiB, and every list of a table's new files, are only in `state`
 ## Fix
 None; the manual says what happens. Pinning again would read other inputs than the job was accepted with. A list could be
 logged or made again, but its deletion is what stops a leader that wakes late from committing, so nothing may write it back unfenced.
+
+Two designs were worked out on paper, and neither was built:
+
+- A list of up to 64 KiB could be logged, and each leader could store it under a name of its own epoch, and testify before it reads it. The cleanup would delete that copy too, so the fence holds.
+  It adds a step to every table's commit, and leaves larger lists and all plans as they are.
+- Every coordinator could keep each large plan on its own disk. That mends plans, but followers would have to fetch, store and delete them, and a local list is no fence.
