@@ -518,7 +518,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Progress fell to nothing at a failover, and no worker was said to be up](progress-jumps-at-failover.md)
 - [Work that the next leader redid was not counted as redone](redone-work-uncounted-after-failover.md)
 - [A job failed though a copy of its commit had landed](refused-commit-rejected-unseen.md)
-- [A submission got 403 while the leader's keys were refused](refused-keys-refuse-submission.md) (open)
+- [A submission got 403 while the leader's keys were refused](refused-keys-refuse-submission.md)
 - [A coordinator that was removed while it ran never exited](removed-coordinator-lives-on.md)
 - [A revocation that worked was reported as refused](repeated-revoke-reports-refusal.md)
 - [After a restore, a job that found its own object left its second upload open](restored-job-leaves-upload.md)

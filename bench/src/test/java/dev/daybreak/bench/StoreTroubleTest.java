@@ -1,6 +1,7 @@
 package dev.daybreak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.api.Explanation;
 import dev.daybreak.api.NodeStatus.Role;
@@ -8,13 +9,14 @@ import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.bench.faults.StoreProxy;
 import dev.daybreak.bench.faults.StoreRequest;
 import dev.daybreak.cli.io.ClusterFile;
 import dev.daybreak.cli.io.ClusterFile.Node;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.testkit.EmbeddedS3;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -208,14 +210,28 @@ class StoreTroubleTest {
                 ? request.error(status, code, "x-amz-request-id: 1")
                 : request.pass());
     var explain = new Explanation.Request(job.sql(), job.tables(), Map.of(), null);
-    KnownIssue.shows(
-        "refused-keys-refuse-submission",
-        code,
-        () -> {
-          assertThat(cluster.client().explain(explain).plan()).isNotEmpty();
-          refusals.set(0);
-          assertSucceeds(cluster.client().submit(job).id());
-        });
+    assertThat(cluster.client().explain(explain).plan()).isNotEmpty();
+    refusals.set(0);
+    assertSucceeds(cluster.client().submit(job).id());
+  }
+
+  @Test
+  void butIsRefusedAtOnceIfTheStoreHasNeverAcceptedThem() throws Exception {
+    var mistyped = new HashMap<>(s3.environment());
+    mistyped.put("AWS_SECRET_ACCESS_KEY", "mistyped");
+    try (var fresh = new RealCluster(folder.resolve("mistyped"), mistyped)) {
+      fresh.up("--coordinators", 1, "--workers", 1, "--slots", 1, "--memory", "256m");
+      Submission job = total("s3://abroad", "mistyped");
+      var explain = new Explanation.Request(job.sql(), job.tables(), Map.of(), null);
+      for (Runnable request :
+          List.<Runnable>of(
+              () -> fresh.client().explain(explain), () -> fresh.client().submit(job))) {
+        assertThatThrownBy(request::run)
+            .isInstanceOfSatisfying(
+                RefusedException.class, e -> assertThat(e.code()).isEqualTo("ACCESS_DENIED"))
+            .hasMessageContaining(JobException.BAD_KEYS);
+      }
+    }
   }
 
   @Test

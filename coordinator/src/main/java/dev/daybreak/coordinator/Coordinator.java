@@ -160,6 +160,7 @@ public final class Coordinator implements AutoCloseable {
     closers.push(transport::close);
     transport.serve(new InetSocketAddress(self.host(), self.workerPort()), ToLeader.class, links);
 
+    Outage outage = store instanceof ObjectStores real ? real.outage() : new Outage();
     var supervisor =
         new Supervisor(
             self,
@@ -170,10 +171,10 @@ public final class Coordinator implements AutoCloseable {
             calls,
             links,
             config.rates(),
-            store instanceof ObjectStores real ? real.outage() : new Outage());
+            outage);
     started = supervisor;
     closers.push(supervisor::close);
-    var submitter = new Submitter(store, guard, planning, calls);
+    var submitter = new Submitter(store, outage, guard, planning, calls);
     var authentication =
         new Authentication(
             supervisor, new Peers(credentials.tls()), config.operatorToken(), credentials::derive);

@@ -29,6 +29,7 @@ import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.Outage;
 import dev.daybreak.storage.store.Outputs;
 import dev.daybreak.storage.store.StoreException;
 import java.security.SecureRandom;
@@ -62,6 +63,7 @@ public final class Submitter {
   private static final Duration FURTHEST_DEADLINE = Duration.ofDays(36_500);
 
   private final ObjectStore store;
+  private final Outage outage;
   private final PathGuard guard;
   private final Planning planning;
   private final BlockingCalls calls;
@@ -71,8 +73,10 @@ public final class Submitter {
 
   private record Try(Leadership leader, Object sender, Object request) {}
 
-  public Submitter(ObjectStore store, PathGuard guard, Planning planning, BlockingCalls calls) {
+  public Submitter(
+      ObjectStore store, Outage outage, PathGuard guard, Planning planning, BlockingCalls calls) {
     this.store = store;
+    this.outage = outage;
     this.guard = guard;
     this.planning = planning;
     this.calls = calls;
@@ -153,9 +157,9 @@ public final class Submitter {
         calls.discardPlans(job);
       }
     } catch (JobException e) {
-      verdict = Caller.refusalOf(e);
+      verdict = Caller.refusalOf(forRequest(e));
     } catch (StoreException e) {
-      verdict = Caller.refusalOf(e.asJobException());
+      verdict = Caller.refusalOf(forRequest(e.asJobException()));
     }
     return switch (verdict) {
       case Verdict.Accepted() -> new Verdict.Repeated(job);
@@ -163,6 +167,15 @@ public final class Submitter {
       case Verdict.Refused refusal -> caller.refuse(leader, stands, refusal);
       default -> verdict;
     };
+  }
+
+  /**
+   * Keys that the store has stopped accepting, as in a rotation, are worth another try. Those that
+   * it never did are likelier mistyped, which the user should hear at once.
+   */
+  private JobException forRequest(JobException failure) {
+    ErrorCode code = outage.hasServed() ? failure.codeAtLeader() : failure.code();
+    return code == failure.code() ? failure : new JobException(code, failure.getMessage(), failure);
   }
 
   private Change[] prepare(
@@ -255,8 +268,14 @@ public final class Submitter {
             null,
             null,
             List.of());
-    Query query = calls.compile(job, Instant.now(), sender.grants());
-    return planning.aside(() -> planning.explain(query));
+    try {
+      Query query = calls.compile(job, Instant.now(), sender.grants());
+      return planning.aside(() -> planning.explain(query));
+    } catch (JobException e) {
+      throw forRequest(e);
+    } catch (StoreException e) {
+      throw forRequest(e.asJobException());
+    }
   }
 
   /** Refuses a table that the sender could not use. */

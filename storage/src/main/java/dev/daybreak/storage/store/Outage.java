@@ -7,6 +7,17 @@ import org.jspecify.annotations.Nullable;
 public final class Outage {
   private volatile @Nullable Long firstNanos;
   private volatile long lastNanos;
+  private volatile boolean hasServed;
+
+  void served() {
+    hasServed = true;
+    forget();
+  }
+
+  /** Whether S3 has ever carried out a request of this node's, so that its keys were once good. */
+  public boolean hasServed() {
+    return hasServed;
+  }
 
   synchronized void unanswered() {
     lastNanos = System.nanoTime();

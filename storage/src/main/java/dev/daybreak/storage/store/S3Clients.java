@@ -157,7 +157,7 @@ final class S3Clients implements AutoCloseable {
     try {
       T reply = request.send(line);
       waiting.answered(url, System.nanoTime() - start);
-      outage.forget();
+      outage.served();
       return reply;
     } catch (AwsServiceException e) {
       if (S3Calls.isAboutTheKeys(e)) {
