@@ -1,14 +1,14 @@
 package dev.daybreak.storage.text;
 
+import dev.daybreak.storage.source.GzipMembers;
 import java.io.IOException;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /**
  * Unzips a file, and fails unless its last member ends where the file does. The JDK takes a damaged
  * header of a later member for the end, which would drop the remaining rows in silence.
  */
-final class WholeGzip extends GZIPInputStream {
+final class WholeGzip extends GzipMembers {
   private static final int TRAILER_BYTES = 8;
 
   private final BlockStream stored;

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,21 @@ class GzipMembersTest {
       assertRefused(Arrays.copyOf(whole, second + 1));
       assertRefused(Arrays.copyOf(whole, second + HEADER_BYTES - 1));
     }
+  }
+
+  @Test
+  void anyNumberOfMembersMayBeEmpty() throws IOException {
+    var empty = new ByteArrayOutputStream();
+    addMember(empty, "");
+    var file = new ByteArrayOutputStream();
+    for (String text : List.of("s\na\n", "b\n", "")) {
+      for (int i = 0; i < 100_000; i++) {
+        empty.writeTo(file);
+      }
+      addMember(file, text);
+    }
+    assertThat(read(file.toByteArray())).isEqualTo("s\na\nb\n");
+    assertRefused(Arrays.copyOf(file.toByteArray(), file.size() - empty.size() + 1));
   }
 
   private static void addMember(ByteArrayOutputStream file, String text) throws IOException {

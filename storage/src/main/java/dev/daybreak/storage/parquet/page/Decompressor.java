@@ -3,13 +3,13 @@ package dev.daybreak.storage.parquet.page;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.storage.source.GzipMembers;
 import dev.daybreak.storage.source.LittleEndian;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.store.NativeCode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.CompressionCodec;
@@ -40,7 +40,7 @@ final class Decompressor {
             case ZSTD ->
                 Zstd.decompressByteArray(
                     out, 0, size, input.array(), input.start(), input.length());
-            case GZIP -> drain(new GZIPInputStream(streamOf(input), 1 << 16), out, size);
+            case GZIP -> drain(new GzipMembers(streamOf(input), 1 << 16), out, size);
             case BROTLI -> drain(new BrotliInputStream(streamOf(input)), out, size);
             case LZ4_RAW -> lz4(input, out, 0, size);
             case LZ4 -> oldLz4(input, out, size);
