@@ -27,7 +27,7 @@ final class LocalFailures {
     if (cause instanceof AccessDeniedException || says(cause, "Operation not permitted")) {
       return "permission denied";
     }
-    if (cause instanceof FileSystemLoopException) {
+    if (cause instanceof FileSystemLoopException || isLoop(cause)) {
       return "its symbolic links form a loop";
     }
     if (cause instanceof FileAlreadyExistsException || says(cause, "Not a directory")) {
@@ -45,6 +45,11 @@ final class LocalFailures {
   /** Whether no file can have the path. */
   static boolean isNoPlace(IOException cause) {
     return says(cause, "Not a directory", "File name too long");
+  }
+
+  /** Whether the path's links never reach a file. The JDK adds words of its own to the system's. */
+  static boolean isLoop(IOException cause) {
+    return says(cause, "Too many levels of symbolic links", "access attributes of symbolic link");
   }
 
   static boolean isFull(IOException cause) {

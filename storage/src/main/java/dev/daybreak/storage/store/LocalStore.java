@@ -126,7 +126,10 @@ final class LocalStore implements ObjectStore {
     String version;
     try {
       version = LocalFiles.pinOf(file, about);
-    } catch (NoSuchFileException gone) {
+    } catch (IOException e) {
+      if (!(e instanceof NoSuchFileException || LocalFailures.isLoop(e))) {
+        throw e;
+      }
       version = LocalFiles.oldEtagOf(about);
     }
     return new ObjectInfo(file.toString(), about.size(), version, null);

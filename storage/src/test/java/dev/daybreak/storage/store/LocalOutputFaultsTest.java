@@ -162,6 +162,21 @@ class LocalOutputFaultsTest {
   }
 
   @Test
+  void aLoopOfLinksIsNotWaitedFor() throws IOException {
+    String loop = Files.createSymbolicLink(folder.resolve("a"), Path.of("b")).toString();
+    Files.createSymbolicLink(folder.resolve("b"), Path.of("a"));
+    assertThat(failureOf(() -> store.list(loop, 1))).isEqualTo(Kind.REFUSED);
+    assertThat(failureOf(() -> store.head(loop))).isEqualTo(Kind.REFUSED);
+    assertThat(failureOf(() -> store.get(loop + "/below"))).isEqualTo(Kind.REFUSED);
+
+    // As one that leads nowhere, it is listed, and harms only a table that has it.
+    ObjectInfo listed = store.list(folder.toString(), 9).getFirst();
+    assertThat(listed.url()).isEqualTo(loop);
+    assertThatThrownBy(() -> store.read(loop, listed.etag(), 0, new byte[1], 0, 1))
+        .hasMessageContaining("form a loop");
+  }
+
+  @Test
   void aChangeThatIsNotPermittedIsARefusal() {
     String id = store.createUpload(url, "job");
     List<String> parts = parts(id);
