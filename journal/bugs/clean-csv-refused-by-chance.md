@@ -2,18 +2,30 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the later fixes to SQL and files
-- **Test:** `MisreadTextTest.aCleanFileThatLooksDoubtfulByChanceIsRead`
-- **Open:** not tried
+- **Test:** `MisreadTextTest.aCleanFileThatLooksDoubtfulByChanceIsRead`, `rowsNamedTotalMayAddUpByChance`, `oneLateCommaAmongRemarksCastsNoDoubtOnAPoint`, `ninesAreNoDateOfAnotherSpelling`
+- **Open:** for titles, pairs, and last rows that do add up
 
 ## How it showed
 
-Betting lines whose market is `Total`, a header above a blank line and a row such as `name,demo`, and `1.250` beside pairs such as `(10,20)` are refused, and 0.2.0 answers.
-So are a sum beside one late `"1,2"` in a column of notes, and `d <> '9999'` on dotted dates; those two have no test.
+Betting lines whose market is `Total`, a header above a blank line and a row such as `name,demo`, and `1.250` beside pairs such as `(10,20)` were refused, and 0.2.0 answers.
+So were a sum beside one late `"1,2"` in a column of notes, and `d <> '9999'` on dotted dates.
 
 ## Cause
 
-The checks were widened to end silent wrong answers. The tester names `TotalRow.closesSubtotals` for the first.
+The checks were widened to end silent wrong answers.
 
 ## Fix
 
-None yet. The checks stay, since a refusal does less harm than the wrong answers that they end.
+Three are read again:
+
+- The betting lines, since a total of subtotals now needs [two sums](total-of-all-is-summed.md).
+- One late `"1,2"` in a column whose sample had over a thousand words, and more than two different ones. A second such value is still refused.
+- `d <> '9999'`, since nines alone are no date in any spelling.
+
+The others have the very form of a file that would be misread, so narrowing them would bring back a wrong answer:
+
+| Clean | Misread |
+|---|---|
+| `Setting,Wert`, a blank line, `name,demo`, `port,80` | `Report,Sales`, a blank line, `name,amt`, `ann,80` |
+| The pairs `(10,20)` and `(30,45)` | The debits `(10,20)` and `(30,45)` |
+| The flags `Read,4`, `Write,2`, `All,6` | [A margin](pandas-margin-is-summed.md) |

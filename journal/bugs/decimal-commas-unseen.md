@@ -23,7 +23,7 @@ A later tester added `0,455`, `3,3333333`, `1.004,551`, `4,55 Liter`, `kr 4,55`,
 One `0,455` also keeps the `1,250` of its column from outvoting it (`oneLeadingZeroShowsThatCommasGroupNoThousands`), and a pair such as `(1,2)` is a list.
 
 That first fix missed commas that come after every sample, and supposed that a scan could not see them. It can, since it finds every field of a CSV record anyway.
-The schema now lists the columns whose points could all group thousands. A scan that reads one follows the commas of the columns that had none in the sample
+The schema now lists the columns whose points could all group thousands. A scan that reads one follows the commas of the other columns
 (`LateCommas`), and fails at the end of a piece in which they are decimal. Only such scans pay, with a second pass over those fields.
 
 A job judges only the pieces that it reads to their end. If a `LIMIT` or a partition filter keeps it from all the commas, [`1.200` is 1.2](late-decimal-commas-missed.md), as in a table that has none.

@@ -218,17 +218,135 @@ class MisreadTextTest {
   @Test
   void aLateStandInAmongPaddedIdsIsNotTheGreatest() throws IOException {
     write("a.csv", "x\n00001\n" + "00002\n".repeat(900_000) + "N/A\n");
-    KnownIssue.shows(
-        "late-stand-in-is-greatest",
-        "to raise a throwable",
-        () -> assertRefused("SELECT max(x) FROM t", "N/A"));
+    assertRefused("SELECT max(x) FROM t", "a.csv, line 900003, column \"x\": \"N/A\"");
+    options = new TextOptions(null, null, null, null, List.of("N/A"), null, null, null);
+    assertThat(run("SELECT max(x) FROM t")).isEqualTo("00002");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"00002, 00003, -", "007, 1234, null", "1/2/2026, 3/4/2026, 0000-00-00"})
+  void aLateStandInIsNotCounted(String first, String usual, String late) throws IOException {
+    String rows = "id,x\n1,%s\n".formatted(first) + "2,%s\n".formatted(usual).repeat(700_000);
+    write("a.csv", rows + "3," + late + "\n");
+    assertRefused("SELECT count(x) FROM t", "null_text=" + late);
+    assertRefused("SELECT id FROM t WHERE x IS NULL", "null_text=" + late);
+    assertThat(run("SELECT x FROM t WHERE id = 3")).isEqualTo(late);
+    assertThat(run("SELECT id FROM t WHERE x = '%s'".formatted(first))).isEqualTo("1");
+    assertThat(run("SELECT count(nullif(x, '%s')) FROM t".formatted(late))).isEqualTo("700001");
+    declared = List.of(new Field("x", Type.VARCHAR));
+    assertThat(run("SELECT count(x) FROM t")).isEqualTo("700002");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"00001, 00002, K1A 0B1", "404, found, unknown", "EU, US, NA", ",, none"})
+  void otherLateWordsAreValues(String first, String usual, String late) throws IOException {
+    String rows = "id,x\n1,%s\n".formatted(first) + "22,%s\n".formatted(usual).repeat(1_200_000);
+    write("a.csv", rows.replace("null", "") + "3," + late + "\n");
+    assertThat(run("SELECT count(x) FILTER (id = 3) FROM t")).isEqualTo("1");
+  }
+
+  /** Only a number beside them makes JSON strings of digits anything but text. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 400_000})
+  void jsonStringsAreOrderedAlikeWithinTheSampleAndAfterIt(int count) throws IOException {
+    String rows = "{\"x\": \"00001\"}\n" + "{\"x\": \"99999\"}\n".repeat(count);
+    write("a.jsonl", rows + "{\"x\": \"100000\"}\n{\"x\": \"\"}\n{\"x\": null}\n");
+    assertThat(run("SELECT max(x) FROM t")).isEqualTo("99999");
+    write("a.jsonl", rows + "{\"x\": 100000}\n");
+    assertRefused("SELECT max(x) FROM t", "VARCHAR");
+    assertThat(run("SELECT max(x::INT), count(DISTINCT x) FROM t")).isEqualTo("100000,3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,Spread,3 1,Total,41 2,Spread,7 2,Total,45 3,Total,48",
+        "a,Eni,40 b,Total,56 c,Total,48",
+        "a,Eni,9 b,Total,48 c,Total,48"
+      })
+  void rowsNamedTotalMayAddUpByChance(String rows) throws IOException {
+    write("a.csv", "game,market,line\n" + rows.replace(' ', '\n'));
+    assertThat(run("SELECT count(*) FROM t")).isEqualTo("" + rows.split(" ").length);
+  }
+
+  @Test
+  void aFlagIsNoSubtotal() throws IOException {
+    write("a.csv", "firm,n,listed\nBP,20,0\nEni,31,1\nTotal,44,1\nTotal,17,1\n");
+    assertThat(run("SELECT sum(n) FROM t")).isEqualTo("112");
+  }
+
+  @Test
+  void oneLateCommaAmongRemarksCastsNoDoubtOnAPoint() throws IOException {
+    String rows = "note,kg\n" + "wet,1.500\ntorn,1.500\nlate,1.500\n".repeat(200_000);
+    write("a.csv", rows + "\"1,2\",1.500\n");
+    assertThat(run("SELECT max(kg) FROM t")).isEqualTo("1.5");
+    write("a.csv", rows + "\"1,2\",1.500\n\"4,55\",1.500\n");
+    assertRefused("SELECT max(kg) FROM t", "decimal_mark");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wet, torn", "1,2,3"})
+  void commasInTheSampleOutweighAFewLateAmounts(String note) throws IOException {
+    String notes = "\"%s\",1.500\n".formatted(note).repeat(3);
+    writeUnexamined("note,kg\n" + notes, "note,kg\n" + "\"4,5\",1.500\n".repeat(3));
+    assertThat(run("SELECT max(kg) FROM t")).isEqualTo("1.5");
+  }
+
+  @Test
+  void ninesAreNoDateOfAnotherSpelling() throws IOException {
+    write("a.csv", "id,d\n1,2026.01.31\n2,2026.02.01\n");
+    assertThat(run("SELECT count(*) FROM t WHERE d <> '9999'")).isEqualTo("2");
+    assertRefused("SELECT id FROM t WHERE d <> '9999-12-31'", "another way");
+    assertRefused("SELECT id FROM t WHERE d <> '20260131'", "another way");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "region,n N,5 S,7 All,12",
+        "region,n N,5 All,5",
+        "year,kg,lost 2025,0.1,0 2026,0.2,0 All,0.30000000000000004,0",
+        "region,hub,n N,Oslo,5 N,Oulu,1 S,Rome,7 All,,13",
+        "region,a,b,All N,1,,1 S,3,4.0,7 All,4,4.0,8",
+        ",region,n 0,N,5 1,S,7 2,All,12"
+      })
+  void theMarginOfAPivotTableIsNoRow(String lines) throws IOException {
+    write("a.csv", lines.replace(' ', '\n'));
+    assertRefused("SELECT count(*) FROM t", "total of the rows above");
+  }
+
+  @Test
+  void aMarginIsFoundBeyondTheSample() throws IOException {
+    String rows = "hub,n\n" + "Oslo,1\n".repeat(700_000);
+    write("a.csv", rows + "All,700000\n");
+    assertRefused("SELECT sum(n) FROM t", "total of the rows above");
+    write("a.csv", rows + "All,5\n");
+    assertThat(run("SELECT sum(n) FROM t")).isEqualTo("700005");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "role,read,write admin,1,1 guest,0,0 All,1,0",
+        "id,scope 1,None 2,Some 3,All",
+        "scope,id None,1 Some,2 All,3",
+        "plan,seats,note a,5,x b,7,y All,12,z",
+        "sex,n M,2 F,3 All,5 M,1 F,4 All,15",
+        "scope,n mine,0 All,0",
+        "scope,n All,3",
+        "id,scope,n 1,mine,10 2,All,10",
+        "scope Mine All"
+      })
+  void otherRowsThatAreNamedAllAreData(String lines) throws IOException {
+    write("a.csv", lines.replace(' ', '\n'));
+    options = options(true, null, null);
+    assertThat(run("SELECT count(*) + 1 FROM t")).isEqualTo("" + lines.split(" ").length);
   }
 
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
-        "game,market,line\\n1,Spread,3\\n1,Total,41\\n2,Spread,7\\n2,Total,45\\n3,Total,48\\n|SELECT sum(line) FROM t|144|total of the rows above",
         "Setting,Wert\\n\\nname,demo\\nport,80\\nthreads,4\\n|SELECT count(*) FROM t|3|title",
         "at,kg\\n\"(10,20)\",1.250\\n\"(30,45)\",1.500\\n|SELECT sum(kg) FROM t|2.75|decimal_mark"
       })
@@ -326,10 +444,20 @@ class MisreadTextTest {
   @ValueSource(strings = {"", "W,Total,0\n"})
   void aTotalOfOneGroupOrOfEmptyOnesIsNoSubtotal(String empty) throws IOException {
     write("a.csv", "region,hub,n\nS,Rome,4\nS,Bari,3\nS,Total,7\n" + empty + "All,Total,7\n");
-    KnownIssue.shows(
-        "total-of-all-is-summed",
-        "to raise a throwable",
-        () -> assertRefused("SELECT sum(n) FROM t", "total of the rows above"));
+    assertRefused("SELECT sum(n) FROM t", "total of the rows above");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Total,"})
+  void groupsMayHaveOnlyTheirSubtotals(String everyRow) throws IOException {
+    for (int rows : List.of(2, 500_000)) {
+      String lines =
+          "@E,Total,2\n@S,Rome,4\n@S,Total,4\n@W,Total,3\n@X,Total,0\n%s@N,Total,%d\n@World,Total,%d\n"
+              .formatted("@N,Lyon,1\n".repeat(rows), rows, rows + 9);
+      String header = everyRow.isEmpty() ? "region,hub,n\n" : "sex,region,hub,n\n";
+      write("a.csv", header + lines.replace("@", everyRow));
+      assertRefused("SELECT sum(n) FROM t", "total of the rows above");
+    }
   }
 
   @Test

@@ -71,6 +71,6 @@ class UnseenSignsTest {
   @Test
   void decimalCommasCountAfterAnotherCommaInTheSample() throws IOException {
     write("a.csv", "discount,n\n\"none, late\",1.200\n" + POINTS + "\"4,55\",1.200\n".repeat(50));
-    assertGroupsThousands("SELECT max(n) FROM t");
+    assertRefusedOrGives("SELECT max(n) FROM t", "decimal_mark", "1200");
   }
 }

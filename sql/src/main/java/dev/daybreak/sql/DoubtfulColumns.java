@@ -1,5 +1,6 @@
 package dev.daybreak.sql;
 
+import static dev.daybreak.plan.table.Doubt.Extent.NULLS;
 import static dev.daybreak.plan.table.Doubt.Extent.ORDER;
 import static dev.daybreak.plan.table.Doubt.Extent.READING;
 import static dev.daybreak.plan.table.Doubt.Extent.VALUES;
@@ -110,16 +111,16 @@ final class DoubtfulColumns {
         join.residual().forEach(this::doubtOf);
       }
       case Node.Aggregate aggregate -> {
-        use(aggregate.keys(), VALUES);
+        use(aggregate.keys(), NULLS);
         aggregate.calls().forEach(call -> aggregate(call.function(), call.args(), call.output()));
       }
       case Node.Window window -> {
-        use(window.partition(), VALUES);
+        use(window.partition(), NULLS);
         sortedBy(window.order());
         window.calls().forEach(this::window);
       }
       case Node.TopPerGroup top -> {
-        use(top.partition(), VALUES);
+        use(top.partition(), NULLS);
         sortedBy(top.order());
       }
       default -> {}
@@ -130,14 +131,14 @@ final class DoubtfulColumns {
     if (call.aggregate() != null) {
       aggregate(call.aggregate(), call.args(), call.output());
     } else {
-      use(call.ignoreNulls() ? call.args() : List.of(), VALUES);
+      use(call.ignoreNulls() ? call.args() : List.of(), NULLS);
       call.args().forEach(arg -> give(call.output(), doubtOf(arg)));
       call.args().forEach(arg -> spellings.flow(arg, call.output()));
     }
   }
 
   private void aggregate(AggregateFunction function, List<? extends Expr> args, Symbol output) {
-    use(args, VALUES);
+    use(args, NULLS);
     switch (function) {
       case MIN, MAX -> {
         use(args, ORDER);
@@ -181,7 +182,7 @@ final class DoubtfulColumns {
       return doubt;
     }
     switch (call.function()) {
-      case IS_NULL, IS_NOT_NULL, COALESCE -> refuse(doubt, VALUES);
+      case IS_NULL, IS_NOT_NULL, COALESCE -> refuse(doubt, NULLS);
       case CAST -> {
         if (isOfAComparison(call)) {
           refuse(doubt, READING);
@@ -269,7 +270,7 @@ final class DoubtfulColumns {
       }
     }
     if (others > 1) {
-      refuse(doubt, VALUES);
+      refuse(doubt, NULLS);
     }
   }
 

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * 2026.01.31 or 09:30 with a value of another shape.
  */
 final class Spellings {
-  /** A lone 0 or 1 is none, and is in the check of a parameter of digits. */
-  private static final Pattern MAY_BE_MOMENT = Pattern.compile("(?s)(?!0000|[01]$)\\d.*");
+  /** A lone 0 or 1 is none, and is in the check of a parameter of digits. Nor is 9999. */
+  private static final Pattern MAY_BE_MOMENT = Pattern.compile("(?s)(?!0000|[01]$|9{4,}$)\\d.*");
 
   private static final Set<Function> CHOICES =
       Set.of(Function.CASE, Function.COALESCE, Function.LEAST, Function.GREATEST);

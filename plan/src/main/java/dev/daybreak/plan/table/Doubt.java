@@ -27,7 +27,9 @@ public record Doubt(
     SPELLING,
     /** Which of two values is the greater. */
     ORDER,
-    /** Which values are null, or equal. */
+    /** Which values are null. */
+    NULLS,
+    /** Which values are equal. */
     VALUES,
     /** Which number a value is, although a cast would take it for one. */
     READING

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /** Follows the values of one column that hold a comma, to tell whether it is a decimal mark. */
 final class Commas {
-  private static final int MAX_VALUES = 1_000;
+  static final int MAX_VALUES = 1_000;
 
   /** An amount whose comma cannot group thousands, perhaps with a currency or a unit. */
   private static final Pattern DECIMAL =
@@ -45,12 +45,18 @@ final class Commas {
     }
   }
 
-  boolean sawAny() {
-    return decimals + others > 0;
+  /** How many decimal commas in other rows these outweigh. */
+  int outweighed() {
+    return sawList ? MAX_VALUES : others - withThreePlaces;
   }
 
   boolean areDecimal() {
-    return decimals > others - (sawFraction ? withThreePlaces : 0) && !sawList;
+    return outweigh(0);
+  }
+
+  /** Whether they are decimal, although other rows have so many that are not. */
+  boolean outweigh(int elsewhere) {
+    return decimals > elsewhere + others - (sawFraction ? withThreePlaces : 0) && !sawList;
   }
 
   private static boolean holdsComma(byte[] bytes, int start, int end) {

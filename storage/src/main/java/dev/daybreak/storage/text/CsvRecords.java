@@ -200,9 +200,12 @@ final class CsvRecords implements Records {
         && file.declared().columns().isEmpty()
         && (end == Long.MAX_VALUE
             || endsEmpty
-            || file.file().size() - text.offset() <= MAX_BLANK_TAIL_BYTES)
-        && TotalRow.resembles(last)) {
-      LastRow.judge(file, fieldsOf(beforeLast), fieldsOf(last));
+            || file.file().size() - text.offset() <= MAX_BLANK_TAIL_BYTES)) {
+      boolean labelled = TotalRow.resembles(last);
+      List<String> lastRow = fieldsOf(last);
+      if (labelled || TotalRow.mayEndInMargin(List.of(), lastRow)) {
+        LastRow.judge(file, labelled, fieldsOf(beforeLast), lastRow);
+      }
     }
   }
 

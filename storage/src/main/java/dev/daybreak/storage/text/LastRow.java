@@ -7,6 +7,7 @@ import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Follows all of a CSV file's rows, and refuses a last one that totals or counts the others. */
 final class LastRow {
@@ -18,15 +19,23 @@ final class LastRow {
     this.file = file;
   }
 
-  /** Reads the file again from its start, for a scan that has found a likely last row. */
-  static void judge(TextFile file, List<String> rowAbove, List<String> lastRow) {
+  /**
+   * Reads the file again from its start, for a scan that has found a likely last row.
+   *
+   * @param labelled whether that {@link TotalRow#resembles} a total, and not only a margin
+   */
+  static void judge(TextFile file, boolean labelled, List<String> rowAbove, List<String> lastRow) {
     try (TextWindow text = file.open(0, file.file().size(), TextFile.USUAL_BLOCK_BYTES)) {
-      judge(file, text, rowAbove, lastRow);
+      judge(file, text, labelled, rowAbove, lastRow);
     }
   }
 
   private static void judge(
-      TextFile file, TextWindow text, List<String> rowAbove, List<String> lastRow) {
+      TextFile file,
+      TextWindow text,
+      boolean labelled,
+      List<String> rowAbove,
+      List<String> lastRow) {
     long size = file.file().size();
     var cells = new Cells(0, ScanRequest.MAX_COLUMNS);
     Records records =
@@ -34,8 +43,11 @@ final class LastRow {
     var last = new LastRow(file);
     for (int rows; (rows = records.read(cells)) > 0; ) {
       last.add(cells, rows);
-      if (TotalRow.isCategory(last.columns, lastRow)
-          && !TotalRow.mayCloseSubtotals(last.columns, rowAbove, lastRow)) {
+      boolean mayBeTotal =
+          labelled
+              && (!TotalRow.isCategory(last.columns, lastRow)
+                  || TotalRow.mayCloseSubtotals(last.columns, rowAbove, lastRow));
+      if (!mayBeTotal && !TotalRow.mayEndInMargin(last.columns, lastRow)) {
         return;
       }
     }
@@ -71,11 +83,13 @@ final class LastRow {
   }
 
   private void addRow(Cells cells, int row) {
+    List<@Nullable String> values = new ArrayList<>(columns.size());
     for (int i = 0; i < columns.size(); i++) {
       int length = cells.lengths.get(i)[row];
       int start = cells.starts.get(i)[row];
-      columns.get(i).add(length > 0 ? new String(cells.bytes, start, length, UTF_8) : null);
+      values.add(length > 0 ? new String(cells.bytes, start, length, UTF_8) : null);
     }
+    TotalRow.add(columns, values);
     offset = cells.offsets[row];
   }
 
@@ -83,7 +97,7 @@ final class LastRow {
     if (TotalRow.endsInCount(columns)) {
       refuse("it counts the rows above, and would be read as one more");
     }
-    if (TotalRow.ends(columns)) {
+    if (TotalRow.ends(columns) || TotalRow.endsInMargin(columns)) {
       refuse("it is the total of the rows above, which would count twice");
     }
   }

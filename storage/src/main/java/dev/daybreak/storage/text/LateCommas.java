@@ -2,10 +2,10 @@ package dev.daybreak.storage.text;
 
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Looks in a piece of a CSV file for the decimal commas that no sample had, also in the fields that
@@ -14,33 +14,40 @@ import java.util.Set;
 final class LateCommas {
   private final String column;
   private final int delimiter;
-  private final Map<Integer, Commas> byField = new LinkedHashMap<>();
+  private final List<Followed> fields = new ArrayList<>();
+
+  private record Followed(int field, Commas commas, int outweighed) {}
 
   /**
    * @param column the one that has such values
-   * @param cleared the keys of the columns whose commas are known to mean something else
+   * @param otherCommas by column, how many decimal commas its sample outweighs
    */
-  LateCommas(String column, CsvHeader header, Set<String> cleared) {
+  LateCommas(String column, CsvHeader header, Map<String, Integer> otherCommas) {
     this.column = column;
     delimiter = header.dialect().delimiter();
+    Map<String, Integer> byKey = new HashMap<>();
+    otherCommas.forEach((name, count) -> byKey.put(ScanRequest.keyOf(name), count));
     List<String> names = header.names();
     for (int field = 0; field < names.size(); field++) {
-      if (!cleared.contains(ScanRequest.keyOf(names.get(field)))) {
-        byField.put(field, new Commas());
+      int outweighed = byKey.getOrDefault(ScanRequest.keyOf(names.get(field)), 0);
+      if (outweighed < Commas.MAX_VALUES) {
+        fields.add(new Followed(field, new Commas(), outweighed));
       }
     }
   }
 
   void add(CsvTokenizer record, byte[] bytes) {
     if (delimiter != ',' || record.anyQuoted()) {
-      byField.forEach(
-          (field, commas) -> commas.add(bytes, record.start(field), record.length(field)));
+      for (Followed each : fields) {
+        each.commas.add(bytes, record.start(each.field), record.length(each.field));
+      }
     }
   }
 
   /** Judges the records so far, as a sample of them would. */
   void requireNone() {
-    if (delimiter == ';' || byField.values().stream().anyMatch(Commas::areDecimal)) {
+    if (delimiter == ';'
+        || fields.stream().anyMatch(each -> each.commas.outweigh(each.outweighed))) {
       throw new MalformedException(
           """
           the comma is a decimal mark above this line, so values such as 1.200 in column "%s" may \

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.daybreak.plan.Type;
 import java.util.Locale;
 import java.util.Set;
@@ -65,8 +67,7 @@ enum Look {
 
   static Look of(String value, TypeGuess guess) {
     String text = value.strip();
-    if (text.length() <= MAX_LENGTH
-        && (STAND_INS.contains(text.toLowerCase(Locale.ROOT)) || text.startsWith(ZERO_DATETIME))) {
+    if (isStandIn(text)) {
       return STAND_IN;
     }
     Type type = guess.type();
@@ -88,6 +89,22 @@ enum Look {
       return ODD_MOMENT;
     }
     return FORMATTED.matcher(text).matches() ? FORMATTED_NUMBER : TEXT;
+  }
+
+  private static boolean isStandIn(String text) {
+    return text.length() <= MAX_LENGTH
+        && (STAND_INS.contains(text.toLowerCase(Locale.ROOT)) || text.startsWith(ZERO_DATETIME));
+  }
+
+  /** Quick for a number or a date, since only a date of zeros has a digit first. */
+  static boolean isStandIn(byte[] bytes, int start, int length) {
+    return length > 0
+        && (bytes[start] < '0'
+            || bytes[start] > '9'
+            || (length > "0000-".length()
+                && bytes[start] == '0'
+                && bytes[start + "0000".length()] == '-'))
+        && isStandIn(new String(bytes, start, length, UTF_8).strip());
   }
 
   /** Whether such values have an order of their own, which may not be that of their text. */

@@ -17,6 +17,7 @@ import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import dev.daybreak.storage.source.Utf8;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,12 @@ final class TextColumn {
 
   /** The shape in whose belief the query orders this text. */
   private final @Nullable String shape;
+
+  /** Whether its answer rests on the belief that this text has no N/A or the like. */
+  private final boolean refusesStandIns;
+
+  /** The rows of this batch that hold JSON strings, if it orders them in the belief that all do. */
+  private final @Nullable BitSet strings;
 
   private final Utf8 utf8 = new Utf8();
   private final boolean[] nulls;
@@ -68,12 +75,26 @@ final class TextColumn {
             && (doubt == null || doubt.extent().compareTo(Doubt.Extent.VALUES) < 0);
     refusesVersions = !",".equals(decimalMark) && text.versionLike().contains(symbol.name());
     shape = text.assumed().shapes().get(symbol.name());
+    refusesStandIns = text.assumed().withoutStandIns().contains(symbol.name());
+    strings = text.assumed().onlyStrings().contains(symbol.name()) ? new BitSet() : null;
     parser = type.bytes() ? null : new TextParser(type);
     nulls = new boolean[capacity];
     starts = new int[type.bytes() ? capacity : 0];
     lengths = new int[starts.length];
     low = new long[type.bytes() ? 0 : capacity];
     high = new long[low.length];
+  }
+
+  void startBatch() {
+    if (strings != null) {
+      strings.clear();
+    }
+  }
+
+  void sawString(int row) {
+    if (strings != null) {
+      strings.set(row);
+    }
   }
 
   Column read(TextFile file, Cells cells, int column, int @Nullable [] rows, int count) {
@@ -99,6 +120,12 @@ final class TextColumn {
                 """
                 "\\N" may stand for null. Declare the option null_text=\\N if it does, or \
                 declare the column as VARCHAR if it is text""");
+          }
+          if (refusesStandIns) {
+            requireNoStandIn(cells.bytes, starts[i], length);
+          }
+          if (strings != null && !csv && length > 0 && !strings.get(row)) {
+            requireNoNumber(new String(cells.bytes, starts[i], length, UTF_8));
           }
           if (shape != null && !nulls[i]) {
             requireShape(shape, cells.bytes, starts[i], length);
@@ -150,6 +177,27 @@ final class TextColumn {
             number, or as VARCHAR if it is text"""
                 .formatted(Utf8.show(value)));
       }
+    }
+  }
+
+  private void requireNoStandIn(byte[] bytes, int start, int length) {
+    if (Look.isStandIn(bytes, start, length) && !spelling.isNoValue(bytes, start, length)) {
+      String value = new String(bytes, start, length, UTF_8).strip();
+      throw new MalformedException(
+          """
+          %s may stand for null. Declare the option null_text=%s if it does and has no quotes. \
+          Otherwise declare the column as VARCHAR, and use nullif if it is no value"""
+              .formatted(Utf8.show(value), value));
+    }
+  }
+
+  private static void requireNoNumber(String value) {
+    if (Look.of(value).isMeasure()) {
+      throw new MalformedException(
+          """
+          %s is a number among strings, so as text it may be out of order. Convert the column with \
+          CAST, or declare it as VARCHAR if it is text"""
+              .formatted(Utf8.show(value)));
     }
   }
 

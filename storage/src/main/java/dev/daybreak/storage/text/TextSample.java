@@ -116,9 +116,7 @@ public record TextSample(
     if (sampled.showsDecimalCommas()) {
       sampled.columns.forEach(column -> column.values.addDecimalCommas());
     }
-    sampled.columns.stream()
-        .filter(column -> column.commas.sawAny())
-        .forEach(column -> column.values.addComma());
+    sampled.columns.forEach(column -> column.values.addOtherCommas(column.commas.outweighed()));
     double share = whole ? 1 : text.offset() / (pinned.size() * text.expansion());
     Map<String, TextValues> columns = new LinkedHashMap<>();
     sampled.columns.forEach(column -> columns.put(column.name, column.values));

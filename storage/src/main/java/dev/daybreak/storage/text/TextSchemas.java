@@ -72,22 +72,31 @@ public final class TextSchemas {
     }
     Map<String, String> shapes = new TreeMap<>();
     Set<String> thousandsLike = new TreeSet<>();
-    Set<String> withCommas = new TreeSet<>();
+    Set<String> onlyStrings = new TreeSet<>();
+    Set<String> withoutStandIns = new TreeSet<>();
+    Map<String, Integer> otherCommas = new TreeMap<>();
     columns.forEach(
         (column, values) -> {
           if (isText(column)) {
             shapes.compute(column.name(), (_, _) -> values.sortableShape());
+            if (values.areOnlyMeasures()) {
+              withoutStandIns.add(column.name());
+            } else if (values.areOnlyQuotedNumbers()) {
+              onlyStrings.add(column.name());
+            }
           } else if (values.pointsMayGroup()) {
             thousandsLike.add(column.name());
           }
-          if (values.sawComma()) {
-            withCommas.add(column.name());
+          if (values.otherCommas() > 0) {
+            otherCommas.put(column.name(), values.otherCommas());
           }
         });
     return new Assumptions(
         shapes,
+        List.copyOf(onlyStrings),
+        List.copyOf(withoutStandIns),
         List.copyOf(thousandsLike),
-        thousandsLike.isEmpty() ? List.of() : List.copyOf(withCommas));
+        thousandsLike.isEmpty() ? Map.of() : otherCommas);
   }
 
   private static boolean isText(Field column) {

@@ -115,13 +115,20 @@ public final class TextSource implements RowSource {
     }
 
     @Override
+    public void sawString(int column, int row) {
+      if (column < columns.size()) {
+        columns.get(column).sawString(row);
+      }
+    }
+
+    @Override
     public @Nullable LateCommas lateCommas(CsvHeader header) {
       Assumptions assumed = request.schema().text().assumed();
       return assumed.thousandsLike().stream()
           .filter(name -> columnByKey.containsKey(ScanRequest.keyOf(name)))
           .filter(name -> keysOf(header.names()).contains(ScanRequest.keyOf(name)))
           .findFirst()
-          .map(name -> new LateCommas(name, header, keysOf(assumed.withOtherCommas())))
+          .map(name -> new LateCommas(name, header, assumed.otherCommas()))
           .orElse(null);
     }
 
@@ -184,6 +191,7 @@ public final class TextSource implements RowSource {
 
   @Override
   public int advance() {
+    columns.forEach(TextColumn::startBatch);
     int rows = Objects.requireNonNull(records).read(cells);
     folders.forEach((column, folder) -> folder.check(cells, column, rows));
     return rows;

@@ -55,7 +55,7 @@ public final class TextValues {
   private @Nullable Example groupedByPoint;
   private boolean pointIsDecimal;
   private boolean besideDecimalCommas;
-  private boolean sawComma;
+  private int otherCommas;
   private boolean sawBlank;
   private long measureCount;
   private long quotedCount;
@@ -84,12 +84,13 @@ public final class TextValues {
     besideDecimalCommas = true;
   }
 
-  void addComma() {
-    sawComma = true;
+  void addOtherCommas(int count) {
+    otherCommas = Math.min(Commas.MAX_VALUES, otherCommas + count);
   }
 
-  boolean sawComma() {
-    return sawComma;
+  /** How many later decimal commas would show nothing. Among remarks, one alone never does. */
+  int otherCommas() {
+    return Math.max(otherCommas, settled() ? 1 : 0);
   }
 
   /** Whether there is a value such as 1.200, and no other shows what points mean. */
@@ -220,7 +221,7 @@ public final class TextValues {
     groupedByPoint = groupedByPoint == null ? other.groupedByPoint : groupedByPoint;
     pointIsDecimal |= other.pointIsDecimal;
     besideDecimalCommas |= other.besideDecimalCommas;
-    sawComma |= other.sawComma;
+    addOtherCommas(other.otherCommas);
     sawBlank |= other.sawBlank;
     measureCount += other.measureCount;
     quotedCount += other.quotedCount;
@@ -336,6 +337,16 @@ public final class TextValues {
   private boolean areMeasures() {
     return measureCount > 0
         && (measureCount + quotedCount >= wordCount || words.size() <= MAX_REMARKS);
+  }
+
+  /** Whether they are numbers or dates and no words, so that a later N/A would be in doubt. */
+  boolean areOnlyMeasures() {
+    return measureCount > 0 && wordCount == 0 && !examples.containsKey(Look.STAND_IN);
+  }
+
+  /** Whether they are JSON strings that hold numbers, so that a later number would be in doubt. */
+  boolean areOnlyQuotedNumbers() {
+    return quotedCount > 0 && measureCount + wordCount == 0;
   }
 
   /** The shape of all values, if that makes their order as text the right one. */
