@@ -152,9 +152,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
 - [A null hid a key that came twice](json.md)
 - [`k` and `t.k` were different keys of grouping sets](key-depends-on-spelling.md)
-- [`1.200` is 1.2 beside some decimal commas that come after the sample](late-decimal-commas-missed.md) (open)
+- [`1.200` is 1.2 beside decimal commas in rows that a job skips](late-decimal-commas-missed.md) (open)
 - [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
-- [A late `N/A` among padded ids is their maximum](late-stand-in-is-greatest.md) (open)
+- [A late `N/A` among padded ids was their maximum](late-stand-in-is-greatest.md)
 - [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
 - [LIKE ANY dropped its ESCAPE](like-any-drops-escape.md)
 - [(?m)^ missed the last, empty line](line-after-the-last-line-feed.md)
@@ -180,6 +180,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An output below the name of an object was hidden from listings](output-hidden-below-object.md)
 - [A machine that never had a mount point forgot its disk](own-parent-without-mount-point.md)
 - [Padded ids that outgrew their width after the sample were ordered as text](padded-ids-outgrow-sample.md)
+- [The `All` row of a pivot table was summed with the others](pandas-margin-is-summed.md)
 - [Two parameters were compared as text beside a number](parameter-between-compares-text.md)
 - [A parameter was compared as a number with a text column that only had a folder's name](parameter-meets-namesake.md)
 - [A number parameter missed 09 in an optional filter, and two were ordered as text](parameter-misses-09-still.md)
@@ -226,7 +227,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`1.000` between semicolons was read as 1](thousands.md)
 - [Hive's timestamps were shifted, and pandas' last nanosecond was infinity](time.md)
 - [A title as wide as the table was taken for the header](title-as-wide-as-table.md)
-- [A last `Total` row below subtotals of the same label is summed](total-of-all-is-summed.md) (open)
+- [A last `Total` row below subtotals of the same label was summed](total-of-all-is-summed.md)
 - [A total below one row, rounded rows or subtotals was summed with them](total-row-counts-twice.md)
 - [A last row `Total,Total` below subtotals was summed with them](total-shares-subtotals-label.md)
 - [A last row of totals doubled a sum](total.md)
@@ -350,6 +351,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker that was out of descriptors never reconnected to a coordinator](descriptors-link.md)
 - [A task that hung on a draining worker was never tried on the only other](drained-hung-disk-stalls-job.md)
 - [A healthy duplicate was stopped because the task that it replaced still ran](duplicate-stopped-for-hung-twin.md)
+- [Many empty gzip members overflowed the stack](empty-gzip-members.md)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md) (open)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
@@ -377,6 +379,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A leader whose workers could do nothing kept the lead](leader-among-useless-workers.md)
 - [A worker of 256 MiB could not write a full row group](least-worker-cannot-write-row-group.md)
 - [Two tables of a subquery that only the outer row ties were paired in full](lifted-conditions-leave-no-key.md)
+- [A symbolic link to itself in a table's folder hung the submission](link-loop-hangs.md)
 - [A disk that was full for a moment failed a job as ACCESS_DENIED](local-open-denied.md)
 - [A split that had to run alone waited for as long as every worker had a long task](lone-split-waits-for-long-tasks.md)
 - [A stream of short jobs kept a long one from its turn at the disks](long-job-never-gets-turn.md)
