@@ -245,6 +245,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A column that the sample missed was taken for an alias or an outer query's column](unsampled-column-captured.md)
 - [A WHERE without FROM hid an outer column](where-without-from.md)
 - [Parts with no header and different widths were read by position](widths.md)
+- [A `RANGE` frame read its first offset in the unit of its second](frame-offsets-of-two-types.md)
+- [A floating value gained digits in a cast to a decimal](float-gains-digits-in-decimal.md)
+- [`trunc`, `round_even` and `printf` changed digits that were written exactly](digits-through-a-double.md)
+- [`strptime` took 26 for a year, and 130 for 13:00](format-reads-short-fields.md)
+- [A time in an unknown form was dropped beside a date](unread-time-beside-date.md)
+- [`levenshtein` counted bytes](levenshtein-counts-bytes.md)
+- [Six small parts of a query were accepted and dropped](small-parts-dropped.md)
+- [A column of text is rounded beside a number of 38 digits](text-rounded-beside-sum.md) (open)
 
 ## The pool stops, or a closed right stays open
 

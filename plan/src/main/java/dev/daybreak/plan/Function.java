@@ -208,7 +208,10 @@ public enum Function {
 
   /** (Int, Int base) VARCHAR: the digits of its 64 bits, without a sign. */
   TO_BASE,
-  /** (DOUBLE, Int digits, BOOLEAN) VARCHAR: so many digits after the point, and perhaps commas. */
+  /**
+   * (DOUBLE or Exact, Int digits, BOOLEAN) VARCHAR: so many digits after the point, and perhaps
+   * commas.
+   */
   TO_FIXED,
   /**
    * (literal VARCHAR field, number or VARCHAR) VARCHAR: as Java's Formatter writes the value, even

@@ -1,10 +1,12 @@
 package dev.daybreak.reference;
 
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +55,14 @@ class ExpectedRowsTest {
   @TestFactory
   Iterable<DynamicTest> edgeValuesAreRight() throws IOException {
     return cases("values");
+  }
+
+  @Test
+  void aColumnOfTextKeepsItsFractionBesideASum() {
+    KnownIssue.shows(
+        "text-rounded-beside-sum",
+        "but was: \"true\"",
+        () -> ExpectedRows.check(warehouse, TABLE, "sum(x) = max('45.' || id) FROM t => false"));
   }
 
   private static Iterable<DynamicTest> cases(String file) throws IOException {

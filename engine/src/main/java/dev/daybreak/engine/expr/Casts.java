@@ -18,6 +18,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.Type.Kind;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 
 /** CAST and TRY_CAST. The common casts try a whole batch at once before they go row by row. */
 final class Casts {
@@ -301,10 +302,10 @@ final class Casts {
   private Kernel realToExact() {
     Kernel careful = rowWise(realToExactRow());
     // Infinities and values beyond a long saturate, which puts them outside these bounds.
+    long limit = to.scale() > 0 ? mostScaled() : 1L << 61;
     Bounds safe =
         new Bounds(
-            /* min= */ Math.max(bounds.min(), -(1L << 61)),
-            /* max= */ Math.min(bounds.max(), 1L << 61));
+            /* min= */ Math.max(bounds.min(), -limit), /* max= */ Math.min(bounds.max(), limit));
     return (args, rows) -> {
       long[] values = LongResult.longs(args[0]);
       long[] out = result.values(rows);
@@ -327,16 +328,33 @@ final class Casts {
     return from.kind() == Kind.FLOAT ? (float) rounded : rounded;
   }
 
+  /** Beyond this, a product with a power of ten has digits that the value never had. */
+  private long mostScaled() {
+    return 1L << (from.kind() == Kind.FLOAT ? 22 : 50);
+  }
+
+  /** A whole number as it is, and any other as the shortest digits that read back as it. */
+  private BigDecimal digitsOf(double x) {
+    if (x == Math.rint(x)) {
+      return new BigDecimal(x);
+    }
+    return new BigDecimal(
+        from.kind() == Kind.FLOAT ? Float.toString((float) x) : Double.toString(x));
+  }
+
   private Conversion realToExactRow() {
     Int128 value = new Int128();
     return (row, out) -> {
       double rounded = scaleAndRound(row.real(0));
-      if (Math.abs(rounded) < 0x1p63) {
-        value.set((long) rounded);
-      } else if (Math.abs(rounded) < 0x1p127) {
-        value.set(new BigDecimal(rounded).toBigInteger());
-      } else {
+      if (!(Math.abs(rounded) < 0x1.8p126)) {
         return false;
+      }
+      if (to.scale() > 0 && Math.abs(rounded) > (double) mostScaled()) {
+        value.set(digitsOf(row.real(0)).setScale(to.scale(), RoundingMode.HALF_UP).unscaledValue());
+      } else if (Math.abs(rounded) < 0x1p63) {
+        value.set((long) rounded);
+      } else {
+        value.set(new BigDecimal(rounded).toBigInteger());
       }
       boolean fits = value.fits(to, bounds);
       if (fits) {

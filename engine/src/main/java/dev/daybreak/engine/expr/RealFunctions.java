@@ -128,12 +128,22 @@ final class RealFunctions {
 
   private static Kernel toDigits(Call call, DoubleUnaryOperator toWhole) {
     int most = POWERS_OF_TEN.length - 1;
+    boolean truncates = call.function() == Function.TRUNCATE;
+    boolean single = call.type().kind() == Type.Kind.FLOAT;
     return new RowWise(
         call,
         (row, out) -> {
           double x = row.real(0);
           int digits = row.size() > 1 ? Math.clamp(row.number(1), -most, most) : 0;
           double power = powerOfTen(Math.abs(digits));
+          // The nearest value to 19.99 is a little less, but it has no third digit to lose.
+          if (truncates && digits > 0) {
+            double nearest = round(x * power) / power;
+            if ((single ? (float) nearest : nearest) == x) {
+              out.setReal(x);
+              return;
+            }
+          }
           double rounded =
               digits < 0
                   ? toWhole.applyAsDouble(x / power) * power

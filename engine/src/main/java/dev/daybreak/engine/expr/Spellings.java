@@ -2,6 +2,7 @@ package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.text.Normalizer;
@@ -27,7 +28,7 @@ final class Spellings {
               case STRIP_ACCENTS ->
                   (row, out) -> out.append(withoutAccents(row.text(0).toString()));
               case TO_BASE -> Spellings::toBase;
-              default -> Spellings::toFixed;
+              default -> (row, out) -> toFixed(call.args().getFirst().type(), row, out);
             }));
   }
 
@@ -83,25 +84,26 @@ final class Spellings {
     out.append(Long.toUnsignedString(row.number(0), (int) base).toUpperCase(Locale.ROOT));
   }
 
-  /** Rounds the double's exact value, as C does. */
-  private static void toFixed(Row row, TextWriter out) {
-    double value = row.real(0);
+  /** Rounds a double's exact value as C does, and a decimal as ROUND does. */
+  private static void toFixed(Type type, Row row, TextWriter out) {
     if (row.number(1) < 0 || row.number(1) > MAX_FIXED_DIGITS) {
       throw row.invalid("the digits must be from 0 to " + MAX_FIXED_DIGITS + ".");
     }
-    if (!Double.isFinite(value)) {
+    if (type.floating() && !Double.isFinite(row.real(0))) {
       row.print(0, out);
       return;
     }
+    BigDecimal value =
+        type.floating()
+            ? new BigDecimal(row.real(0))
+            : new BigDecimal(row.exact(0).toBigInteger(), type.scale());
+    RoundingMode half = type.floating() ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP;
     StringBuilder digits =
-        new StringBuilder(
-            new BigDecimal(Math.abs(value))
-                .setScale((int) row.number(1), RoundingMode.HALF_EVEN)
-                .toPlainString());
+        new StringBuilder(value.abs().setScale((int) row.number(1), half).toPlainString());
     int point = row.number(1) == 0 ? digits.length() : digits.indexOf(".");
     for (int at = point - 3; row.number(2) != 0 && at > 0; at -= 3) {
       digits.insert(at, ',');
     }
-    out.append(value < 0 ? "-" + digits : digits.toString());
+    out.append(value.signum() < 0 ? "-" + digits : digits.toString());
   }
 }

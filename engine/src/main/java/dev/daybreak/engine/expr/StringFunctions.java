@@ -323,7 +323,7 @@ final class StringFunctions {
   }
 
   private static int[] units(Text text, boolean codePoints) {
-    if (codePoints) {
+    if (codePoints && text.codePoints() < text.size()) {
       return text.toString().codePoints().toArray();
     }
     int[] units = new int[text.size()];

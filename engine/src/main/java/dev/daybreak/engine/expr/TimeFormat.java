@@ -65,6 +65,7 @@ final class TimeFormat {
   private final long[] fields = new long['z' + 1];
   private Text text = Text.of("");
   private int at;
+  private int endOfDigits;
 
   private TimeFormat(String format, String known, Type type, Reading reading) {
     this.reading = reading;
@@ -209,6 +210,7 @@ final class TimeFormat {
   private boolean read(Text source, Result out) {
     text = source;
     at = source.start();
+    endOfDigits = -1;
     fields['Y'] = reading.defaultYear;
     fields['m'] = fields['d'] = 1;
     fields['H'] = fields['M'] = fields['S'] = fields['f'] = fields['z'] = 0;
@@ -291,15 +293,22 @@ final class TimeFormat {
 
   /**
    * In Spark a padded field has all its digits, unless it is a fraction. Any other may have more.
+   * Elsewhere it must have them if it touches the field before it, which may have taken one: 130
+   * may be 1:30 or 13:00. A year of two digits has no century.
    */
   private long readDigits(Item item) {
     int width = width(item.field);
-    if (reading != Reading.SPARK || item.field == 'g' || item.field == 'f') {
+    if (item.field == 'g' || item.field == 'f' || item.field == 'n') {
       return readNumber(width);
     }
     int start = at;
-    long value = readNumber(item.padded ? width : 9);
-    return item.padded && at - start < width ? -1 : value;
+    boolean touches = start == endOfDigits;
+    long value = readNumber(item.padded || reading != Reading.SPARK ? width : 9);
+    // A year that leads is as wide as it should be, so it takes no digit of the next field.
+    endOfDigits = !touches && (item.field == 'Y' || item.field == 'y') ? -1 : at;
+    boolean lacksDigits =
+        item.padded && at - start < width && (touches || reading == Reading.SPARK);
+    return lacksDigits || (item.field == 'Y' && at - start == 2) ? -1 : value;
   }
 
   private boolean readOffset() {

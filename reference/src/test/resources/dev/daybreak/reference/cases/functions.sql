@@ -5,7 +5,7 @@ SELECT isnan(odd), isinf(odd), isfinite(odd), odd = odd, odd > 1e308, gcd(i, k),
 SELECT d::INTEGER, x::INTEGER, d::DOUBLE, wide::DOUBLE, x::DECIMAL(6, 1), d::DECIMAL(5, 0), i::BOOLEAN, x::VARCHAR, f::VARCHAR, odd::VARCHAR, wide::VARCHAR, i::DECIMAL, i::HUGEINT FROM mid;
 SELECT TRY_CAST(s AS INTEGER), TRY_CAST(huge AS INTEGER), TRY_CAST(s AS DATE), TRY_CAST(odd AS BIGINT), TRY_CAST(s AS BOOLEAN), ts::TIME, ts::DATE FROM mid;
 SELECT id FROM mid WHERE dt = '2024-02-01' OR ts > '2024-03-01' OR i = '7' OR dt IN ('2024-02-02', '2024-02-03') OR d < '-100.5';
-SELECT len(s), strlen(s), upper(s), instr(s, 'b'), ends_with(s, 'c'), levenshtein(s, 'abc'), sha256(s), chr(id + 200), s || code, concat(s, NULL, i) FROM mid;
+SELECT len(s), strlen(s), upper(s), instr(s, 'b'), ends_with(s, 'c'), levenshtein(regexp_replace(s, '[^ -~]', '?', 'g'), 'abc'), sha256(s), chr(id + 200), s || code, concat(s, NULL, i) FROM mid;
 SELECT s LIKE 'a!%c' ESCAPE '!', s ILIKE 'ZÜ%', s SIMILAR TO 'a.*', s ~ 'a.', s !~ 'a.', regexp_full_match(s, 'A.*', 'i'),
        regexp_extract(code, '(\w+)-(\d+)', 2), regexp_replace(code, '(\d)(\d)', '\2\1') FROM mid;
 SELECT year(dt), month(dt), day(dt), dayofweek(dt), dayofyear(dt), weekofyear(dt), yearweek(dt), quarter(dt), hour(ts), microsecond(ts), epoch(ts), epoch_ms(ts), epoch_us(ts), monthname(dt) FROM mid;

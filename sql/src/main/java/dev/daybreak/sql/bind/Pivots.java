@@ -55,6 +55,7 @@ final class Pivots {
     List<SqlNode> items = new ArrayList<>(keys);
     for (SqlNode entry : Invocation.items(pivot.inList)) {
       List<SqlNode> values = valuesOf(entry, axes.size());
+      values.forEach(value -> requireNoColumn(value, source));
       SqlNode matches =
           IntStream.range(0, axes.size())
               .<SqlNode>mapToObj(
@@ -91,6 +92,17 @@ final class Pivots {
             null,
             null);
     return new SelectBinder(context, source, scope).bind(select, null);
+  }
+
+  /** To DuckDB a name in the list is text, even if a column has it. */
+  private void requireNoColumn(SqlNode value, Table source) {
+    if (value instanceof SqlIdentifier name
+        && !Scope.EMPTY.nested(source.columns()).matching(name).isEmpty()) {
+      throw context.text.error(
+          ErrorCode.SYNTAX_ERROR,
+          value,
+          "PIVOT takes a list of values, and this is a column. Text takes single quotes.");
+    }
   }
 
   /** Gives each row once for every column in the list. */

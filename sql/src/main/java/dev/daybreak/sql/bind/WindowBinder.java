@@ -19,6 +19,7 @@ import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
@@ -214,7 +215,9 @@ final class WindowBinder {
     Type own = otherwise.type();
     boolean finer =
         (type.exact() && (own.floating() || (own.exact() && own.scale() > type.scale())))
-            || (type.moment() && own.moment() && !own.equals(type) && !own.equals(Type.DATE));
+            || (type.moment() && own.moment() && !own.equals(type) && !own.equals(Type.DATE))
+            || (type.equals(Type.FLOAT) && own.equals(Type.DOUBLE))
+            || ((type.exact() || type.equals(Type.DATE)) && own.equals(Type.VARCHAR));
     return type.interval()
         || (finer
             && !Constants.fold(Comparisons.equal(Coercion.to(type, otherwise), otherwise))
@@ -274,7 +277,24 @@ final class WindowBinder {
         || start.side().compareTo(end.side()) > 0) {
       throw text.error(ErrorCode.SYNTAX_ERROR, window, "This frame starts after it ends.");
     }
+    if (!window.isRows() && start.offset() != null) {
+      start =
+          new WindowCall.Bound(
+              start.side(), inUnitOf(order.getFirst().value().type(), start.offset()));
+    }
     return new Windows.Spec(partition, order, new WindowCall.Frame(window.isRows(), start, end));
+  }
+
+  /** The offset of a frame's start, for a key that the offset of its end may have widened since. */
+  private static Literal inUnitOf(Type key, Literal offset) {
+    if (Coercion.isNumber(key) && !key.integral()) {
+      return Literals.constant(Coercion.to(key, offset), "A frame's offset");
+    }
+    return key.kind() == Type.Kind.TIMESTAMP && offset.type().integral()
+        ? Literals.constant(
+            Coercion.to(Type.INTERVAL, Functions.call("to_days", List.of(offset))),
+            "A frame's offset")
+        : offset;
   }
 
   private WindowCall.Bound bound(@Nullable SqlNode node, boolean rows, List<Ordering> order) {

@@ -109,6 +109,13 @@ public final class Coercion {
           ErrorCode.NOT_SUPPORTED,
           "Spark's BYTE takes integers only here. Use TINYINT, which rounds a fraction.");
     }
+    if (type.equals(Type.TIME)
+        && digitsOf(typeName) >= 0
+        && digitsOf(typeName) < MICROSECOND_DIGITS) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "A TIME has 6 digits after the point. To round, cast a timestamp to TIMESTAMP(0) or TIMESTAMP(3) first.");
+    }
     if (type.interval() && value instanceof Literal.Text text) {
       Optional<WrittenInterval> written = WrittenInterval.of(text.value());
       return written.isPresent() ? Intervals.of(written.get()) : cast(function, value, type);
@@ -233,9 +240,9 @@ public final class Coercion {
     if (value instanceof Literal.Text && other.type().kind() == Type.Kind.TIMESTAMP) {
       return Type.timestampOf(other.type(), Timestamps.typeOf(value));
     }
-    if (value instanceof Literal.Text
+    if (value instanceof Literal.Text text
         && other.type().equals(Type.DATE)
-        && Timestamps.hasTimeOfDay(value)) {
+        && Timestamps.hasTimeOfDay(text)) {
       return Timestamps.typeOf(value);
     }
     if (value instanceof Literal.Text text && other.type().exact()) {

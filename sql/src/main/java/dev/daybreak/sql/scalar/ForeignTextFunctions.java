@@ -5,7 +5,6 @@ import static dev.daybreak.sql.scalar.Functions.call;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -65,11 +64,7 @@ public final class ForeignTextFunctions {
                 call("<>", call("length", args.text(0)), Build.bigint(1)),
                 "codepoint takes one character. For the first of several, use unicode.",
                 call("ascii", args.text(0))));
-    functions.define(
-        "levenshtein_distance",
-        2,
-        2,
-        args -> Call.of(Function.LEVENSHTEIN, Type.BIGINT, args.text(0), args.text(1), Exprs.TRUE));
+    functions.alias("levenshtein_distance", "levenshtein");
     functions.define(
         "sha2",
         2,

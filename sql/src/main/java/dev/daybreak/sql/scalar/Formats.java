@@ -25,6 +25,9 @@ final class Formats {
       Pattern.compile("\\{\\{|}}|\\{(?::?+(?:(?<fill>[-0,<> ])?(?<align>[<>]))?+" + FIELD + "})?+");
   private static final int DEFAULT_DIGITS = 6;
 
+  /** A double keeps any number of so many digits. */
+  private static final int DOUBLE_DIGITS = 15;
+
   /** Writes the argument for one field. */
   private interface Writer {
     Expr write(Arguments args, int index, Matcher field, String written);
@@ -158,7 +161,7 @@ final class Formats {
     if (kind.equals("f")) {
       text =
           fixed(
-              args.real(index),
+              args.get(index).type().exact() ? args.get(index) : args.real(index),
               Build.bigint(
                   part(field, "digits").isEmpty()
                       ? DEFAULT_DIGITS
@@ -176,9 +179,8 @@ final class Formats {
       text = call("reverse", grouped);
     } else {
       Expr value = kind.equals("d") ? args.integer(index) : args.get(index);
-      // DuckDB writes a decimal here as a double.
       boolean asDouble = braces && Coercion.isNumber(value.type()) && !value.type().whole();
-      text = Coercion.to(Type.VARCHAR, asDouble ? args.real(index) : value);
+      text = asDouble ? asDouble(value) : Coercion.to(Type.VARCHAR, value);
     }
     String align = braces ? part(field, "align") : "";
     boolean leftAligned =
@@ -197,6 +199,17 @@ final class Formats {
             Arithmetic.subtract(
                 Build.bigint(Long.parseLong(part(field, "width"))), call("length", text)));
     return leftAligned ? call("||", text, padding) : paddedLeft(text, padding, zeros);
+  }
+
+  /** DuckDB writes a decimal as a double. One that would lose digits by that keeps its own. */
+  private static Expr asDouble(Expr value) {
+    Expr text = Coercion.to(Type.VARCHAR, Coercion.to(Type.DOUBLE, value));
+    return value.type().floating() || value.type().precision() <= DOUBLE_DIGITS
+        ? text
+        : Build.ifElse(
+            Comparisons.equal(Coercion.cast(Function.TRY_CAST, text, value.type()), value),
+            text,
+            Coercion.to(Type.VARCHAR, value));
   }
 
   /** Zeros go after the sign. */

@@ -138,9 +138,12 @@ final class NumberFunctions {
         Build.bigint(digits));
   }
 
-  /** A value that lies halfway is rounded as half of it would be. */
+  /** A floating value that lies halfway is rounded as half of it would be. */
   private static Expr roundToEven(Arguments args) {
     Expr value = args.number(0);
+    if (value.type().exact()) {
+      return Unrounded.to(Type.DOUBLE, round(Function.ROUND_EVEN, args));
+    }
     Expr digits = args.size() == 1 ? Build.bigint(0) : args.integer(1);
     Expr scaled =
         Arithmetic.multiply(

@@ -4,6 +4,7 @@ import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
@@ -103,6 +104,12 @@ final class OrderedAggregates {
   /** Any order but one key with nulls last is first turned into a rank. */
   private Expr join(Arguments args) {
     args.expect(1, 2);
+    if (args.size() == 1 && order.size() > 1 && order.getLast().value() instanceof Literal.Text) {
+      throw new JobException(
+          ErrorCode.SYNTAX_ERROR,
+          "A string orders nothing. The separator comes first, as in %s(x, '-' ORDER BY y)."
+              .formatted(name));
+    }
     List<Expr> parts = Aggregates.textAndSeparator(filtered(args.get(0)), args);
     Ordering key = order.getFirst();
     AggregateFunction kernel =

@@ -82,7 +82,11 @@ final class TextFunctions {
                 Comparisons.equal(args.text(0), Literal.of("")),
                 Literal.of(Type.INTEGER, -1),
                 Functions.call("ascii", args.text(0))));
-    functions.define("levenshtein,editdist3", 2, 2, strings(Function.LEVENSHTEIN, Type.BIGINT));
+    functions.define(
+        "levenshtein,editdist3",
+        2,
+        2,
+        args -> Call.of(Function.LEVENSHTEIN, Type.BIGINT, args.text(0), args.text(1), Exprs.TRUE));
   }
 
   private static void definePositions(Functions functions) {

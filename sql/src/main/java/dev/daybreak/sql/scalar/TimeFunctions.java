@@ -297,6 +297,13 @@ public final class TimeFunctions {
             : Literal.of(
                 Type.TIMESTAMP,
                 LocalDate.of(2000, 1, months ? 1 : 3).toEpochDay() * Civil.MICROS_PER_DAY);
+    if (months && args.size() == 3) {
+      origin =
+          Build.unless(
+              Functions.call("<>", sinceMonthBegan(origin), Build.bigint(0)),
+              "The origin of buckets of months must be the start of a month. To begin them later, give an interval in its place.",
+              origin);
+    }
     Expr time =
         months
             ? Functions.call("date_trunc", name(DatePart.MONTH), args.coarseTimestamp(1))

@@ -27,6 +27,10 @@ public final class Timestamps {
   private static final Pattern IN_NAMED_ZONE =
       Pattern.compile("([^a-zA-Z+]+(?:T[0-9:.]+)?(?<=:[0-9.]{1,12})) ([A-Za-z]+/[\\w/+-]+)");
 
+  /** A date and then some time but midnight, in any form. */
+  private static final Pattern PAST_MIDNIGHT =
+      Pattern.compile("(?i)\\s*+\\d++\\D\\d++\\D\\d++[ T]++(?!12[:0.]*+ ?AM)[0:.,]*+[1-9].*");
+
   private Timestamps() {}
 
   /** A string literal that names its zone, as a time in UTC. Any other value stays as it is. */
@@ -52,14 +56,17 @@ public final class Timestamps {
         false, valid && Nanos.split(new Int128().set(parser.high(), parser.low())) != 0);
   }
 
-  /** Whether a string literal is a timestamp that a date cannot hold. */
-  static boolean hasTimeOfDay(Expr text) {
+  /** Whether a string literal has a time that a date cannot hold, even one that cannot be read. */
+  static boolean hasTimeOfDay(Literal.Text text) {
     Type type = typeOf(text);
-    return type.nanos()
-        || (Constants.fold(Coercion.cast(Function.TRY_CAST, text, type))
-                instanceof Literal.Exact time
-            && Math.abs(time.value().longValue()) < Long.MAX_VALUE
-            && time.value().longValue() % Civil.MICROS_PER_DAY != 0);
+    if (type.nanos()) {
+      return true;
+    }
+    return Constants.fold(Coercion.cast(Function.TRY_CAST, text, type))
+            instanceof Literal.Exact time
+        ? Math.abs(time.value().longValue()) < Long.MAX_VALUE
+            && time.value().longValue() % Civil.MICROS_PER_DAY != 0
+        : PAST_MIDNIGHT.matcher(text.value()).matches();
   }
 
   /** The same timestamp as an instant, or as its time in UTC. */

@@ -183,6 +183,12 @@ public final class Dialect implements SqlBabelParserImplConstants {
         }
         keep(token);
       }
+      case LIMIT -> {
+        if (in.kind(1) == COMMA && in.kind(3) == OFFSET) {
+          throw unsupported(token, "OFFSET after a LIMIT of two numbers");
+        }
+        keep(token);
+      }
       case ALL -> {
         if (in.kind(-2) == BY) {
           emit(token, IDENTIFIER, EVERY_COLUMN);
