@@ -245,6 +245,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A column that the sample missed was taken for an alias or an outer query's column](unsampled-column-captured.md)
 - [A WHERE without FROM hid an outer column](where-without-from.md)
 - [Parts with no header and different widths were read by position](widths.md)
+- [A key that pandas kept as a range was null](pandas-range-index-is-null.md)
+- [Polars' Int128 was read as text](int128-read-as-text.md)
 - [A `RANGE` frame read its first offset in the unit of its second](frame-offsets-of-two-types.md)
 - [A floating value gained digits in a cast to a decimal](float-gains-digits-in-decimal.md)
 - [`trunc`, `round_even` and `printf` changed digits that were written exactly](digits-through-a-double.md)

@@ -1,5 +1,6 @@
 package dev.daybreak.storage.parquet;
 
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.parquet.page.Bytes;
 import dev.daybreak.storage.parquet.page.FileColumn;
@@ -89,6 +90,7 @@ public final class Footer {
   private final List<Group> groups;
   private final List<Section> sections;
   private final @Nullable Bytes wholeFile;
+  private final @Nullable RangeIndex index;
   private final Map<String, Integer> positions = new HashMap<>();
   private final Set<String> twins = new HashSet<>();
 
@@ -96,7 +98,9 @@ public final class Footer {
       List<FileColumn> columns,
       List<Group> groups,
       List<Section> sections,
-      @Nullable Bytes wholeFile) {
+      @Nullable Bytes wholeFile,
+      @Nullable RangeIndex index) {
+    this.index = index;
     this.sections = sections;
     this.columns = columns;
     this.groups = groups;
@@ -147,7 +151,7 @@ public final class Footer {
                         IntStream.range(0, columns.size())
                             .mapToObj(i -> a.chunks.get(i).and(b.chunks.get(i)))
                             .toList()));
-    return new Footer(columns, sum.stream().toList(), sections, null);
+    return new Footer(columns, sum.stream().toList(), sections, null, index);
   }
 
   /** The rows of one of {@link #groups} and of those before it. */
@@ -155,15 +159,25 @@ public final class Footer {
     return groups.subList(0, group.number + 1).stream().mapToLong(Group::rows).sum();
   }
 
-  /** The same file, with other names for its columns. */
+  /** The same file, with other names for its columns, and no index. */
   Footer withColumns(List<FileColumn> renamed) {
-    return new Footer(renamed, groups, sections, wholeFile);
+    return new Footer(renamed, groups, sections, wholeFile, null);
   }
 
   /** The position of the column with this name, or -1. Among twins, case decides if it can. */
   public int positionOf(String name) {
     int[] exact = hasTwins(name) ? spelt(name) : NONE;
     return exact.length > 0 ? exact[0] : positions.getOrDefault(ScanRequest.keyOf(name), -1);
+  }
+
+  /** The index that pandas left out of the columns, if there is one. */
+  public @Nullable RangeIndex index() {
+    return index == null || positionOf(index.name()) >= 0 ? null : index;
+  }
+
+  /** Whether the values of this column are those of the {@link #index()}. */
+  public boolean isIndex(String name) {
+    return index() instanceof RangeIndex range && NameCase.same(range.name(), name);
   }
 
   /** Whether several columns have this name, if case is ignored. */
@@ -190,6 +204,7 @@ public final class Footer {
   /** About what it takes on the heap. */
   public int retainedBytes() {
     long metadata = 256L * columns.size() * (groups.size() + 1) + 128L * sections.size() + 512;
+    metadata += index == null ? 0 : 2L * index.name().length();
     return (int) Math.min(Integer.MAX_VALUE, metadata + (wholeFile == null ? 0 : wholeFile.end()));
   }
 }

@@ -122,7 +122,8 @@ final class FooterReader {
         reader.columns,
         reader.readGroups(required(metadata.getRow_groups()), 0),
         List.of(),
-        tail.length() == fileSize ? tail : null);
+        tail.length() == fileSize ? tail : null,
+        reader.marks.index());
   }
 
   private static Footer indexed(ObjectStore store, PinnedFile file, int length) {
@@ -150,7 +151,7 @@ final class FooterReader {
                                     reader.readGroups(
                                         large.groupsOf(section), section.firstNumber()))))
             .toList();
-    return new Footer(reader.columns, List.of(), sections, null);
+    return new Footer(reader.columns, List.of(), sections, null, reader.marks.index());
   }
 
   private static <T> T located(ObjectStore store, PinnedFile file, Supplier<T> read) {

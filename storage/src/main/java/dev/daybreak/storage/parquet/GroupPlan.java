@@ -122,7 +122,7 @@ record GroupPlan(
     if (request.schema().folderChecks().get(column.name()) == FolderCheck.EVERYWHERE) {
       return ParquetFolderCheck.boundsOf(column, file.url(), footer, group);
     }
-    if (!request.columns().contains(column)) {
+    if (!request.columns().contains(column) || footer.isIndex(column.name())) {
       return Bounds.UNKNOWN;
     }
     int position = storedPosition(footer, column);

@@ -27,7 +27,9 @@ final class ParquetTypes {
             && element.getRepetition_type() != FieldRepetitionType.REPEATED;
     Meaning meaning = flat ? meaningOf(element) : UNREADABLE;
     int width = flat ? widthOf(element) : 0;
-    if (!fits(meaning.storage, element, width)) {
+    if (!fits(meaning.storage, element, width)
+        || (meaning.storage == Storage.STRING
+            && marks.isWideInteger(required(element.getName())))) {
       meaning = UNREADABLE;
     }
     if (meaning.storage == Storage.INT96 && marks.bySpark()) {

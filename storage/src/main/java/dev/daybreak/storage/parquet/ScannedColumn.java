@@ -62,6 +62,14 @@ final class ScannedColumn {
 
   private int unread;
 
+  /** What gives the values of the current row group, if it is the file's index. */
+  private @Nullable RangeIndex index;
+
+  private @Nullable Evaluator castOfIndex;
+
+  /** How many of the file's rows come before the next batch. It is right for an index only. */
+  private long nextRow;
+
   ScannedColumn(
       Symbol symbol,
       boolean inferred,
@@ -93,6 +101,10 @@ final class ScannedColumn {
     int position = GroupPlan.storedPosition(footer, symbol);
     stored = position >= 0 && plan.chunks().contains(plan.group().chunks().get(position));
     unread = 0;
+    index = footer.isIndex(name()) ? footer.index() : null;
+    if (index != null) {
+      startIndex(index, footer, plan.group());
+    }
     Literal value =
         position < 0 ? plan.file().absentValue(symbol) : new Literal.Null(symbol.type());
     if (!value.equals(absent)) {
@@ -117,18 +129,35 @@ final class ScannedColumn {
     }
   }
 
+  private void startIndex(RangeIndex range, Footer footer, Footer.Group group) {
+    MalformedException.require(
+        !footer.isLarge() && range.hasLength(footer.rowsThrough(footer.groups().getLast())),
+        "pandas kept it only as the range of an index, which cannot be matched with this file's rows. Write the file with index=True");
+    if (misfitOf(Type.BIGINT) instanceof String problem) {
+      throw new MalformedException(problem);
+    }
+    nextRow = footer.rowsThrough(group) - group.rows();
+    if (castOfIndex == null && !symbol.type().equals(Type.BIGINT)) {
+      Symbol raw = new Symbol(0, name(), Type.BIGINT);
+      castOfIndex = Evaluator.of(Widening.cast(raw, symbol.type(), false), List.of(raw));
+    }
+  }
+
   private @Nullable String misfitOf(FileColumn column) {
     if (column.storage() == Storage.UNREADABLE) {
       throw new MalformedException(
           ErrorCode.NOT_SUPPORTED, "it is nested, or of a type that cannot be read");
     }
-    if (!Widening.canCast(column.type(), symbol.type())) {
-      return "it is %s here, which cannot become the table's %s"
-          .formatted(column.type(), symbol.type());
+    return misfitOf(column.type());
+  }
+
+  private @Nullable String misfitOf(Type type) {
+    if (!Widening.canCast(type, symbol.type())) {
+      return "it is %s here, which cannot become the table's %s".formatted(type, symbol.type());
     }
-    return inferred && !Widening.keepsValues(column.type(), symbol.type())
+    return inferred && !Widening.keepsValues(type, symbol.type())
         ? "it is %s here, but %s in the files that were sampled. Declare the table's columns"
-            .formatted(column.type(), symbol.type())
+            .formatted(type, symbol.type())
         : null;
   }
 
@@ -195,9 +224,17 @@ final class ScannedColumn {
 
   void beginBatch(int rows) {
     unread = rows;
+    nextRow += rows;
   }
 
   Column read(int @Nullable [] rows, int count) {
+    if (index != null) {
+      long[] keys = new long[count];
+      for (int i = 0; i < count; i++) {
+        keys[i] = index.valueAt(nextRow - unread + (rows == null ? i : rows[i]));
+      }
+      return converted(Type.BIGINT, castOfIndex, new LongColumn(keys, null), count);
+    }
     if (!stored || reader == null) {
       return constant();
     }
@@ -207,12 +244,17 @@ final class ScannedColumn {
       MalformedException.require(IntStream.range(0, count).allMatch(values::isNull), misfit);
       return constant();
     }
-    Type from = reader.column().type();
+    return converted(reader.column().type(), cast, values, count);
+  }
+
+  private Column converted(Type from, @Nullable Evaluator conversion, Column values, int count) {
     if (inferred && from.exact() && symbol.type().floating()) {
       requireKeptByDouble(from, values, count);
     }
     try {
-      return cast == null ? values : cast.evaluate(new Batch(count, new Column[] {values}));
+      return conversion == null
+          ? values
+          : conversion.evaluate(new Batch(count, new Column[] {values}));
     } catch (JobException e) {
       throw new MalformedException(e.getMessage().replaceFirst("\\.$", ""));
     }

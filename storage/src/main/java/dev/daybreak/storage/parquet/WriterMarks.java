@@ -9,11 +9,12 @@ import dev.daybreak.storage.parquet.page.Storage;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.jspecify.annotations.Nullable;
 
-/** What a footer says of how its writer meant dates, timestamps and durations. */
+/** What a footer says of how its writer meant its columns, beyond their types. */
 final class WriterMarks {
   private static final String PREFIX = "org.apache.spark.";
 
@@ -25,6 +26,8 @@ final class WriterMarks {
   private boolean hivesLegacyDates;
   private @Nullable String hivesZone;
   private Map<String, ChronoUnit> durations = Map.of();
+  private Set<String> wideIntegers = Set.of();
+  private @Nullable RangeIndex index;
 
   WriterMarks(FileMetaData metadata) {
     if (metadata.isSetKey_value_metadata()) {
@@ -34,8 +37,10 @@ final class WriterMarks {
         hivesZone = key.equals("writer.time.zone") ? entry.getValue() : hivesZone;
         if (key.equals("ARROW:schema") && metadata.getSchemaSize() > 0) {
           int columns = required(metadata.getSchema()).getFirst().getNum_children();
-          durations = ArrowDurations.unitsIn(String.valueOf(entry.getValue()), columns);
+          durations = ArrowFields.unitsIn(String.valueOf(entry.getValue()), columns);
+          wideIntegers = ArrowFields.wideIntegersIn(String.valueOf(entry.getValue()), columns);
         }
+        index = key.equals("pandas") ? RangeIndex.in(String.valueOf(entry.getValue())) : index;
         if (key.startsWith(PREFIX)) {
           marks.put(key.substring(PREFIX.length()), String.valueOf(entry.getValue()));
         }
@@ -59,6 +64,14 @@ final class WriterMarks {
 
   boolean byFastparquet() {
     return byFastparquet;
+  }
+
+  @Nullable RangeIndex index() {
+    return index;
+  }
+
+  boolean isWideInteger(String column) {
+    return wideIntegers.contains(column);
   }
 
   /** What a column counts, if Arrow wrote it as a duration. */

@@ -94,6 +94,11 @@ final class ColumnEvidence {
     }
   }
 
+  /** Takes note of a file that has the column as pandas' index. */
+  void addIndex(String url) {
+    types.putIfAbsent(Type.BIGINT, url);
+  }
+
   void add(TextValues values, String url) {
     Type before = text.sawValue() ? text.type() : null;
     text.addAll(values);

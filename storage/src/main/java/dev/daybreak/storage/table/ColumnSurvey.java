@@ -49,6 +49,12 @@ final class ColumnSurvey {
     saturated &= distinct <= Math.max(1, chunkRows / SATURATED_ROWS_PER_VALUE);
   }
 
+  /** Takes note of values that no chunk describes. */
+  void addUnknown() {
+    allBounded = false;
+    allCounted = false;
+  }
+
   /**
    * Most writers count no values. But strings that take under a byte a row are codes of a
    * dictionary, and the bits of a code show how many there are. Zero for other chunks.

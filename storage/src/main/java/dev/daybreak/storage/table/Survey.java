@@ -14,6 +14,7 @@ import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.plan.table.Unusable;
 import dev.daybreak.storage.parquet.Footer;
+import dev.daybreak.storage.parquet.RangeIndex;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.Durations;
@@ -58,6 +59,9 @@ final class Survey {
   /** By column, a file that holds it and lies below no partition folder of that name. */
   private final Map<String, String> onlyInside = new HashMap<>();
 
+  /** By column, a file that has it only as pandas' index. */
+  private final Map<String, String> indexes = new HashMap<>();
+
   private final BitSet parquetFiles = new BitSet();
 
   /** The files whose row groups the layout has, and how many those are. */
@@ -97,6 +101,11 @@ final class Survey {
     examinedBytes += files.get(file).size();
     examinedRows += footer.groups().stream().mapToLong(Footer.Group::rows).sum();
     addKin(file, false, footer.columns().stream().map(FileColumn::name).toList());
+    if (footer.index() instanceof RangeIndex index
+        && !groups.isEmpty()
+        && indexes.size() < MAX_SEEN_COLUMNS) {
+      indexes.putIfAbsent(ScanRequest.keyOf(index.name()), files.get(file).url());
+    }
     Set<String> folders = folderColumns(file);
     for (int i = 0; i < footer.columns().size(); i++) {
       String name = footer.columns().get(i).name();
@@ -211,6 +220,12 @@ final class Survey {
 
   /** The columns of the files, in order of first appearance. */
   Map<String, Inferred> columns() {
+    indexes.forEach(
+        (key, url) -> {
+          if (seen.get(key) instanceof ColumnEvidence column) {
+            column.addIndex(url);
+          }
+        });
     Map<String, Inferred> columns = new LinkedHashMap<>();
     seen.values().forEach(column -> columns.put(column.name(), column.inferred()));
     return columns;
@@ -303,6 +318,9 @@ final class Survey {
         Bounds known = Bounds.ALL_NULL;
         if (footer.isAmbiguous(column.name())) {
           known = Bounds.UNKNOWN;
+        } else if (footer.isIndex(column.name())) {
+          known = Bounds.UNKNOWN;
+          Objects.requireNonNull(surveys.get(column.name())).addUnknown();
         } else if (position >= 0) {
           Footer.Chunk chunk = group.chunks().get(position);
           known =

@@ -6,14 +6,18 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
+import org.jspecify.annotations.Nullable;
 
-/** Arrow stores a duration as a plain INT64, and its unit only in a schema of its own. */
-final class ArrowDurations {
+/** What only Arrow's own schema says: the unit of a duration, or that bytes are an integer. */
+final class ArrowFields {
   /** In the order of Arrow's codes. */
   private static final List<ChronoUnit> UNITS =
       List.of(ChronoUnit.SECONDS, ChronoUnit.MILLIS, ChronoUnit.MICROS, ChronoUnit.NANOS);
@@ -21,11 +25,37 @@ final class ArrowDurations {
   /** A message's length comes after this marker, which Arrow left out before 0.15. */
   private static final int CONTINUATION = -1;
 
-  private ArrowDurations() {}
+  private ArrowFields() {}
+
+  static Map<String, ChronoUnit> unitsIn(String encoded, int columns) {
+    return read(
+        encoded,
+        columns,
+        field ->
+            field.typeType() == Type.Duration
+                    && field.type(new Duration()) instanceof Duration duration
+                ? UNITS.get(duration.unit())
+                : null);
+  }
+
+  /** The columns of integers that have more than 64 bits, as Polars has. */
+  static Set<String> wideIntegersIn(String encoded, int columns) {
+    return read(
+            encoded,
+            columns,
+            field ->
+                field.typeType() == Type.Int
+                        && field.type(new Int()) instanceof Int integer
+                        && integer.bitWidth() > Long.SIZE
+                    ? integer
+                    : null)
+        .keySet();
+  }
 
   /** By the column's name. A schema that is damaged, or of other columns, says nothing. */
-  static Map<String, ChronoUnit> unitsIn(String encoded, int columns) {
-    Map<String, ChronoUnit> units = new HashMap<>();
+  private static <T> Map<String, T> read(
+      String encoded, int columns, Function<Field, @Nullable T> factOf) {
+    Map<String, T> facts = new HashMap<>();
     try {
       ByteBuffer bytes = ByteBuffer.wrap(Base64.getMimeDecoder().decode(encoded));
       if (bytes.getInt() == CONTINUATION) {
@@ -40,14 +70,13 @@ final class ArrowDurations {
       long room = bytes.capacity();
       for (int i = 0; i < columns && room >= 0; i++) {
         Field field = schema.fields(i);
-        if (field.typeType() == Type.Duration
-            && field.type(new Duration()) instanceof Duration duration
-            && field.name() instanceof String name) {
+        T fact = factOf.apply(field);
+        if (fact != null && field.name() instanceof String name) {
           room -= name.length();
-          units.put(name, UNITS.get(duration.unit()));
+          facts.put(name, fact);
         }
       }
-      return units;
+      return facts;
     } catch (RuntimeException _) {
       // FlatBuffers verifies nothing, and fails in several ways.
       return Map.of();
