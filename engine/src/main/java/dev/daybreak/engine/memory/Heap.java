@@ -125,6 +125,16 @@ public final class Heap {
     return !hasRoom(0);
   }
 
+  /** Whether new arrays of so many bytes would fit now, if need be once caches are dropped. */
+  public static boolean couldTake(long bytes) {
+    PENDING_BYTES.addAndGet(bytes);
+    try {
+      return hasRoom(bytes);
+    } finally {
+      PENDING_BYTES.addAndGet(-bytes);
+    }
+  }
+
   private static <T> T take(long bytes, Supplier<T> array) {
     if (TAKEN_BYTES.addAndGet(bytes) % BYTES_PER_QUESTION >= bytes) {
       return array.get();

@@ -9,6 +9,7 @@ import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.LongTextSplitter;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.hash.KeyTable;
+import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.engine.spill.SpillFile;
@@ -89,7 +90,7 @@ public final class Sorter implements AutoCloseable {
   public void add(Batch batch) {
     // Large arrays are not doubled first and refused after.
     if (space.rows.retainedBytes() > MIN_FORESEEN_BYTES
-        && !memory.tryResize(space.bytesToSort() + space.rows.growthFor(batch))) {
+        && !mayGrowBy(space.rows.growthFor(batch))) {
       makeRoom();
     }
     space.rows.append(batch);
@@ -97,6 +98,12 @@ public final class Sorter implements AutoCloseable {
     if (!memory.tryResize(space.bytesToSort())) {
       makeRoom();
     }
+  }
+
+  /** The pool counts what is kept, but the heap must hold a doubled array beside the old one. */
+  private boolean mayGrowBy(long bytes) {
+    return memory.tryResize(space.bytesToSort() + bytes)
+        && (bytes == 0 || Heap.couldTake(2 * bytes));
   }
 
   private void makeRoom() {
