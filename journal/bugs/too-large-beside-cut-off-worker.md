@@ -13,3 +13,4 @@ Every worker had to be found full, unless the store denied it. One whose calls t
 ## Fix
 A worker counts as having no room if the store has failed all of its tries for 30 s, and none of the full worker's meanwhile. So an
 outage of the whole store excuses nobody. A job that would fit only on the cut-off worker fails after a minute, as it does if that worker is down.
+It was [later narrowed to scans](throttle-beside-full-disk-fails-job.md).

@@ -140,6 +140,47 @@ class WhoseFaultTest {
     assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
   }
 
+  @Test
+  void aFullDiskThatNeverGetsAsFarAsTheStoreDoesNotShowThatTheOthersAreCutOff() {
+    Rig rig = new Rig(3, 1);
+    var scan = Rig.scan(0, 1);
+    rig.submit("job", scan);
+    rig.finishAll();
+    rig.tell(Rig.stages("job", Rig.shuffle(1, 9, scan)));
+    rig.forEachTask(
+        300,
+        task -> {
+          if (task.worker().equals("w2")) {
+            rig.refuse(task, Map.of());
+          } else {
+            rig.fail(task, ErrorCode.STORE_UNAVAILABLE);
+          }
+        });
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+  }
+
+  @Test
+  void theOneWorkerWithRoomHasAMinuteToComeBack() {
+    Rig rig = new Rig(2, 1);
+    rig.submit("job", Rig.scan(0, 100));
+    Consumer<Rig.Held> fitsOnlyOnW0 =
+        task -> {
+          if (task.worker().equals("w1")) {
+            rig.refuse(task, Map.of());
+          }
+        };
+    rig.begin(rig.on("w0").getFirst());
+    rig.forEachTask(90, fitsOnlyOnW0);
+    rig.kill("w0");
+    rig.forEachTask(50, fitsOnlyOnW0);
+    assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
+
+    rig.forEachTask(60, fitsOnlyOnW0);
+    assertThat(rig.commands(Command.StageFailed.class))
+        .extracting(Command.StageFailed::code)
+        .containsExactly(ErrorCode.DISK_FULL);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {10, 11, 12, 13, 14, 15})
   void theOneTaskOfAThrottledJobIsTriedElsewhereIfItHangs(int throttledSeconds) {

@@ -131,9 +131,13 @@ public final class DiskPressure {
       job.disk.exhausted.add(worker);
     }
     long aloneSince = Objects.requireNonNullElse(job.disk.aloneSince, state.now);
+    if (state.pool.isDepleted(state.now)) {
+      // A worker that has just gone may have had room.
+      aloneSince = Math.max(aloneSince, state.now - Tuning.RETURN_MICROS);
+    }
     job.disk.aloneSince = aloneSince;
     return !((filledAlone && surelyTooLarge(worker, job, use))
-        || fitsNowhereSince(worker, job, aloneSince));
+        || fitsNowhereSince(attempt, aloneSince));
   }
 
   private boolean tryContendWithLarge(Job job, Use use) {
@@ -209,7 +213,10 @@ public final class DiskPressure {
    * Other programs may be what fills the disks, so this takes a while to conclude. Room is of no
    * use on a worker that cannot read the input.
    */
-  private boolean fitsNowhereSince(Worker full, Job job, long since) {
+  private boolean fitsNowhereSince(Attempt full, long since) {
+    Job job = full.job();
+    // Other tasks can find their disk full before they call the store, which may be serving nobody.
+    boolean wasServed = full.stage.inputs.isEmpty() && !full.stage.plan.uploads();
     // A worker that was full only at first may since have been at work on a long task.
     long lately = since + Tuning.PATIENCE_MICROS / 2 + Tuning.RETRY_MICROS;
     return state.now - since >= Tuning.PATIENCE_MICROS
@@ -219,7 +226,7 @@ public final class DiskPressure {
                     w.member.draining
                         || w.member.badKeys
                         || job.store.isDenied(w)
-                        || job.store.isCutOff(w, full, lately)
+                        || (wasServed && job.store.isCutOff(w, full.worker, lately))
                         || job.disk.fullUntil.getOrDefault(w, Long.MIN_VALUE) >= lately);
   }
 
