@@ -421,6 +421,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [id-$n was read as one name](parameter-after-minus.md)
 - [A condition on a number parameter stayed above joins](parameter-filter-stays-above-join.md)
 - [A Parquet dictionary was held twice, and reserved once](parquet-dictionary-exhausts-heap.md)
+- [A worker's short pause failed its job as DISK_FULL, if the other disks were full](pause-beside-full-disk-fails-job.md)
 - [A worker that was once out of descriptors failed every local read](poisoned-class.md)
 - [A rank of texts that begin alike grouped its rows again and again](rank-of-long-prefix.md)
 - [Reading ahead killed a small worker](read-ahead-exhausts-heap.md)
@@ -438,6 +439,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Readers that were uploading had their shared exchange remade for ever](shared-remade.md)
 - [A summary that was slow to cross was asked for again for ever](slow-link-summary-loop.md)
 - [A large job and a few small ones stood still on a full disk](small-jobs-lock-full-disk.md)
+- [A sort that could have spilled failed its job for lack of heap](sort-doubles-past-heap.md)
 - [A sort copied a repeated text once for each row, and killed its worker](sort-unpacks-repeated-text.md)
 - [Unnesting a text cost the square of its parts](split-into-many-parts.md)
 - [A rotation of keys failed jobs at once](stale-keys.md)
@@ -451,6 +453,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [On NFS, a local folder cannot always show that it published](taken-link-is-unknown.md) (open)
 - [A worker that could not start a thread failed a job as out of memory](thread-limit-fails-job.md)
 - [A worker that could not start a thread neither went on nor exited](thread-limit-wedges-workers.md)
+- [A throttled output failed its job as DISK_FULL, if one worker's disk was full](throttle-beside-full-disk-fails-job.md)
 - [A job beside a throttled upload killed a small worker](throttled-heap.md)
 - [A job that had been throttled stood still when its one task hung](throttled-job-on-hung-disk.md)
 - [A job kept its turn at the disks while the leader could not open or complete its upload](throttled-open-keeps-turn.md)
