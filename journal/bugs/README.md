@@ -337,10 +337,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a restart, a cancel of an older job waited without limit for a look at its output](cancel-after-restart-waits-for-output.md)
 - [A committing job could not be cancelled, even while nothing could be published](cancel-loses-between-uploads.md)
 - [Searches of cancelled jobs piled up](cancelled-regexes-pile-up.md)
-- [A `CASE` on the left of `IN` does not guard its subquery](case-before-in-unguarded.md) (open)
+- [A `CASE` on the left of `IN` does not guard its subquery](case-before-in-unguarded.md)
 - [A cast key between two subqueries pairs all rows](cast-key-between-subqueries-pairs.md)
 - [Two cast keys made a join store all pairs of a key with few values](cast-keys-store-all-pairs.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
+- [A chain of steps that each have a cast in a subquery is refused as too large](chained-guards-too-large.md) (open)
 - [Clean CSV files are refused by the checks for totals, titles and decimal commas](clean-csv-refused-by-chance.md) (open)
 - [Writes failed as BAD_DATA if any writer's clock had been ahead of the leader's](clock-behind-fails-tables.md)
 - [A jump of the wall clock failed jobs for `--time`](clock-jump-passes-time-limit.md)
@@ -363,7 +364,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A healthy duplicate was stopped because the task that it replaced still ran](duplicate-stopped-for-hung-twin.md)
 - [Many empty gzip members overflowed the stack](empty-gzip-members.md)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
-- [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md) (open)
+- [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
 - [A glob needs a disk that gave it no file](glob-needs-unrelated-disk.md) (open)
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
@@ -392,6 +393,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A symbolic link to itself in a table's folder hung the submission](link-loop-hangs.md)
 - [A disk that was full for a moment failed a job as ACCESS_DENIED](local-open-denied.md)
 - [A split that had to run alone waited for as long as every worker had a long task](lone-split-waits-for-long-tasks.md)
+- [A chain of 1,000 terms was refused, and a shorter one could fill the stack](long-chain-refused.md)
 - [A stream of short jobs kept a long one from its turn at the disks](long-job-never-gets-turn.md)
 - [A table of groups doubled its text unforeseen](long-keys.md)
 - [Aggregates of values of 10 MiB killed workers](long-values-aggregate-exhausts-heap.md)
@@ -404,7 +406,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The guard of a subquery inside another paired all rows](nested-cast-subquery-crosses.md)
 - [Nested subqueries with casts made plans that doubled at each level](nested-casts-multiply-plan.md)
 - [An `EXISTS` two levels down pairs its table with all the outermost rows](nested-exists-pairs.md)
-- [A lateral subquery with a `LIMIT` inside another pairs all rows](nested-lateral-pairs-rows.md) (open)
+- [A lateral subquery with a `LIMIT` inside another pairs all rows](nested-lateral-pairs-rows.md)
 - [A new leader charged a shared exchange to each of its readers](new-leader-bills-shared-exchange.md)
 - [Two levels of subqueries with a `NOT IN` under an `OR` were refused](not-in-under-or-refused.md)
 - [A condition with a cast did not guard the next one](null-guard-passes-bad-row.md)
@@ -415,6 +417,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A file of one column was refused for its semicolons](one-column.md)
 - [A new leader failed a job on the word of one worker with stale keys](one-stale-worker.md)
 - [A worker under another uid uploaded anew for ever](other-uid-never-uploads.md)
+- [Nothing in the `ON` of an outer join guarded its subquery](outer-on-unguards-subquery.md)
 - [A job with `overwrite` failed for an output that was written before it was accepted](overwrite-after-409-fails.md)
 - [A job that was accepted just as its output's last job ended failed as `OUTPUT_EXISTS`](overwrite-race-fails.md)
 - [One machine's own `/mnt` was taken for a shared disk](own-parent-folder-refused.md)

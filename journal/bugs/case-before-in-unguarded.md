@@ -3,7 +3,6 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the later fixes to SQL and files
 - **Test:** `GuardsTest.aCaseBeforeAnInGuardsItsSubquery`
-- **Open:** not tried
 
 ## How it showed
 
@@ -11,8 +10,11 @@ A cast in a correlated subquery failed the job on a row that the `CASE` around i
 
 ## Cause
 
-Not looked for.
+The search of an `IN` is a subquery that reads the value on its left. A subquery's result that another subquery reads was joined in for all rows. So was one in the test
+for a null value, since the whole `IN` counted as having no branches. A `CASE` around the whole `IN` had the same gap.
 
 ## Fix
 
-None yet.
+`Relation.withInputsGuarded` gives such a result the guards of the subquery that reads it, and of the branches in which it stands there. `Branches` follows those of the value.
+The first form added to a map while it computed an entry of it, which random queries found. In the second, each search of an `IN` with several columns
+computed the value anew, until the query was refused as too large.

@@ -3,7 +3,6 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the later fixes to SQL and files
 - **Test:** `JoinKeysTest.anExistsWithATinySecondTableStopsAtItsFirstMatch`
-- **Open:** the test has the plan of the inequality only
 
 ## How it showed
 
@@ -17,4 +16,8 @@ so they are nearly as many as the outer rows. An inner join makes all their pair
 
 ## Fix
 
-None yet, and none was tried. Undoing that fix would pair two large tables in full again. Distinct values of only the equalities' outer sides, with the inequality still lifted, should serve both shapes.
+`OuterKeys` joins the tables through the distinct outer sides of the equalities, and all conditions stay in the semi join above. Each pair that some outer row asks for
+is made once, so there are never more than in 0.2.0. A row whose own key is a bad cast is kept for the conditions above; a strict key there would have lost its guards.
+
+The cost: an inequality no longer thins one table before it meets the other. Of 15,500 random queries none had an answer other than DuckDB's. Four that answered now fail on a bad
+cast that no earlier condition guards, as the manual allows. Some plans have far higher estimates, since the tiny table of values is taken for a foreign key's target; those that were timed were no slower.

@@ -3,7 +3,6 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to SQL
 - **Test:** `JoinKeysTest.theLatestRowWithinALateralItemIsFoundByItsKey`
-- **Open:** only the plan was confirmed
 
 ## How it showed
 
@@ -15,4 +14,5 @@ The inner item runs over the distinct values of `a.v`. `Laterals` narrows those 
 
 ## Fix
 
-None yet, and none was tried. Passing correlated conditions down too should tie the values to the outermost row.
+Where every item's keys are to an outer query's row, `Laterals` also passes down the equalities with that row which cannot fail. The first form did so for any item that reads
+that row. One that also had a key of few values to the middle row then met far more values than before, as random queries showed.

@@ -15,6 +15,16 @@
 
 ## Fix
 
-None yet. A caveat in the manual was taken out again, since it mended nothing. One design was worked out but not built: semi-join each source of the
-subquery's rows with the outer rows that reach it. That reads the outer rows twice in ordinary queries, and would try all pairs where their join's key is itself
-inside an `OR`, or where they depend on a row further out.
+None. A caveat in the manual was taken out again, since it mended nothing.
+
+A fix was built and taken back. It semi-joined each table and each total of the subquery with one row that exists only if some outer row reaches the branch. Both failures
+went, and a reached bad value still failed. But that row is made from a copy of the outer rows, which no later condition narrows, and every lookup such as
+`(SELECT rate FROM settings)` in a branch needs it. With tables of 100,000 rows:
+
+| Query | Without | With |
+|---|---|---|
+| The branch in a `WITH` query, of which one `id` is asked for | Reads that row | Reads the whole table |
+| A join whose key is in each branch of an `OR`, beside the subquery | 100,000 rows | About 2 billion pairs |
+| The branch over a comma join, whose key is in the query around it | 100,000 rows | About 3 billion pairs |
+
+These are the plans' estimates. A safe fix needs an error that travels as a value until a row uses it, which the engine lacks.

@@ -48,15 +48,43 @@ class GuardsTest extends StagedQueries {
         "unreached-subquery-fails", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
   }
 
-  @Test
-  void aCaseBeforeAnInGuardsItsSubquery() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CASE WHEN used THEN %s END IN (SELECT a + 4 FROM tied)",
+        "CASE WHEN used THEN %s ELSE n END NOT IN (SELECT a FROM tied)",
+        "n = 1 OR CASE WHEN used THEN %s END IN (SELECT n FROM devices o WHERE o.device > d.device)",
+        "CASE WHEN used THEN %s IN (SELECT a + 4 FROM tied) END",
+        "NOT used OR %s NOT IN (SELECT a FROM tied)"
+      })
+  void aCaseBeforeAnInGuardsItsSubquery(String condition) {
     String sql =
-        """
-        SELECT device FROM devices d
-        WHERE CASE WHEN used THEN (SELECT max(body::INT) FROM events e WHERE e.device = d.device) END
-              IN (SELECT a FROM tied)""";
-    KnownIssue.shows(
-        "case-before-in-unguarded", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
+        "SELECT device FROM devices d WHERE "
+            + condition.formatted(
+                "(SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device)");
+    check(sql, SMALL);
+    assertThatThrownBy(() -> check(sql.replace("used", "(used OR device = 2)"), SMALL))
+        .hasMessageContaining("'n/a'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "d.used AND %s > 3",
+        "CASE WHEN d.used THEN %s END > 3",
+        "CASE WHEN d.device IN (SELECT device FROM devices WHERE used) THEN %s END > 3"
+      })
+  void theOnOfAnOuterJoinGuardsItsSubquery(String condition) {
+    String on =
+        condition.formatted(
+            "(SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device)");
+    String expected =
+        "SELECT d.device, a FROM (SELECT *, %s AS hit FROM devices d) d LEFT JOIN tied ON a = n AND hit"
+            .formatted(on.replace("CAST(", "TRY_CAST("));
+    for (String join : List.of("devices d LEFT JOIN tied", "tied RIGHT JOIN devices d")) {
+      String sql = "SELECT d.device, a FROM %s ON a = n AND %s".formatted(join, on);
+      assertGives(sql, expected, SMALL, new ArrayList<>());
+    }
   }
 
   @Test

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -235,6 +237,31 @@ class JoinKeysTest extends StagedQueries {
     joinsOfCount(from, 86);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LEFT JOIN LATERAL (SELECT max(code::INT) AS x FROM few WHERE id = o.id + %1$d) t%1$d ON true",
+        "LEFT JOIN few t%1$d ON t%1$d.id = (SELECT max(code::INT) FROM few WHERE id = o.id + %1$d)"
+      })
+  void leftJoinsWithCastsInSubqueriesDoNotMultiply(String join) throws IOException {
+    String from =
+        IntStream.range(0, 20)
+            .mapToObj(join::formatted)
+            .collect(Collectors.joining(" ", "few o ", ""));
+    assertThat(explain(from).lines().count()).isLessThan(1000);
+    joinsOfCount(from, 100);
+  }
+
+  @Test
+  void aChainOfQueriesWithCastsInSubqueriesIsNotRefused() {
+    String step = ", w%d AS (FROM w%d o WHERE EXISTS (FROM few WHERE id = o.id AND code::INT > 3))";
+    String from =
+        IntStream.range(0, 16)
+            .mapToObj(i -> step.formatted(i + 1, i))
+            .collect(Collectors.joining("", "(WITH w0 AS (FROM few)", " FROM w16)"));
+    KnownIssue.shows("chained-guards-too-large", "more than 1000000 parts", () -> explain(from));
+  }
+
   @Test
   void nestedNotInsWithCastsAreNotRefused() {
     run("SELECT id FROM " + nestedNotIns(4));
@@ -258,17 +285,14 @@ class JoinKeysTest extends StagedQueries {
   }
 
   @Test
-  void theLatestRowWithinALateralItemIsFoundByItsKey() {
-    String plan =
-        explain(
-            """
+  void theLatestRowWithinALateralItemIsFoundByItsKey() throws IOException {
+    String from =
+        """
             a o, LATERAL (SELECT z.id FROM a LEFT JOIN LATERAL (
               SELECT b.id FROM b WHERE b.id = o.id AND b.wide < a.small ORDER BY b.id DESC LIMIT 1) z ON true
-            WHERE a.id = o.small + 1) y WHERE y.id > 0""");
-    KnownIssue.shows(
-        "nested-lateral-pairs-rows",
-        TOO_MANY_ROWS,
-        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+            WHERE a.id = o.small + 1) y WHERE y.id > 0""";
+    assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount(from, 69_998);
   }
 
   @Test
@@ -293,15 +317,28 @@ class JoinKeysTest extends StagedQueries {
     joinsOfCount(from, count);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "EXISTS (FROM b, tags WHERE b.kind = o.kind AND tag = o.kind AND b.id + tag > o.id) | 69999",
+        "EXISTS (FROM b, tags WHERE b.kind = o.kind AND b.id > o.id AND tag::VARCHAR::INT = o.kind) | 69990",
+        "EXISTS (FROM b, tags WHERE b.kind = o.kind AND tag = (o.id > 9)::INT * 30) | 10",
+        "o.id = 39 OR EXISTS (FROM b, tags WHERE b.kind = o.kind AND tag = (o.id > 9)::INT * 30) | 11"
+      })
+  void anExistsWithATinySecondTableStopsAtItsFirstMatch(String condition, int count)
+      throws IOException {
+    String from = "a o WHERE " + condition;
+    assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
+    joinsOfCount(from, count);
+  }
+
   @Test
-  void anExistsWithATinySecondTableStopsAtItsFirstMatch() {
-    String plan =
-        explain(
-            "a o WHERE EXISTS (FROM b, tags WHERE b.kind = o.kind AND tag = o.kind AND b.id + tag > o.id)");
-    KnownIssue.shows(
-        "exists-over-two-tables-pairs-rows",
-        TOO_MANY_ROWS,
-        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+  void aKeyThatOnlyTheOuterRowTiesFailsJustWhereItIsReached() throws IOException {
+    String from =
+        "a o WHERE o.kind < %d AND EXISTS (FROM few, tags WHERE few.kind = o.kind AND few.body::INT = o.id AND tag = o.id %% 20)";
+    joinsOfCount(from.formatted(9), 90);
+    assertThatThrownBy(() -> joinsOfCount(from.formatted(10), 0)).hasMessageContaining("'n/a'");
   }
 
   @Test

@@ -163,6 +163,21 @@ class SqlCompilerTest {
         .hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT 1 FROM scans WHERE false%s | ' OR charge = %d'",
+        "WITH w AS (SELECT 1 AS a FROM scans WHERE true%s) FROM w | ' AND charge <> %d'",
+        "SELECT CASE WHEN false%s THEN 1 END AS a FROM scans | ' OR charge = %d'",
+        "WITH w AS (SELECT 1 AS a%s) FROM w | ' UNION ALL SELECT %d'"
+      })
+  void takesAChainOfJustTheStatedLength(String query, String link) {
+    assertThat(compile(query.formatted(repeated(999, link))).names()).hasSize(1);
+    assertThat(refusal(query.formatted(repeated(1000, link))))
+        .hasMessageContaining("More than 1000 terms");
+  }
+
   @Test
   void findsTheTablesThatAreReadButNotThoseThatWithHides() {
     String sql =

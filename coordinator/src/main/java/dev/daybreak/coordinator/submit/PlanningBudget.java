@@ -68,6 +68,10 @@ public final class PlanningBudget {
       new Allowance(
           Duration.ofSeconds(Long.getLong("daybreak.planningSeconds", 20)).toNanos(),
           Long.getLong("daybreak.planningBytes", HEAP_BYTES / 8));
+
+  /** Planning recurses as deep as a query's limits allow. Untouched stack costs nothing. */
+  private static final long STACK_BYTES = 8 << 20;
+
   private final Attempts attempts;
   private final ThreadFactory threads;
   private final Turns shared = new Turns(QUICK_AT_ONCE);
@@ -78,7 +82,7 @@ public final class PlanningBudget {
   private final AtomicLong othersBytes = new AtomicLong();
 
   public PlanningBudget(Attempts attempts) {
-    this(attempts, Thread.ofPlatform().name("planner").daemon().factory());
+    this(attempts, Thread.ofPlatform().name("planner").stackSize(STACK_BYTES).daemon().factory());
   }
 
   PlanningBudget(Attempts attempts, ThreadFactory threads) {

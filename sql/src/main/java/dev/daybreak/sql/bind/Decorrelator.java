@@ -48,6 +48,13 @@ final class Decorrelator {
     boolean lostItsKey() {
       return Links.tieOnlyThroughOuterRow(conditions, node);
     }
+
+    boolean picksByEquality() {
+      return conditions.stream()
+          .allMatch(
+              each ->
+                  isEquality(each) || Collections.disjoint(Exprs.symbols(each), node.outputs()));
+    }
   }
 
   /**
@@ -103,7 +110,7 @@ final class Decorrelator {
       }
     }
     Node keyed = readyToLift(rows);
-    Lifted lifted = orOverDomain(lift(keyed), keyed);
+    Lifted lifted = orOverDomain(lift(keyed).map(all -> withTablesTied(all, keyed)), keyed);
     return Trees.join(kind, outer.node(), lifted.node, Nodes.concat(lifted.conditions, conditions));
   }
 
@@ -117,9 +124,17 @@ final class Decorrelator {
     }
     Node.Aggregate aggregate = (Node.Aggregate) row;
     Node keyed = readyToLift(aggregate.input());
-    Lifted input = orOverDomain(lift(keyed).flatMap(this::byEquality), keyed);
+    Optional<Lifted> lifted =
+        lift(keyed).map(all -> all.picksByEquality() ? withTablesTied(all, keyed) : all);
+    Lifted input = orOverDomain(lifted.flatMap(this::byEquality), keyed);
     Lifted reached = new Lifted(input.node, Nodes.concat(reach, input.conditions));
     return joinAggregate(outer.node(), reached, aggregate.calls(), context);
+  }
+
+  private Lifted withTablesTied(Lifted lifted, Node rows) {
+    return lifted.lostItsKey()
+        ? new OuterKeys(context, outer, lifted).tied(reach, Trees.mayReject(rows)).orElse(lifted)
+        : lifted;
   }
 
   private Node readyToLift(Node rows) {

@@ -302,19 +302,22 @@ final class FromBinder {
       return rows.node();
     }
     Relation other = new Relation(context, right);
+    List<Symbol> ofLeft = new ArrayList<>();
+    List<Symbol> ofRight = new ArrayList<>();
     for (Symbol result : results) {
       Set<Symbol> inputs = context.subqueries.inputsOf(result);
       if (Collections.disjoint(inputs, left.outputs())) {
-        other.joinSubqueries(List.of(result));
+        ofRight.add(result);
       } else if (Collections.disjoint(inputs, right.outputs())) {
-        rows.joinSubqueries(List.of(result));
+        ofLeft.add(result);
       } else {
         throw new JobException(
             ErrorCode.NOT_SUPPORTED,
             "A subquery that uses both sides of a join is supported in an inner join only.");
       }
     }
-    rows.join(kind, other.node(), conditions);
+    List<Expr> on = rows.withOwnSubqueries(other.withOwnSubqueries(conditions, ofRight), ofLeft);
+    rows.join(kind, other.node(), on);
     return rows.node();
   }
 

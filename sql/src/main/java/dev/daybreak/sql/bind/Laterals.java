@@ -1,5 +1,6 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Sets;
 import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ final class Laterals {
 
   /** By the result of the first join. */
   private final IdentityHashMap<Node, Item> items = new IdentityHashMap<>();
+
+  /** The columns of outer queries that conditions may read, in the FROM that is being narrowed. */
+  private Set<Symbol> outerColumns = Set.of();
 
   Laterals(Context context) {
     this.context = context;
@@ -61,15 +66,53 @@ final class Laterals {
       return from;
     }
     List<Expr> conditions = Exprs.operands(Function.AND, where);
+    outerColumns = outerColumnsOfKeys(from, conditions);
     List<Expr> safe =
         within(from, conditions).stream()
             .filter(each -> !each.equals(Exprs.TRUE))
+            .filter(each -> Exprs.within(each, from) || isKeyToOuterRow(each, from))
             .filter(each -> !Failures.mayReject(each) || !Links.isKey(each, from))
             .map(Failures::lenient)
             .toList();
     Node narrowed = filtered(from, safe, conditions);
     Nodes.find(from, Node.class).forEach(items::remove);
     return narrowed;
+  }
+
+  /**
+   * An item that reads an outer query's row meets that row's values only after it has met those of
+   * the rows before it. So these need their keys to the outer row first.
+   */
+  private Set<Symbol> outerColumnsOfKeys(Node from, List<Expr> conditions) {
+    if (!Nodes.find(from, Node.class).stream()
+        .flatMap(node -> Stream.ofNullable(items.get(node)))
+        .allMatch(item -> hasKeyOnlyFurtherOut(item, from))) {
+      return Set.of();
+    }
+    Set<Symbol> columns =
+        Exprs.symbols(conditions.stream().filter(each -> isKeyToOuterRow(each, from)).toList());
+    columns.removeAll(from.outputs());
+    return columns;
+  }
+
+  /** With a key of its own, the outer row's would only add to the values that it meets. */
+  private static boolean hasKeyOnlyFurtherOut(Item item, Node from) {
+    Set<Symbol> equated =
+        Exprs.symbols(
+            Nodes.find(item.right, Node.class).stream()
+                .flatMap(node -> Trees.exprs(node).stream())
+                .filter(Links::isEquality)
+                .toList());
+    return Collections.disjoint(equated, item.left.outputs())
+        && !Collections.disjoint(equated, Trees.freeSymbols(from));
+  }
+
+  private boolean isKeyToOuterRow(Expr condition, Node from) {
+    Set<Symbol> symbols = Exprs.symbols(condition);
+    return Links.isEquality(condition)
+        && !Failures.mayReject(condition)
+        && !Collections.disjoint(symbols, from.outputs())
+        && symbols.stream().noneMatch(context.subqueries::isResult);
   }
 
   /**
@@ -95,7 +138,7 @@ final class Laterals {
     return Nodes.filter(
         rest,
         safe.stream()
-            .filter(each -> inputs.stream().noneMatch(input -> Exprs.within(each, input)))
+            .filter(each -> inputs.stream().noneMatch(input -> isWithin(each, input)))
             .toList());
   }
 
@@ -119,7 +162,7 @@ final class Laterals {
     return Nodes.filter(narrowed, safe.stream().filter(each -> !done.contains(each)).toList());
   }
 
-  private static List<Expr> failingNulls(Node side, List<Expr> safe) {
+  private List<Expr> failingNulls(Node side, List<Expr> safe) {
     List<Expr> nulls =
         side.outputs().stream().<Expr>map(column -> new Literal.Null(column.type())).toList();
     return within(side, safe).stream()
@@ -164,7 +207,7 @@ final class Laterals {
    * @param valuesLast whether the item's values are computed above the others. They must not stand
    *     between those and a key or an item that is still to come.
    */
-  private static Node unnested(Item item, Node left, List<Expr> keys, boolean valuesLast) {
+  private Node unnested(Item item, Node left, List<Expr> keys, boolean valuesLast) {
     List<Node> tables = new ArrayList<>();
     List<Expr> conditions = new ArrayList<>();
     takeApart(left, tables, conditions);
@@ -242,7 +285,11 @@ final class Laterals {
     return !items.isEmpty() && Nodes.find(node, Node.class).stream().anyMatch(items::containsKey);
   }
 
-  private static List<Expr> within(Node node, List<Expr> conditions) {
-    return conditions.stream().filter(each -> Exprs.within(each, node)).toList();
+  private List<Expr> within(Node node, List<Expr> conditions) {
+    return conditions.stream().filter(each -> isWithin(each, node)).toList();
+  }
+
+  private boolean isWithin(Expr condition, Node node) {
+    return node.outputs().containsAll(Sets.difference(Exprs.symbols(condition), outerColumns));
   }
 }

@@ -156,9 +156,23 @@ final class OuterRows {
       kept = node;
       source = node;
     }
-    Relation rows = new Relation(context, withLenientFilters(source));
+    Node least = all.isEmpty() ? belowLeftJoins(source, used) : source;
+    Relation rows = new Relation(context, withLenientFilters(least));
     rows.joinSubqueries(all);
     return Trees.distinct(Nodes.filter(rows.node(), all), used);
+  }
+
+  /**
+   * The smallest part of the tree that has the same values of these columns. A left join drops
+   * none, and a copy of it would double the plan with each subquery that is joined so.
+   */
+  private static Node belowLeftJoins(Node tree, List<Symbol> columns) {
+    boolean keepsRows =
+        tree instanceof Node.Project
+            || (tree instanceof Node.Join join && join.kind() == JoinKind.LEFT);
+    return keepsRows && Nodes.inputs(tree).getFirst().outputs().containsAll(columns)
+        ? belowLeftJoins(Nodes.inputs(tree).getFirst(), columns)
+        : tree;
   }
 
   /**

@@ -99,9 +99,20 @@ final class Shapes {
     if (call.window() != null || call.hasAggregateClauses() || call.ignoreNulls()) {
       return number(node);
     }
+    if (node.getKind() == SqlKind.AND || node.getKind() == SqlKind.OR) {
+      return ofChain(node);
+    }
     return call.name().equals(Operators.KEPT_GROUP)
         ? of(call.args().getFirst())
         : ofParts("call " + call.name().replace("!=", "<>"), call.args());
+  }
+
+  /** In a loop, since a chain may be too long for the stack. */
+  private int ofChain(SqlCall chain) {
+    return Invocation.chain(chain, chain.getKind()).stream()
+        .mapToInt(this::of)
+        .reduce((before, term) -> number(List.of(chain.getKind(), before, term)))
+        .orElseThrow();
   }
 
   private int ofParts(String head, List<SqlNode> parts) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -247,10 +248,19 @@ final class Subqueries {
     return Failures.lenient(withLenientResults(condition));
   }
 
+  /** The same value, from copies of all results but these. The originals are joined elsewhere. */
+  Expr withCopies(Expr expr, List<Symbol> kept) {
+    return withLenientResults(expr, symbol -> isResult(symbol) && !kept.contains(symbol));
+  }
+
   private Expr withLenientResults(Expr expr) {
+    return withLenientResults(expr, this::restsOnFailure);
+  }
+
+  private Expr withLenientResults(Expr expr, Predicate<Symbol> copied) {
     Map<Symbol, Expr> copies = new HashMap<>();
     for (Symbol symbol : Exprs.symbols(expr)) {
-      if (restsOnFailure(symbol)) {
+      if (copied.test(symbol)) {
         copies.put(symbol, lenientResult(symbol));
       }
     }

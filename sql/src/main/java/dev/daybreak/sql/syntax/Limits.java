@@ -7,8 +7,14 @@ public final class Limits {
   /** Of parentheses and CASE expressions. */
   public static final int NESTING = 64;
 
-  /** Of the parsed tree, in which a chain of operators is as deep as it is long. */
-  public static final int SYNTAX_DEPTH = 1000;
+  /** The terms in one chain of an operator, such as OR. */
+  public static final int CHAIN = 1000;
+
+  /**
+   * Of the parsed tree, in which a chain is as deep as it is long. The rest is for the chain's
+   * first term, and for the query around it.
+   */
+  public static final int SYNTAX_DEPTH = CHAIN + 100;
 
   /** Of an expression, once functions are written in terms of kernels. */
   public static final int EXPRESSION_DEPTH = 200;

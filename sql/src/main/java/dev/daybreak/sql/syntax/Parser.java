@@ -66,7 +66,7 @@ public final class Parser {
     } catch (StackOverflowError e) {
       throw tooDeep(text, Lexer.position(parser.token));
     }
-    checkSize(query, 0, text);
+    checkSize(query, 0, 0, text);
     return query;
   }
 
@@ -90,14 +90,17 @@ public final class Parser {
   /**
    * Returns the number of parts. Calcite repeats the operand of a CASE for each WHEN, so a short
    * text can stand for a huge tree.
+   *
+   * @param links how many operators of its own kind have the node at the start of their chain
    */
-  private static int checkSize(SqlNode node, int depth, SqlText text) {
-    if (depth > Limits.SYNTAX_DEPTH) {
+  private static int checkSize(SqlNode node, int depth, int links, SqlText text) {
+    if (depth > Limits.SYNTAX_DEPTH || links + 2 > Limits.CHAIN) {
       throw tooDeep(text, node.getParserPosition());
     }
     int parts = 1;
     for (SqlNode child : children(node)) {
-      parts += checkSize(child, depth + 1, text);
+      boolean continues = parts == 1 && child.getKind() == node.getKind();
+      parts += checkSize(child, depth + 1, continues ? links + 1 : 0, text);
       if (parts > Limits.PLAN_SIZE) {
         throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_LARGE);
       }
@@ -109,7 +112,7 @@ public final class Parser {
     return text.error(
         ErrorCode.LIMIT_EXCEEDED,
         position,
-        "More than %d operators are chained or nested here.".formatted(Limits.SYNTAX_DEPTH));
+        "More than %d terms are chained or nested here.".formatted(Limits.CHAIN));
   }
 
   private static SqlException unexpected(SqlText text, List<Token> tokens, Token token) {

@@ -1,6 +1,8 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.NameCase;
 import java.util.HashSet;
@@ -100,8 +102,11 @@ public final class TableNames {
 
   /** How often a name stands for a table, in the query and its subqueries. */
   public static long timesRead(SqlNode node, String table) {
-    return tablesOf(node).filter(name -> NameCase.same(name.toString(), table)).count()
-        + Parser.children(node).stream().mapToLong(child -> timesRead(child, table)).sum();
+    // A chain is as deep as it is long, and a stream for each of its links would fill the stack.
+    return Streams.stream(Traverser.forTree(Parser::children).depthFirstPreOrder(node))
+        .flatMap(TableNames::tablesOf)
+        .filter(name -> NameCase.same(name.toString(), table))
+        .count();
   }
 
   /** The names in the FROM of a SELECT. */

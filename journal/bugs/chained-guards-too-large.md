@@ -1,0 +1,22 @@
+# A chain of steps that each have a cast in a subquery is refused as too large
+
+- **Harm:** never ends
+- **Found by:** the author of the fix, after an independent tester (a model) had one query refused
+- **Test:** `JoinKeysTest.aChainOfQueriesWithCastsInSubqueriesIsNotRefused`, and `leftJoinsWithCastsInSubqueriesDoNotMultiply` for the mended part
+- **Open:** only left joins whose subqueries read the first table were mended
+
+## How it showed
+
+Of 23 kinds of query with up to 16 correlated subqueries that cast text, five were refused that 0.2.0 plans: chains of `WITH` queries of two kinds, from 13 and 14 steps,
+nested subqueries in `FROM`, lateral items that each read the one before, and left joins with a subquery in each `ON`. Planning 12 of those lateral items takes 3 s.
+
+## Cause
+
+Each such cast is guarded by a copy of the outer rows, which hold all earlier steps with their copies. So the written plan doubles with each step.
+
+## Fix
+
+`OuterRows.belowLeftJoins` leaves out of the copy the left joins whose columns it does not need. That mends the left joins.
+
+The rest is open. A `WITH` query's copies share its rows, and the plan that runs stays small, but every walk of the bound tree enters each copy, so the limit must count them.
+Sharing the rows before a lateral item would store a comma join before it has its key.

@@ -1,0 +1,134 @@
+package dev.daybreak.sql.bind;
+
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Failures;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JoinKind;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Build;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Joins tables of a subquery that only the outer row ties, through the distinct outer sides of
+ * their equalities. That keeps each pair which some outer row asks for, once, however many ask. So
+ * it never makes more rows than pairing the tables in full, as a {@link Domain} can.
+ */
+final class OuterKeys {
+  private final Context context;
+  private final Decorrelator.Lifted lifted;
+  private final OuterRows outer;
+
+  /** Each has its inner side first. */
+  private final List<Call> keys = new ArrayList<>();
+
+  OuterKeys(Context context, OuterRows outer, Decorrelator.Lifted lifted) {
+    this.context = context;
+    this.outer = outer;
+    this.lifted = lifted;
+    for (Expr condition : lifted.conditions()) {
+      if (Links.isEquality(condition) && condition instanceof Call call) {
+        List<Expr> sides =
+            Exprs.within(call.args().getFirst(), lifted.node())
+                ? call.args()
+                : call.args().reversed();
+        if (Exprs.within(sides.getFirst(), lifted.node())
+            && Exprs.within(sides.getLast(), outer.node())) {
+          keys.add(new Call(call.function(), sides, call.type()));
+        }
+      }
+    }
+  }
+
+  /** The same conditions, over only the rows that their equalities pick for some outer row. */
+  Optional<Decorrelator.Lifted> tied(List<Expr> reach, boolean exact) {
+    List<Expr> sides = keys.stream().map(OuterKeys::outerSide).distinct().toList();
+    boolean isDomain =
+        Exprs.symbols(lifted.conditions()).stream()
+            .filter(outer.node().outputs()::contains)
+            .allMatch(sides::contains);
+    if (keys.size() < 2 || isDomain || !canEnter(lifted.node())) {
+      return Optional.empty();
+    }
+    List<Symbol> columns = context.symbolsLike(sides);
+    Node values = outer.allMade(new Node.Project(FromBinder.ONE_ROW, columns, sides), reach, exact);
+    List<Expr> on = new ArrayList<>();
+    for (Call key : keys) {
+      Symbol column = columns.get(sides.indexOf(outerSide(key)));
+      Expr inner = key.args().getFirst();
+      if (Failures.mayReject(inner)) {
+        List<Symbol> pair = context.symbolsLike(List.of(Exprs.TRUE, column));
+        values = withRejected(values, key.function(), column, pair);
+        on.add(Exprs.test(Function.EQUAL, Failures.isRejected(inner), pair.getFirst()));
+        on.add(Exprs.test(Function.NOT_DISTINCT, Failures.nullIfRejected(inner), pair.getLast()));
+      } else {
+        on.add(Exprs.test(key.function(), inner, column));
+      }
+    }
+    Set<Symbol> read = Exprs.symbols(on);
+    List<Symbol> used = values.outputs().stream().filter(read::contains).toList();
+    Node distinct = used.equals(columns) ? values : Trees.distinct(values, used);
+    return Optional.of(
+        new Decorrelator.Lifted(joined(lifted.node(), distinct, on), lifted.conditions()));
+  }
+
+  /**
+   * A row whose key is rejected stays, for the conditions above to drop it or fail on it. So each
+   * row of values comes twice, with two more columns: whether it is for such rows, and else the
+   * key.
+   */
+  private static Node withRejected(Node values, Function equality, Symbol key, List<Symbol> pair) {
+    Symbol bad = pair.getFirst();
+    Node both = new Node.Values(List.of(bad), List.of(List.of(Exprs.FALSE), List.of(Exprs.TRUE)));
+    Node twice = Trees.join(JoinKind.INNER, values, both, List.of());
+    List<Expr> mayMatch =
+        equality == Function.EQUAL ? List.of(Build.or(bad, Build.isNotNull(key))) : List.of();
+    return Nodes.extend(
+        Nodes.filter(twice, mayMatch), Map.of(pair.getLast(), Build.onlyIf(Build.not(bad), key)));
+  }
+
+  private static Expr outerSide(Call key) {
+    return Failures.nullIfRejected(key.args().getLast());
+  }
+
+  private Node joined(Node node, Node values, List<Expr> on) {
+    if (!liesBelow(node)) {
+      return Nodes.select(Trees.join(JoinKind.INNER, node, values, on), node.outputs());
+    }
+    List<Node> inputs = new ArrayList<>(Nodes.inputs(node));
+    inputs.set(0, joined(inputs.getFirst(), values, on));
+    return Nodes.withInputs(node, inputs);
+  }
+
+  private boolean canEnter(Node node) {
+    return liesBelow(node) ? canEnter(Nodes.inputs(node).getFirst()) : canComeBetween(node);
+  }
+
+  /** Whether the first input has all that the keys read, and may lose rows in the node's stead. */
+  private boolean liesBelow(Node node) {
+    boolean passesRows =
+        node instanceof Node.Filter
+            || node instanceof Node.Project
+            || (node instanceof Node.Join join && join.kind().mayCopyRight());
+    return passesRows
+        && keys.stream()
+            .allMatch(key -> Exprs.within(key.args().getFirst(), Nodes.inputs(node).getFirst()));
+  }
+
+  /** Whether the joins can be reordered so that the keys' values stand between their tables. */
+  private boolean canComeBetween(Node node) {
+    if (!Links.tieOnlyThroughOuterRow(List.copyOf(keys), node)) {
+      return true;
+    }
+    return node instanceof Node.Join join
+        && join.kind() == JoinKind.INNER
+        && Nodes.inputs(join).stream().allMatch(this::canComeBetween);
+  }
+}
