@@ -19,3 +19,5 @@ an index from 0, and every other field is empty or the sum of its column. Ids th
 A large file that ends in `All` and numbers is read once more, until a second `All` is met.
 
 A margin of means cannot be told from a record, since the weights are not in the file. It is read as one, as such a `Total` is.
+
+Another tester added LibreOffice's `Total Result`, which is now a label like `Grand Total` (`aLastRowOfTotalsIsFoundHoweverAmountsAreWritten`).

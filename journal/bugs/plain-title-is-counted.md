@@ -2,12 +2,13 @@
 
 - **Harm:** wrong answer
 - **Found by:** the author of the fix of `title-as-wide-as-table`, by reasoning
-- **Test:** `UnseenSignsTest.aTitleAsWideAsTheTableIsNoHeader`
+- **Test:** `UnseenSignsTest.aTitleAsWideAsTheTableIsNoHeader`, `aSecondLineOfHeadersIsNoRow`
 - **Open:** no sign is known that tells it from an ordinary file
 
 ## How it showed
 
 With `Report,Sales` above `id,amt`, or `Report:,Sales` above `hub,amt`, `count(*)` of two rows is 3.
+A tester found the same of the two lines that pandas writes for `agg({"kg": ["sum"]})`: `,sum,max` is a record below `hub,kg,eur`.
 
 ## Cause
 

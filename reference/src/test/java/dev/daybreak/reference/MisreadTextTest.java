@@ -133,6 +133,8 @@ class MisreadTextTest {
         "Oslo;2\\nBern;\\N\\nLyon;4\\nTotal;6|",
         "Oslo;5\\nTotal;5|",
         "Oslo;2\\nLyon;4\\nSumme;6|",
+        "Oslo;2\\nLyon;4\\nTotal Result;6|",
+        "Oslo;2\\nOslo Result;2\\nLyon;4\\nLyon Result;4\\nTotal Result;6|",
         "Oslo;2\\nLyon;4\\nGesamtergebnis;6|",
         "Oslo;2\\nLyon;4\\nTotal général;6|",
         "Oslo;3.33\\nLyon;3.33\\nRome;3.33\\nTotal;10.00|",
@@ -290,6 +292,30 @@ class MisreadTextTest {
     String notes = "\"%s\",1.500\n".formatted(note).repeat(3);
     writeUnexamined("note,kg\n" + notes, "note,kg\n" + "\"4,5\",1.500\n".repeat(3));
     assertThat(run("SELECT max(kg) FROM t")).isEqualTo("1.5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9 days 00:00:00, 10 days 00:00:00",
+    "-2 days +23:00:00, -1 days +23:00:00",
+    "31-JAN-26 08.00.00.000000 AM, 02-FEB-26 08.00.00.000000 AM"
+  })
+  void durationsAndOraclesTimestampsAreNotOrderedAsText(String less, String more)
+      throws IOException {
+    write("a.csv", "id,x\n1,%s\n2,%s\n".formatted(less, more));
+    assertRefused("SELECT max(x) FROM t", "VARCHAR");
+    assertThat(run("SELECT count(DISTINCT x) FROM t")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300_000})
+  void durationsOfOneWidthAreInOrder(int count) throws IOException {
+    String rows = "x\n" + "0 days 01:00:00\n".repeat(count) + "8 days 00:00:00.500000\n";
+    write("a.csv", rows);
+    assertThat(run("SELECT max(x) FROM t")).isEqualTo("8 days 00:00:00.500000");
+    write("a.csv", rows + "10 days 00:00:00\n");
+    assertRefused("SELECT max(x) FROM t", "CAST");
+    assertThat(run("SELECT max(x::INTERVAL) = INTERVAL 10 DAY FROM t")).isEqualTo("true");
   }
 
   @Test

@@ -62,6 +62,15 @@ class UnseenSignsTest {
   }
 
   @Test
+  void aSecondLineOfHeadersIsNoRow() throws IOException {
+    write("a.csv", "hub,kg,eur\n,sum,max\nLima,10,2.5\nOslo,29,3.0\n");
+    KnownIssue.shows(
+        "plain-title-is-counted",
+        "but was: \"3\"",
+        () -> assertRefusedOrGives("SELECT count(kg) FROM t", "header", "2"));
+  }
+
+  @Test
   void decimalCommasCountInAPartitionThatIsSkipped() throws IOException {
     write("k=1/a.csv", "discount,n\n" + POINTS);
     write("k=2/a.csv", "discount,n\n" + POINTS + "\"4,55\",1.200\n");

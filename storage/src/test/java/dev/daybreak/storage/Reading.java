@@ -13,6 +13,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.output.ChunkWriter;
@@ -34,14 +35,18 @@ import java.util.stream.IntStream;
 public final class Reading {
   private final ObjectStore store;
   private PinnedTable table;
-  private final List<Symbol> all;
-  private List<Symbol> outputs;
+  private List<Symbol> all = List.of();
+  private List<Symbol> outputs = List.of();
   private final List<Expr> filters = new ArrayList<>();
   private long memoryBytes = 256 << 20;
 
   public Reading(ObjectStore store, TableSpec spec) {
     this.store = store;
     table = new Tables(store).pin(spec);
+    readAll();
+  }
+
+  private void readAll() {
     List<Field> fields = table.schema().columns();
     all =
         IntStream.range(0, fields.size())
@@ -86,6 +91,13 @@ public final class Reading {
 
   public Reading asOfFirstVersion() {
     table = table.with(table.schema().asOfFirstVersion());
+    return this;
+  }
+
+  /** As if another version had found these columns in the files. */
+  public Reading pinnedWith(Field... columns) {
+    table = table.with(new TableSchema(List.of(columns), 0).withOrigin(table.schema().origin()));
+    readAll();
     return this;
   }
 

@@ -16,7 +16,7 @@ enum Look {
   STAND_IN,
   /** A number with groups, a decimal comma, a currency or the like. */
   FORMATTED_NUMBER,
-  /** A number with a plus sign or leading zeros, or one that no type keeps. */
+  /** A number with a plus sign or leading zeros, one that no type keeps, or a duration. */
   ODD_NUMBER,
   /** A date or a time that is not in ISO 8601's form. */
   ODD_MOMENT,
@@ -49,6 +49,10 @@ enum Look {
           (?:[eE][-+]?\\d+)?(?:\\h?[\\p{Sc}%%])?[-)]?"""
               .formatted(SIGN));
 
+  /** As pandas writes one. The first group is all but a fraction of a second. */
+  static final Pattern DURATION =
+      Pattern.compile("(-?\\d+ days \\+?\\d\\d:\\d\\d:\\d\\d)(?:\\.\\d+)?");
+
   private static final String MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
   private static final Pattern CALENDAR =
       Pattern.compile(
@@ -58,6 +62,7 @@ enum Look {
           |\\d{4}([-/.])\\d\\d?\\2\\d\\d?|\\d\\d?/\\d{4}|\\d{4}[-/]\\d\
           |(?:\\d\\d?(?:st|nd|rd|th|\\.)?[-/ ]?)?%1$s\\.?,?[-/ ]?(?:\\d\\d){1,2}\
           |%1$s\\.? +\\d\\d?(?:st|nd|rd|th)?(?:,? \\d{4})?)(?:,?[ T:]\\d\\d?:\\d.*)?\
+          |\\d\\d-%1$s-(?:\\d\\d){1,2} \\d\\d\\.\\d\\d\\.\\d\\d.*\
           |\\d{1,3}:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?(?:\\h?(?:[ap]m|z|[-+]\\d\\d(?::?\\d\\d)?))?"""
               .formatted(MONTH));
 
@@ -82,7 +87,7 @@ enum Look {
         || PHONE_OR_ADDRESS.matcher(text).matches()) {
       return TEXT;
     }
-    if (ODD.matcher(text).matches()) {
+    if (ODD.matcher(text).matches() || DURATION.matcher(text).matches()) {
       return ODD_NUMBER;
     }
     if (CALENDAR.matcher(text).matches()) {

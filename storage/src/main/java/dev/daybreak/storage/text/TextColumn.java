@@ -209,7 +209,7 @@ final class TextColumn {
     }
     if (!same) {
       String value = new String(bytes, start, length, UTF_8);
-      if (Look.of(value).isMeasure()) {
+      if (Look.of(value).isMeasure() && !shape.equals(TextValues.shapeOf(value))) {
         throw new MalformedException(
             """
             %s is not written like the values at the start of the files, so as text it may be out \

@@ -3,6 +3,7 @@ package dev.daybreak.storage.text;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.Assumptions;
 import dev.daybreak.plan.table.FilePiece;
@@ -24,6 +25,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of CSV and JSON Lines pieces, which must be opened in the order given here. */
@@ -48,6 +51,13 @@ public final class TextSource implements RowSource {
   private final List<TextColumn> columns = new ArrayList<>();
   private final Map<String, Integer> columnByKey = new HashMap<>();
   private final Set<String> knownKeys = new HashSet<>();
+
+  /** Those of the known keys that stand for a name with a byte-order mark. */
+  private final Set<String> unmarkedKeys = new HashSet<>();
+
+  /** Each column's place among the cells. */
+  private final int[] cellsOf;
+
   private final ArrayDeque<Started> ahead = new ArrayDeque<>();
 
   /** For the partition columns that the current file holds, by their place among the cells. */
@@ -80,6 +90,39 @@ public final class TextSource implements RowSource {
     for (Symbol column : request.checked()) {
       columnByKey.put(ScanRequest.keyOf(column.name()), columnByKey.size());
     }
+    cellsOf = IntStream.range(0, columns.size()).toArray();
+    admitMarkedNames();
+  }
+
+  /** A job that 0.2.0 pinned may name a column with a mark, which files' names no longer have. */
+  private void admitMarkedNames() {
+    List<Field> all = request.schema().columns();
+    for (int position = 0; position < all.size(); position++) {
+      String name = all.get(position).name();
+      Integer column = columnByKey.get(ScanRequest.keyOf(name));
+      for (String key : unmarkedKeysOf(name, position)) {
+        unmarkedKeys.add(key);
+        if (column != null
+            && column < columns.size()
+            && columnByKey.putIfAbsent(key, cellsOf[column]) instanceof Integer twin
+            && twin < columns.size()) {
+          cellsOf[column] = twin;
+        }
+      }
+    }
+    knownKeys.addAll(unmarkedKeys);
+  }
+
+  /** In a CSV header, the mark may also have hidden spaces, quotes or the lack of a name. */
+  private static List<String> unmarkedKeysOf(String name, int position) {
+    String bare = Records.nameOf(name);
+    if (bare.equals(name)) {
+      return List.of();
+    }
+    String inCsv = bare.replaceFirst("^\"(.*)\"$", "$1").strip();
+    return Stream.of(inCsv.isEmpty() ? CsvHeader.unnamed(position) : inCsv, bare)
+        .map(ScanRequest::keyOf)
+        .toList();
   }
 
   @Override
@@ -105,7 +148,9 @@ public final class TextSource implements RowSource {
 
     @Override
     public int columnOf(String name) {
-      request.checkKnown(name, url);
+      if (!unmarkedKeys.contains(ScanRequest.keyOf(name))) {
+        request.checkKnown(name, url);
+      }
       int column = columnByKey.getOrDefault(ScanRequest.keyOf(name), -1);
       if (column >= columns.size()) {
         folders.computeIfAbsent(
@@ -204,7 +249,9 @@ public final class TextSource implements RowSource {
 
   @Override
   public Column read(int column, int @Nullable [] rows, int count) {
-    return columns.get(column).read(Objects.requireNonNull(file), cells, column, rows, count);
+    return columns
+        .get(column)
+        .read(Objects.requireNonNull(file), cells, cellsOf[column], rows, count);
   }
 
   @Override

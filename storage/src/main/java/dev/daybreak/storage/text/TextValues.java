@@ -161,9 +161,10 @@ public final class TextValues {
     }
   }
 
-  /** The text with each digit as a 9. */
+  /** The text with each digit as a 9. A duration's fraction is left out, and keeps the order. */
   static String shapeOf(String value) {
-    char[] shape = value.toCharArray();
+    Matcher duration = Look.DURATION.matcher(value);
+    char[] shape = (duration.matches() ? value.substring(0, duration.end(1)) : value).toCharArray();
     for (int i = 0; i < shape.length; i++) {
       shape[i] = shape[i] >= '0' && shape[i] <= '9' ? '9' : shape[i];
     }
@@ -423,7 +424,8 @@ public final class TextValues {
 
   /** Whether the digits of this shape go from the most significant to the least. */
   private static boolean sortsAsText(String shape) {
-    return shape.matches("9+(?:\\.9+)?|9999[-/.]99[-/.]99(?:[ T][9:.]+Z?)?|9+:[9:.]+");
+    return shape.matches(
+        "9+(?:\\.9+)?|9999[-/.]99[-/.]99(?:[ T][9:.]+Z?)?|9+:[9:.]+|9+ days [9:]+");
   }
 
   private static Doubt doubt(Doubt.Extent extent, String column, Example example, String advice) {

@@ -18,12 +18,13 @@ final class TotalRow {
   /** As spreadsheets write it in English, German, French, Spanish, Italian and Dutch. */
   private static final Pattern LABEL =
       Pattern.compile(
-          "(?i)((grand |sub)?(totals?|sum)|(gesamt)?summe|gesamt(ergebnis)?|somme|suma|totale?( g[eé]n[eé]ral| complessivo)?|(eind)?totaal):?");
+          "(?i)((grand |sub)?(totals?|sum)|(gesamt)?summe|gesamt(ergebnis)?|total result|somme|suma|totale?( g[eé]n[eé]ral| complessivo)?|(eind)?totaal):?");
 
   /** How pandas labels a margin. It is too usual a value to count as the others do. */
   private static final String MARGIN = "All";
 
-  private static final Pattern SUBTOTAL = Pattern.compile("(?i).+ total|total .+|sub-?total.*");
+  private static final Pattern SUBTOTAL =
+      Pattern.compile("(?i).+ (total|result)|total .+|sub-?total.*");
   private static final Pattern ROW_COUNT =
       Pattern.compile(
           "(?i)\\(\\d+ (rows?|row\\(s\\))( affected)?\\)|\\d+ rows? (selected|in set).{0,30}");
@@ -300,12 +301,12 @@ final class TotalRow {
     if (allAddUp) {
       return columns.stream().anyMatch(addsUp);
     }
-    // A number before the labels is likely a group's id, which its subtotal repeats. And a flag or
-    // a digit often equals a single subtotal by chance.
+    // A number before the labels is likely a group's id, which its subtotal repeats. And a flag
+    // often equals a single subtotal by chance.
     List<TotalRow> before = new ArrayList<>();
     for (TotalRow column : columns) {
-      boolean digit = column.last != null && column.last.strip().length() == 1;
-      List<TotalRow> telling = before.stream().filter(each -> !digit || each.labels > 2).toList();
+      boolean flag = "1".equals(column.last);
+      List<TotalRow> telling = before.stream().filter(each -> !flag || each.labels > 2).toList();
       if (column.amounts() > 1
           && column.varies
           && (column.addsUp(levels) || column.closesSubtotals(telling))) {
