@@ -122,6 +122,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Four clauses were accepted and then dropped](dropped-clauses.md)
 - [A new table that was dropped after a lost reply was made again](dropped-new-table-returns.md) (open)
 - [Arrow's durations lose their unit](durations-lose-their-unit.md)
+- [pandas' durations and Oracle's timestamps were ordered as text](durations-ordered-as-text.md)
 - [An empty folder with brackets in its name was read as a glob](empty-folder-taken-for-glob.md)
 - [An empty .parquet.gzip part was skipped](empty-part.md)
 - [A spreadsheet's empty rows at the end counted as rows](empty-rows.md)
@@ -243,6 +244,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`UNPIVOT` dropped its subquery's order](unpivot-drops-order.md)
 - [UNPIVOT took a column once that was named twice](unpivot.md)
 - [A column that the sample missed was taken for an alias or an outer query's column](unsampled-column-captured.md)
+- [A job that waited during the upgrade gave nulls for a column with a byte-order mark in its name](upgrade-blanks-marked-column.md)
 - [A WHERE without FROM hid an outer column](where-without-from.md)
 - [Parts with no header and different widths were read by position](widths.md)
 - [A key that pandas kept as a range was null](pandas-range-index-is-null.md)
