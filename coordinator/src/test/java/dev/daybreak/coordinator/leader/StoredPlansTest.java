@@ -62,14 +62,25 @@ class StoredPlansTest {
 
   @Test
   void whatScansMustCheckOfATextTableIsReadWhole() throws IOException {
-    Query query = readWhole(Path.of("src/test/resources/stored-v2/query-assumed"), Query.class);
+    Query query = readWhole(Path.of("src/test/resources/stored-v2/query-assumed-commas"), Query.class);
     TextSchema text = query.tables().get("big").schema().text();
     assertThat(text.options().emptyRows()).isEqualTo(TextOptions.EmptyRows.KEEP);
     assertThat(text.doubts().get("sent").extent()).isEqualTo(Doubt.Extent.SPELLING);
     assertThat(text.doubts().get("sent").shape()).isEqualTo("99.99.9999");
     assertThat(text.assumed().shapes()).isEqualTo(Map.of("code", "99999"));
     assertThat(text.assumed().thousandsLike()).containsExactly("kg");
-    assertThat(text.assumed().withOtherCommas()).containsExactly("stops");
+    assertThat(text.assumed().onlyStrings()).containsExactly("id");
+    assertThat(text.assumed().withoutStandIns()).containsExactly("code");
+    assertThat(text.assumed().otherCommas()).isEqualTo(Map.of("stops", 3));
+  }
+
+  /** No release wrote its {@code withOtherCommas}, which is passed over. */
+  @Test
+  void anEarlierFormOfThatIsStillRead() throws IOException {
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/stored-v2/query-assumed"));
+    TextSchema text = Stored.decode(saved, Query.class).tables().get("big").schema().text();
+    assertThat(text.assumed().shapes()).isEqualTo(Map.of("code", "99999"));
+    assertThat(text.assumed().thousandsLike()).containsExactly("kg");
   }
 
   private static Query readQueryAndSteps(Path folder) throws IOException {
