@@ -39,8 +39,11 @@ public final class PlanningBudget {
       new Allowance(Duration.ofSeconds(2).toNanos(), HEAP_BYTES / 32);
   private static final Allowance OF_FILE = new Allowance(50_000, 1500);
 
-  /** What work may still use, once it is told to stop, before it is taken to be deaf to that. */
-  private static final Allowance TO_STOP = QUICK;
+  /**
+   * The CPU time that work may still use, once it is told to stop, before it is taken to be deaf to
+   * that. Its bytes are not judged: they may be garbage, and giving up on it would free none.
+   */
+  private static final long TO_STOP_NANOS = QUICK.cpuNanos();
 
   private static final List<MemoryPoolMXBean> SURVIVING =
       ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -178,9 +181,9 @@ public final class PlanningBudget {
   }
 
   private static boolean stop(PlanningRun<?> run) {
-    Allowance grace = new Allowance(run.cpuNanos(), run.allocatedBytes()).plus(1, TO_STOP);
+    long mostNanos = run.cpuNanos() + TO_STOP_NANOS;
     run.interrupt();
-    return run.endsBefore(() -> grace.isPassedBy(run));
+    return run.endsBefore(() -> run.cpuNanos() > mostNanos);
   }
 
   <T> T aside(Supplier<T> work) {

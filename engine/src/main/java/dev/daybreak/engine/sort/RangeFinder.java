@@ -6,6 +6,7 @@ import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.ValueOrder;
 import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
@@ -71,6 +72,7 @@ public final class RangeFinder {
   /** The order of bounds. */
   public static Comparator<List<Literal>> comparator(List<SortKey> keys) {
     return (left, right) -> {
+      Interrupts.check();
       for (int i = 0; i < Math.max(left.size(), right.size()); i++) {
         Literal a = valueAt(left, keys, i);
         Literal b = valueAt(right, keys, i);
