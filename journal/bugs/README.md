@@ -398,6 +398,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A chain of 1,000 terms was refused, and a shorter one could fill the stack](long-chain-refused.md)
 - [A stream of short jobs kept a long one from its turn at the disks](long-job-never-gets-turn.md)
 - [A table of groups doubled its text unforeseen](long-keys.md)
+- [A plain query of long texts failed as "Planning could not be stopped"](long-texts-fail-planning.md)
 - [Aggregates of values of 10 MiB killed workers](long-values-aggregate-exhausts-heap.md)
 - [Coordinators that brought a lost state up to date could not bring back its plans](lost-state-loses-plans.md) (open)
 - [A window over 1,000 large, even partitions needed more than 2,000 stages](many-hot-partitions.md)
