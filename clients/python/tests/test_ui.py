@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ from typing import Any
 
 import pytest
 from browsing import DESK, PHONE, Tab, chromium
-from conftest import until
+from conftest import PATIENCE_S, until
 from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
 from tls_pool import SLOTS, WORKERS, TlsPool
@@ -56,7 +57,9 @@ class Night:
 
         def ask(outlook: Callable[[], Any]) -> list[Any]:
             said = [outlook()]
+            give_up = time.monotonic() + PATIENCE_S
             while not said[-1]["totals"]["missed"]:
+                assert time.monotonic() < give_up, f"no deadline was missed: {said[-1]}"
                 said.append(outlook())
             return said
 

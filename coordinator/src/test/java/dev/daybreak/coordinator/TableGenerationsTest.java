@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +129,15 @@ class TableGenerationsTest {
       }
     }
     cluster.startAll();
-    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
+    assertThat(errorCode()).isEqualTo(keepsTimesOfBirth() ? "OUTPUT_EXISTS" : "OUTCOME_UNKNOWN");
+  }
+
+  /** Without them a changed owner looks like a copy, as the manual says. */
+  private boolean keepsTimesOfBirth() throws IOException {
+    Path file = Files.createFile(cluster.root.resolve("aged"));
+    FileTime longAgo = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(file, longAgo);
+    return !Files.getAttribute(file, "creationTime").equals(longAgo);
   }
 
   @Test

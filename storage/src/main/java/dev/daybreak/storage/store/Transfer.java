@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import software.amazon.awssdk.http.Abortable;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
@@ -25,6 +26,9 @@ public final class Transfer {
   private static final ScopedValue<Transfer> SENDING = ScopedValue.newInstance();
   private static final ScopedValue<Observer> OBSERVER = ScopedValue.newInstance();
 
+  /** Nanoseconds, for a test whose own pauses alone must count. */
+  static final ScopedValue<LongSupplier> CLOCK = ScopedValue.newInstance();
+
   /** Hears, on the caller's thread, of the bytes of whole objects as they cross to or from S3. */
   public interface Observer {
     /** Fails the call if it throws. */
@@ -34,7 +38,8 @@ public final class Transfer {
   private record Sent(long bytes, long atNanos) {}
 
   private volatile Abortable connection = () -> {};
-  private final long beganNanos = System.nanoTime();
+  private final LongSupplier clock = CLOCK.orElse(System::nanoTime);
+  private final long beganNanos = clock.getAsLong();
   private volatile Sent sent = new Sent(0, beganNanos);
   private volatile boolean stalled;
 
@@ -81,7 +86,7 @@ public final class Transfer {
   private void watch(long bytes, Duration toSend, Duration silence) {
     try {
       for (Thread.sleep(silence); ; Thread.sleep(WATCH_EVERY)) {
-        long now = System.nanoTime();
+        long now = clock.getAsLong();
         Sent last = sent;
         Duration lag = lag(last.bytes(), Duration.ofNanos(last.atNanos() - beganNanos));
         if (now - last.atNanos() >= silence.plus(lag).toNanos()
@@ -120,7 +125,7 @@ public final class Transfer {
   private ExecutableHttpRequest prepare(SdkHttpClient http, HttpExecuteRequest request) {
     var watched = HttpExecuteRequest.builder().request(request.httpRequest());
     request.metricCollector().ifPresent(watched::metricCollector);
-    Observer moving = bytes -> sent = new Sent(sent.bytes() + bytes, System.nanoTime());
+    Observer moving = bytes -> sent = new Sent(sent.bytes() + bytes, clock.getAsLong());
     request
         .contentStreamProvider()
         .ifPresent(

@@ -13,6 +13,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransferTest {
   private static final String URL = "s3://bucket/key";
   private static final InetAddress HERE = InetAddress.ofLiteral("127.0.0.1");
+
+  private final AtomicLong paused = new AtomicLong();
+
+  /** Only this moves the transfer's clock, so a busy machine is no stall. Sockets see real time. */
+  private void pause(Duration time) {
+    paused.addAndGet(time.toNanos());
+    Uninterruptibles.sleepUninterruptibly(time);
+  }
 
   private static ObjectStores storeAt(int port, Duration stall) {
     return ObjectStores.of(new S3Settings(URI.create("http://127.0.0.1:" + port), "k", "s", stall));
@@ -37,7 +46,7 @@ class TransferTest {
         "/",
         exchange -> {
           taken.addAndGet(exchange.getRequestBody().readAllBytes().length);
-          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+          pause(Duration.ofSeconds(3));
           exchange.getResponseHeaders().set("ETag", "\"1\"");
           exchange.sendResponseHeaders(200, -1);
           exchange.close();
@@ -45,9 +54,12 @@ class TransferTest {
     server.start();
     try (var store = storeAt(server.getAddress().getPort(), Duration.ofMillis(1500))) {
       var _ =
-          Transfer.observe(
-              bytes -> Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(6_000L * bytes)),
-              () -> store.put(URL, object, Condition.ALWAYS));
+          ScopedValue.where(Transfer.CLOCK, paused::get)
+              .call(
+                  () ->
+                      Transfer.observe(
+                          bytes -> pause(Duration.ofNanos(6_000L * bytes)),
+                          () -> store.put(URL, object, Condition.ALWAYS)));
     } finally {
       server.stop(0);
     }
