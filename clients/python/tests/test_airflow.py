@@ -43,19 +43,18 @@ class Airflow:
     def start(self) -> None:
         self.run("db", "migrate")
         for name in SERVICES:
-            options = ["--skip-serve-logs"] if name in ("scheduler", "triggerer") else []
-            with (self.home / f"{name}.log").open("w") as log:
-                self.services.append(
-                    subprocess.Popen(
-                        ["airflow", name, *options],
-                        env=self.environment,
-                        stdout=log,
-                        stderr=log,
-                        start_new_session=True,
-                    )
-                )
+            self.launch(name)
         until(lambda: "startup complete" in (self.home / "api-server.log").read_text())
         until(lambda: len(self.query("SELECT dag_id FROM serialized_dag")) == 3)
+
+    def launch(self, name: str) -> None:
+        options = ["--skip-serve-logs"] if name in ("scheduler", "triggerer") else []
+        with (self.home / f"{name}.log").open("w") as log:
+            self.services.append(
+                subprocess.Popen(
+                    ["airflow", name, *options], env=self.environment, stdout=log, stderr=log, start_new_session=True
+                )
+            )
 
     def stop(self) -> None:
         for service in self.services:
@@ -67,7 +66,7 @@ class Airflow:
         subprocess.run(["airflow", *arguments], env=self.environment, check=True, stdout=subprocess.DEVNULL)
 
     def query(self, sql: str, *values: str) -> list[tuple[object, ...]]:
-        with closing(sqlite3.connect(self.home / "airflow.db", timeout=60)) as database:
+        with closing(sqlite3.connect(self.home / "airflow.db", timeout=60, isolation_level=None)) as database:
             return database.execute(sql, values).fetchall()
 
     def task(self, task_id: str, column: str) -> object:
@@ -80,14 +79,17 @@ class Airflow:
     def kill(self, name: str) -> None:
         os.killpg(self.services[SERVICES.index(name)].pid, signal.SIGKILL)
 
+    def send(self, method: str, path: str, body: object) -> None:
+        with httpx.Client(base_url=self.url, trust_env=False, timeout=60) as api:
+            headers = {"Authorization": "Bearer " + api.get("/auth/token").json()["access_token"]}
+            api.request(method, path, json=body, headers=headers).raise_for_status()
+
     def mark_failed(self, dag_id: str, task_id: str | None = None) -> None:
         """Mark the task, or else the whole run."""
         [(run_id,)] = self.query("SELECT run_id FROM dag_run WHERE dag_id = ?", dag_id)
-        with httpx.Client(base_url=self.url, trust_env=False, timeout=60) as api:
-            headers = {"Authorization": "Bearer " + api.get("/auth/token").json()["access_token"]}
-            run = f"/api/v2/dags/{dag_id}/dagRuns/{run_id}"
-            path, field = (f"{run}/taskInstances/{task_id}", "new_state") if task_id else (run, "state")
-            api.patch(path, json={field: "failed"}, headers=headers).raise_for_status()
+        run = f"/api/v2/dags/{dag_id}/dagRuns/{run_id}"
+        path, field = (f"{run}/taskInstances/{task_id}", "new_state") if task_id else (run, "state")
+        self.send("PATCH", path, {field: "failed"})
 
 
 @pytest.fixture
@@ -124,6 +126,45 @@ def test_each_job_runs_once_through_a_killed_task_and_a_killed_leader(cluster: C
     assert jobs[0].id == first.id
     assert [airflow.task(task_id, "state") for task_id in ("clean", "total", "best")] == ["success"] * 3
     assert (cluster.folder / "best.csv").read_text() == "city,total\nOslo,12\n"
+
+
+class OldJobKept(AssertionError):
+    pass
+
+
+ORPHAN = pytest.mark.xfail(strict=True, raises=OldJobKept, reason="Known issue: airflow-clear-of-orphan-keeps-job")
+
+
+@pytest.mark.parametrize("with_scheduler", [False, pytest.param(True, marks=ORPHAN)])
+def test_a_task_that_is_cleared_after_its_machine_died_runs_a_new_job(
+    cluster: Cluster, airflow: Airflow, with_scheduler: bool
+) -> None:
+    cluster.hold_work()
+    airflow.run("dags", "trigger", "sales")
+    [first] = until(lambda: jobs_of(cluster, "sales"))
+    task = int(str(airflow.task("clean", "pid")))
+    supervisor = int(Path(f"/proc/{task}/stat").read_text().rpartition(")")[2].split()[1])
+    if with_scheduler:
+        airflow.kill("scheduler")
+    for process in (supervisor, task):
+        with suppress(ProcessLookupError):
+            os.kill(process, signal.SIGKILL)
+    cluster.release_work()
+    cluster.client.wait(first.id).check()
+
+    clear = {"dry_run": False, "only_failed": False, "dag_run_id": airflow.task("clean", "run_id")}
+    airflow.send("POST", "/api/v2/dags/sales/clearTaskInstances", clear)
+    airflow.await_task("clean", "restarting")
+    # Airflow would take minutes to miss these heartbeats.
+    long_ago = "2020-01-01 00:00:00.000000"
+    if with_scheduler:
+        airflow.query("UPDATE job SET latest_heartbeat = ? WHERE job_type = 'SchedulerJob'", long_ago)
+        airflow.launch("scheduler")
+    else:
+        airflow.query("UPDATE task_instance SET last_heartbeat_at = ?", long_ago)
+    airflow.await_task("clean", "success", try_number=2)
+    if [job.state for job in jobs_of(cluster, "sales.clean")] != [State.SUCCEEDED] * 2:
+        raise OldJobKept
 
 
 def test_failing_a_run_cancels_the_jobs_of_its_running_and_deferred_tasks(cluster: Cluster, airflow: Airflow) -> None:

@@ -38,8 +38,8 @@ class Pool:
     def jobs(self, *, key_prefix: str, **_: object) -> list[Job]:
         return [job for key, job in reversed(self.by_key.items()) if key.startswith(key_prefix)]
 
-    def _key_of(self, job_id: str) -> str:
-        return next(key for key, job in self.by_key.items() if job.id == job_id)
+    def _parameters_of(self, job_id: str) -> object:
+        return next(self.parameters[key] for key, job in self.by_key.items() if job.id == job_id)
 
     def wait(self, job_id: str) -> Job:
         return next(job for job in self.by_key.values() if job.id == job_id)
@@ -139,7 +139,15 @@ def test_a_job_is_found_however_its_output_was_spelt(pool: Pool, given: str) -> 
     assert (len(pool.by_key), pool.cancelled) == (1, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: airflow-late-submission-other-output")
+def test_a_job_behind_a_link_is_not_run_again_once_its_parameters_are_dropped(pool: Pool) -> None:
+    pool.real_output = "iceberg:/lake/t"
+    run(1, output_url="iceberg:/link")
+    pool.parameters = {key: {} for key in pool.parameters}
+    with pytest.raises(AirflowFailException, match="mark it successful"):
+        run(2, output_url="iceberg:/link", run_began=BEGAN + timedelta(hours=1))
+    assert len(pool.by_key) == 1
+
+
 def test_a_late_submission_is_the_only_job_though_the_output_is_rendered_anew(pool: Pool) -> None:
     run(1, output_url="try-1.csv")
     pool.jobs = lambda **_: []  # type: ignore[method-assign]

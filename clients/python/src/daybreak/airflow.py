@@ -13,8 +13,8 @@ from airflow.sdk.execution_time.task_runner import RuntimeTaskInstance
 from airflow.triggers.base import BaseTrigger, TriggerEvent
 from asgiref.sync import sync_to_async
 
-from .airflow_plugin import JOB_ENDED
-from .airflow_tries import Tries
+from .airflow_plugin import JOB_ENDED, TEMPLATE_FIELDS
+from .airflow_tries import OUTPUT_AS_WRITTEN, Tries
 from .client import Client, Parameter, WriteMode
 from .model import Job, JobFailed, Refused, Table, Unreachable
 
@@ -31,7 +31,7 @@ class DaybreakOperator(BaseOperator):
     The SQL is not a template, so that no value is ever pasted into it: use `parameters`.
     """
 
-    template_fields: Sequence[str] = ("output_url", "tables", "parameters", "deadline", "after", "team")
+    template_fields: Sequence[str] = TEMPLATE_FIELDS
 
     def __init__(
         self,
@@ -133,7 +133,7 @@ class DaybreakOperator(BaseOperator):
             self.sql,
             output=self.output_url,
             tables=self.tables,
-            parameters=self.parameters,
+            parameters={**(self.parameters or {}), OUTPUT_AS_WRITTEN: str(self.output_url)},
             team=self.team,
             name=f"{self.dag_id}.{self.task_id}",
             key=key,

@@ -14,12 +14,15 @@ from airflow.sdk import Context
 from .client import Client
 from .model import Job, State
 
+# A parameter that no query can name. A job's status gives only the path that the pool resolved.
+OUTPUT_AS_WRITTEN = "airflow.output_url"
+
 
 class Tries:
-    """The jobs of a task's tries since it was last cleared. Their keys are one stem, a rising number and the output.
+    """The jobs of a task's tries since it was last cleared. Their keys are one stem and a rising number.
 
-    A number is used again until it has a job. So a submission that is still on its way from a try
-    that died cannot become a second job for its output.
+    A number is used again until it has a job, and no template has a part in a key. So a submission
+    that is still on its way from a try that died cannot become a second job.
     """
 
     def __init__(self, client: Client, team: str | None, context: Context) -> None:
@@ -36,8 +39,6 @@ class Tries:
         self._since_clear = self._any_try + _digest(task.max_tries, run.clear_number)
         # A run that is made again has its old id and a new start. So has one that is only queued again.
         self._stem = self._since_clear + _digest(run.start_date.timestamp())
-        # A job's status gives the path that the pool resolved, which this machine may know by another name.
-        self._output = _digest(str(self._operator.output_url))
 
     def latest(self) -> Job | None:
         return self._latest()[1] or self._before_new_start()
@@ -57,7 +58,11 @@ class Tries:
         for abandoned in self._jobs(self._any_try):
             if not abandoned.state.ended:
                 self._client.wait(self._client.cancel(abandoned.id).id)
-        return f"{self._stem}-{max(number, cleared_after) + 1}-{self._output}"
+        return self._key(max(number, cleared_after) + 1)
+
+    def _key(self, number: int) -> str:
+        """No key is the start of another."""
+        return f"{self._stem}-{number}-job"
 
     def _before_new_start(self) -> Job | None:
         return next(self._jobs(self._since_clear), None) if self._task.try_number > 1 else None
@@ -70,11 +75,15 @@ class Tries:
     def _has_our_output(self, job: Job) -> bool:
         ours, its = _plain(str(self._operator.output_url)), _plain(job.output)
         # The second holds only for a relative path.
-        return its == ours or its.endswith(f"/{ours}") or self._client._key_of(job.id).endswith(self._output)
+        if its == ours or its.endswith(f"/{ours}"):
+            return True
+        written = self._client._parameters_of(job.id).get(OUTPUT_AS_WRITTEN)
+        # The history may have dropped an ended job's parameters. To pass over it could publish twice.
+        return _may_publish(job) if written is None else written == str(self._operator.output_url)
 
     def _latest(self) -> tuple[int, Job | None]:
         for number in range(self._task.try_number, 0, -1):
-            if job := next(iter(self._client.jobs(team=self._team, key_prefix=f"{self._stem}-{number}-")), None):
+            if job := next(iter(self._client.jobs(team=self._team, key_prefix=self._key(number))), None):
                 return number, job
         return 0, None
 

@@ -128,8 +128,8 @@ class Client:
             if not (before := page.get("next")):
                 return
 
-    def _key_of(self, job_id: str) -> str:
-        return self._leader.send("GET", f"{_route(job_id)}/detail")["submission"].get("key") or ""
+    def _parameters_of(self, job_id: str) -> Mapping[str, str]:
+        return self._leader.send("GET", f"{_route(job_id)}/detail")["submission"].get("parameters") or {}
 
 
 def _query(**values: str | None) -> str:
