@@ -152,7 +152,7 @@ public final class Coordinator implements AutoCloseable {
     Consumer<String> outputCheck = guard::recheck;
     var witness = new Witness(store, config.state());
     var state = new StateFolder(config.state(), witness::requireMounted);
-    var disks = new KnownDisks(store, state, guard.allowed());
+    var disks = new KnownDisks(store, state, guard.allowed(), config.isOnLoopback());
     var calls =
         new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
     var links = new WorkerLinks();

@@ -6,6 +6,8 @@ import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.iceberg.CatalogSettings;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +50,15 @@ public record CoordinatorConfig(
 
   public Member self() {
     return members.stream().filter(member -> member.name().equals(name)).findAny().orElseThrow();
+  }
+
+  /** Then no node can be on another machine. */
+  boolean isOnLoopback() {
+    return members.stream()
+        .map(member -> new InetSocketAddress(member.host(), 0))
+        .allMatch(
+            host ->
+                host.getAddress() instanceof InetAddress address && address.isLoopbackAddress());
   }
 
   PathGuard guard() {

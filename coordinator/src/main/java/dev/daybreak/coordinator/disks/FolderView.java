@@ -7,7 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this node sees at a path. Where that is no folder, it sees the nearest one above.
@@ -19,6 +22,7 @@ import java.util.Map;
  * @param layers as in {@link MountPoints.Mount}
  * @param mountId this node's number for that mount
  * @param storesBirth as in {@link MountPoints.Mount}
+ * @param aboveBorn the birth of the folder that it lies in, if that is there
  */
 record FolderView(
     Path real,
@@ -30,32 +34,63 @@ record FolderView(
     boolean storesBirth,
     Instant born,
     Instant written,
-    Instant changed) {
+    Instant changed,
+    @Nullable Instant aboveBorn,
+    MountPoints.Scope scope) {
   static final long NO_FOLDER = -1;
 
   private static final int MAX_LINKS = 40;
 
-  static FolderView of(Path named, Path mountinfo) throws IOException {
-    Path real = realPath(named);
-    Path folder = real;
-    while (!Files.isDirectory(folder)) {
-      folder = requireNonNull(folder.getParent());
+  /** The part of a view that needs no table of mounts. */
+  record Look(
+      Path real, Path folder, Map<String, Object> status, @Nullable Map<String, Object> above) {
+    static Look at(Path named) throws IOException {
+      Path real = realPath(named);
+      Path folder = real;
+      while (!Files.isDirectory(folder)) {
+        folder = requireNonNull(folder.getParent());
+      }
+      Path parent = real.getParent();
+      return new Look(
+          real,
+          folder,
+          statusOf(folder),
+          parent != null && folder.startsWith(parent) ? statusOf(parent) : null);
     }
-    Map<String, Object> status = statusOf(folder);
-    Path parent = real.getParent();
+
+    FolderView on(MountPoints mounts) {
+      MountPoints.Mount mount = mounts.holding(folder.toString());
+      return new FolderView(
+          real,
+          folder.equals(real) ? inodeIn(status) : NO_FOLDER,
+          above == null ? NO_FOLDER : inodeIn(above),
+          mounts.of(folder).getNameCount(),
+          mount.layers(),
+          mount.id(),
+          mount.storesBirth(),
+          timeIn(status, "creationTime"),
+          timeIn(status, "lastModifiedTime"),
+          timeIn(status, "ctime"),
+          above == null ? null : timeIn(above, "creationTime"),
+          mount.scope());
+    }
+  }
+
+  static FolderView of(Path named, Path mountinfo) throws IOException {
+    return ofAll(List.of(named), mountinfo).getFirst();
+  }
+
+  /** Reads the table of mounts once, and last, since a look can make an automounter add to it. */
+  static List<FolderView> ofAll(List<Path> named, Path mountinfo) throws IOException {
+    if (named.isEmpty()) {
+      return List.of();
+    }
+    List<Look> looks = new ArrayList<>();
+    for (Path path : named) {
+      looks.add(Look.at(path));
+    }
     MountPoints mounts = MountPoints.read(mountinfo);
-    MountPoints.Mount mount = mounts.holding(folder.toString());
-    return new FolderView(
-        real,
-        folder.equals(real) ? inodeIn(status) : NO_FOLDER,
-        parent != null && folder.startsWith(parent) ? inodeIn(statusOf(parent)) : NO_FOLDER,
-        mounts.of(folder).getNameCount(),
-        mount.layers(),
-        mount.id(),
-        mount.storesBirth(),
-        timeIn(status, "creationTime"),
-        timeIn(status, "lastModifiedTime"),
-        timeIn(status, "ctime"));
+    return looks.stream().map(look -> look.on(mounts)).toList();
   }
 
   /** Follows every link, even one that leads nowhere. */
@@ -91,7 +126,10 @@ record FolderView(
 
   /** Whether a second look finds the same folder on the same mount. */
   boolean isUnmoved(Path mountinfo) throws IOException {
-    FolderView now = of(real, mountinfo);
+    return isStill(of(real, mountinfo));
+  }
+
+  boolean isStill(FolderView now) {
     return now.inode == inode && now.mountId == mountId;
   }
 

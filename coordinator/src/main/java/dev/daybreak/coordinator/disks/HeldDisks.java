@@ -45,8 +45,11 @@ public final class HeldDisks implements AutoCloseable {
       return;
     }
     try {
-      for (FolderView before : folders) {
-        if (!before.isUnmoved(mountinfo)) {
+      List<FolderView> now =
+          FolderView.ofAll(folders.stream().map(FolderView::real).toList(), mountinfo);
+      for (int i = 0; i < folders.size(); i++) {
+        FolderView before = folders.get(i);
+        if (!before.isStill(now.get(i))) {
           throw new StoreException(
               StoreException.Kind.TRY_AGAIN,
               "The disk at %s was unmounted while the leader used it.".formatted(before.real()));

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.disks;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import dev.daybreak.api.Grants;
@@ -22,10 +23,10 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +55,65 @@ public final class KnownDisks {
   private static final Duration KEPT_FOR = Duration.ofSeconds(1);
   private static final Duration WATCH_EVERY = Duration.ofSeconds(1);
   private static final Duration WATCHER_KEEPS_FOR = Duration.ofSeconds(30);
+  private static final int MAX_AWAY = 1000;
   private static final Pattern FROM_WILDCARD = Pattern.compile("(?s)(?<=/)[^/]*[*?\\[{].*");
 
-  /** What is stored. */
-  record Sightings(List<Sighting> all) {}
+  /**
+   * What is stored.
+   *
+   * @param away disks whose mount points went with a folder above them, which may only have been
+   *     renamed. The newest is last. None is missed until that folder is back.
+   */
+  record Sightings(List<Sighting> all, List<Sighting> away) {
+    Sightings {
+      away = requireNonNullElse(away, List.of());
+    }
 
-  private record Copy(List<Sighting> sightings, Condition unchanged, long readNanos) {
+    Sightings(List<Sighting> all) {
+      this(all, List.of());
+    }
+  }
+
+  /** Changes to the notes that have yet to be stored. */
+  private static final class Draft {
+    final List<Sighting> all;
+    final List<Sighting> away;
+
+    Draft(Sightings notes) {
+      all = new ArrayList<>(notes.all());
+      away = new ArrayList<>(notes.away());
+    }
+
+    void drop(Sighting sighting, FolderView view) {
+      all.remove(sighting);
+      if (!sighting.hasParentOf(view)) {
+        away.add(sighting);
+      }
+    }
+
+    void bringBack(Sighting sighting) {
+      away.remove(sighting);
+      if (all.stream().noneMatch(each -> each.folder().equals(sighting.folder()))) {
+        all.add(sighting);
+      }
+    }
+
+    Sightings notes() {
+      return new Sightings(all, away.subList(Math.max(0, away.size() - MAX_AWAY), away.size()));
+    }
+  }
+
+  private record Copy(Sightings notes, Condition unchanged, long readNanos) {
+    List<Sighting> sightings() {
+      return notes.all();
+    }
+
+    boolean has(String folder) {
+      return sightings().stream().anyMatch(each -> each.folder().equals(folder));
+    }
+
     Set<String> withFiles() {
-      return sightings.stream()
+      return sightings().stream()
           .filter(each -> !each.isHollow())
           .map(Sighting::folder)
           .collect(toSet());
@@ -87,6 +140,7 @@ public final class KnownDisks {
   private final ObjectStore store;
   private final String url;
   private final List<Path> allowed;
+  private final boolean oneMachine;
   private final StateFolder state;
   private final Path mountinfo;
   private final AtomicBoolean missed = new AtomicBoolean();
@@ -101,11 +155,23 @@ public final class KnownDisks {
 
   /** Takes the allowed folders by their real paths. */
   public KnownDisks(ObjectStore store, StateFolder state, List<String> allowed) {
-    this(store, state, allowed, Path.of("/proc/self/mountinfo"));
+    this(store, state, allowed, false);
+  }
+
+  /** The same, for a pool that may be known to have no other machine than this. */
+  public KnownDisks(
+      ObjectStore store, StateFolder state, List<String> allowed, boolean oneMachine) {
+    this(store, state, allowed, oneMachine, Path.of("/proc/self/mountinfo"));
   }
 
   /** The same, with another table of mounts than the kernel's. */
-  public KnownDisks(ObjectStore store, StateFolder state, List<String> allowed, Path mountinfo) {
+  public KnownDisks(
+      ObjectStore store,
+      StateFolder state,
+      List<String> allowed,
+      boolean oneMachine,
+      Path mountinfo) {
+    this.oneMachine = oneMachine;
     this.mountinfo = mountinfo;
     this.store = store;
     this.state = state;
@@ -139,8 +205,15 @@ public final class KnownDisks {
     try {
       MountPoints mounts = MountPoints.read(mountinfo);
       List<String> shared = mounts.visible().keySet().stream().filter(this::isShared).toList();
+      List<String> within =
+          allowed.stream()
+              .filter(folder -> !mounts.has(folder) && folder.getParent() != null)
+              .map(Path::toString)
+              .toList();
       Copy stored =
-          shared.isEmpty() && copy instanceof Copy kept ? kept : stored(WATCHER_KEEPS_FOR);
+          shared.isEmpty() && within.isEmpty() && copy instanceof Copy kept
+              ? kept
+              : stored(WATCHER_KEEPS_FOR);
       dropRemoved(stored, mounts);
       Set<String> before = Set.copyOf(noted);
       noted.clear();
@@ -151,35 +224,74 @@ public final class KnownDisks {
           noted.add(done);
         }
       }
+      for (String folder : within) {
+        // Only a new mount or a lost note calls for a look, which might meet a stray file.
+        String done = folder + mounts.holding(folder);
+        String hadNote = done + " has a note";
+        boolean hasNote = stored.has(folder);
+        boolean isDone = before.contains(done) && (hasNote || !before.contains(hadNote));
+        if (isDone || tryToNote(folder)) {
+          noted.add(done);
+          if (hasNote || stored(WATCHER_KEEPS_FOR).has(folder)) {
+            noted.add(hadNote);
+          }
+        }
+      }
     } catch (IOException | StoreException | InvalidPathException _) {
       // The next look may fare better.
     }
   }
 
-  /** A pool that may use every folder is one machine's, and most mounts are not its business. */
+  /** Most mounts are not the business of a pool that may use every folder. */
   private boolean isShared(String mount) {
     return allowed.stream()
         .anyMatch(folder -> folder.getParent() != null && Grants.holds(folder.toString(), mount));
   }
 
-  private void dropRemoved(Copy stored, MountPoints mounts) {
-    List<Sighting> left = new ArrayList<>(stored.sightings());
+  private void dropRemoved(Copy stored, MountPoints mounts) throws IOException {
+    var left = new Draft(stored.notes());
     for (Sighting sighting : stored.sightings()) {
       Path folder = Path.of(sighting.folder());
       if (mounts.has(folder)) {
         sawHere(folder, mounts);
       } else if (isAllowed(folder) && !mounts.holding(sighting.folder()).isAutomounter()) {
         try {
-          if (wasRemoved(sighting, viewOf(folder), stored.sightings())) {
-            left.remove(sighting);
+          FolderView view = viewOf(folder);
+          if (wasRemoved(sighting, view, stored.sightings())) {
+            left.drop(sighting, view);
           }
         } catch (IOException _) {
           // A faulty disk stays known, and keeps no other from being noted.
         }
       }
     }
-    if (!left.equals(stored.sightings())) {
-      var _ = tryToReplace(stored, left);
+    returned(stored, this::isAllowed).forEach(left::bringBack);
+    if (!left.notes().equals(stored.notes())) {
+      var _ = tryToReplace(stored, left.notes());
+    }
+  }
+
+  /** Among the disks that are away, those whose mount point's parent is there again. */
+  private List<Sighting> returned(Copy stored, Predicate<Path> matters) throws IOException {
+    List<Sighting> away =
+        stored.notes().away().stream()
+            .filter(each -> matters.test(Path.of(each.folder())))
+            .toList();
+    if (away.isEmpty()) {
+      return List.of();
+    }
+    MountPoints mounts = MountPoints.read(mountinfo);
+    return away.stream().filter(each -> isBack(each, mounts)).toList();
+  }
+
+  private static boolean isBack(Sighting sighting, MountPoints mounts) {
+    Path folder = Path.of(sighting.folder());
+    try {
+      FolderView view = FolderView.Look.at(folder).on(mounts);
+      return view.real().equals(folder) && sighting.isBackAt(view);
+    } catch (IOException _) {
+      // A folder that cannot be looked at is not read either.
+      return false;
     }
   }
 
@@ -222,8 +334,11 @@ public final class KnownDisks {
     if (local.isEmpty() || allowed.isEmpty()) {
       return List.of();
     }
+    Copy stored = stored(KEPT_FOR);
     List<Path> known =
-        stored(KEPT_FOR).sightings().stream().map(each -> Path.of(each.folder())).toList();
+        Stream.concat(stored.sightings().stream(), stored.notes().away().stream())
+            .map(each -> Path.of(each.folder()))
+            .toList();
     Predicate<Path> open =
         real ->
             !known.isEmpty()
@@ -314,44 +429,105 @@ public final class KnownDisks {
 
   /** The same for a table that has been listed, whose files may show further disks. */
   public void requireMounted(String table, List<PinnedFile> files) {
-    var _ = check(table, files.isEmpty() ? Need.EMPTY_TABLE : Need.JOB);
-    for (String file : oneOnEachMount(files)) {
-      requireMounted(file);
+    Need need = files.isEmpty() ? Need.EMPTY_TABLE : Need.JOB;
+    List<FolderView> seen = check(table, need);
+    if (table.startsWith("/") && !allowed.isEmpty() && noteDisksWithin(table)) {
+      seen = check(table, need);
     }
-    if (table.startsWith("/") && !allowed.isEmpty()) {
-      noteDisksWithin(table);
+    Map<Path, String> unchecked = oneOnEachMount(files);
+    if (!seen.isEmpty()) {
+      Map<String, Sighting> notes = new HashMap<>();
+      stored(KEPT_FOR).sightings().forEach(each -> notes.put(each.folder(), each));
+      for (FolderView view : seen) {
+        if (notes.get(view.real().toString()) instanceof Sighting note
+            && note.isUpToDateWith(view)) {
+          unchecked.remove(view.real());
+        }
+      }
     }
+    unchecked.values().forEach(this::requireMounted);
   }
 
-  /** A disk that holds only links is on no file's real path. */
-  private void noteDisksWithin(String table) {
+  /** A disk that holds only links is on no file's real path. Returns whether any was new. */
+  private boolean noteDisksWithin(String table) {
     Reach reach = Reach.of(table);
     try {
       Path start = FolderView.realPath(reach.start());
+      Set<String> withFiles = stored(KEPT_FOR).withFiles();
+      List<Path> found = new ArrayList<>();
       for (String mount : MountPoints.read(mountinfo).visible().keySet()) {
-        if (mount.startsWith(start + "/")
-            && !isShared(mount)
-            && !stored(KEPT_FOR).withFiles().contains(mount)
-            && overlaps(Path.of(mount), start, reach.glob())
-            && Mounts.hasFile(Path.of(mount))) {
-          var _ = tryToNote(mount);
+        try {
+          if (mount.startsWith(start + "/")
+              && !isShared(mount)
+              && !withFiles.contains(mount)
+              && overlaps(Path.of(mount), start, reach.glob())
+              && Mounts.hasListedFile(Path.of(mount), start, reach.glob())) {
+            found.add(Path.of(mount));
+          }
+        } catch (InvalidPathException _) {
+          // No listing names a file there.
         }
       }
-    } catch (InvalidPathException _) {
-      // No listing names a file there.
+      if (found.size() > 1) {
+        noteTogether(found);
+        withFiles = stored(KEPT_FOR).withFiles();
+      }
+      for (Path mount : found) {
+        if (!withFiles.contains(mount.toString())) {
+          var _ = tryToNote(mount.toString());
+        }
+      }
+      return !found.isEmpty();
     } catch (IOException e) {
       throw cannotLook(table, e);
     }
   }
 
-  private Collection<String> oneOnEachMount(List<PinnedFile> files) {
+  /** Notes in one write the disks that have files of their own, and no note on or below them. */
+  private void noteTogether(List<Path> disks) {
+    try {
+      Copy stored = stored(KEPT_FOR);
+      List<Path> known = stored.sightings().stream().map(each -> Path.of(each.folder())).toList();
+      List<Path> fresh =
+          disks.stream()
+              .filter(
+                  disk ->
+                      isAllowed(disk) && known.stream().noneMatch(each -> each.startsWith(disk)))
+              .toList();
+      List<FolderView> views = FolderView.ofAll(fresh, mountinfo);
+      MountPoints mounts = MountPoints.read(mountinfo);
+      Set<Path> filled = fresh.stream().filter(disk -> hasOwnFile(disk, mounts)).collect(toSet());
+      List<FolderView> later = FolderView.ofAll(fresh, mountinfo);
+      var left = new Draft(stored.notes());
+      for (int i = 0; i < views.size(); i++) {
+        FolderView view = views.get(i);
+        if (filled.contains(view.real())
+            && view.mountPoint().equals(view.real())
+            && view.isStill(later.get(i))) {
+          left.all.add(Sighting.of(view, true));
+          sawHere(view.real(), mounts);
+        }
+      }
+      if (!left.notes().equals(stored.notes())) {
+        var _ = tryToReplace(stored, left.notes());
+      }
+    } catch (IOException | StoreException _) {
+      // Each is then tried alone.
+    }
+  }
+
+  private static boolean hasOwnFile(Path folder, MountPoints mounts) {
+    return Mounts.hasFile(folder, entry -> !mounts.has(entry));
+  }
+
+  private Map<Path, String> oneOnEachMount(List<PinnedFile> files) {
     Map<Path, String> byFolder = new HashMap<>();
     files.stream()
         .map(PinnedFile::url)
         .filter(ObjectStores::isLocal)
         .forEach(file -> byFolder.putIfAbsent(Path.of(Partitions.folderOf(file)), file));
     if (byFolder.isEmpty()) {
-      return List.of();
+      return new HashMap<>();
     }
     try {
       MountPoints mounts = MountPoints.read(mountinfo);
@@ -362,7 +538,7 @@ public final class KnownDisks {
           byMount.putIfAbsent(mounts.of(folder.getKey().toRealPath()), folder.getValue());
         }
       }
-      return byMount.values();
+      return byMount;
     } catch (IOException e) {
       throw cannotLook("a table's folders", e);
     }
@@ -407,21 +583,33 @@ public final class KnownDisks {
     List<FolderView> seen = new ArrayList<>(List.of(topView));
     Copy stored = stored(KEPT_FOR);
     List<Sighting> known = stored.sightings();
-    List<Sighting> left = new ArrayList<>(known);
+    var left = new Draft(stored.notes());
+    returned(stored, folder -> overlaps(folder, place.real(), glob)).forEach(left::bringBack);
+    if (!left.away.equals(stored.notes().away())) {
+      var _ = tryToReplace(stored, left.notes());
+      return check(place, glob, need);
+    }
+    Map<Path, Sighting> needed = new LinkedHashMap<>();
     for (Sighting sighting : known) {
       Path folder = Path.of(sighting.folder());
       if (folder.startsWith(top) && overlaps(folder, place.real(), glob)) {
-        FolderView view = folder.equals(top) ? topView : viewOf(folder);
-        if (wasRemoved(sighting, view, known)) {
-          left.remove(sighting);
-        } else {
-          judge(sighting, view, known, need);
-          seen.add(view);
-        }
+        needed.put(folder, sighting);
       }
     }
-    note(topView, left);
-    if (!left.equals(known) && !tryToReplace(stored, left)) {
+    List<Path> below = needed.keySet().stream().filter(folder -> !folder.equals(top)).toList();
+    Iterator<FolderView> views = FolderView.ofAll(below, mountinfo).iterator();
+    for (var each : needed.entrySet()) {
+      Sighting sighting = each.getValue();
+      FolderView view = each.getKey().equals(top) ? topView : views.next();
+      if (wasRemoved(sighting, view, known)) {
+        left.drop(sighting, view);
+      } else {
+        judge(sighting, view, known, need);
+        seen.add(view);
+      }
+    }
+    note(topView, left.all);
+    if (!left.notes().equals(stored.notes()) && !tryToReplace(stored, left.notes())) {
       return check(place, glob, need);
     }
     seen.removeIf(view -> view.inode() == FolderView.NO_FOLDER || view.real().getParent() == null);
@@ -429,11 +617,11 @@ public final class KnownDisks {
   }
 
   /** Coordinators that start together may each know of a disk that the others lack. */
-  private boolean tryToReplace(Copy old, List<Sighting> sightings) {
-    byte[] bytes = Stored.encode(new Sightings(sightings));
+  private boolean tryToReplace(Copy old, Sightings notes) {
+    byte[] bytes = Stored.encode(notes);
     try {
       var _ = state.call(() -> store.put(url, bytes, old.unchanged()));
-      hadHere.retainAll(sightings.stream().map(Sighting::folder).toList());
+      hadHere.retainAll(notes.all().stream().map(Sighting::folder).collect(toSet()));
       mountBelow.keySet().retainAll(hadHere);
       return true;
     } catch (StoreException e) {
@@ -479,7 +667,7 @@ public final class KnownDisks {
       // A clone has the same parent, so that shows something only in a pool of one machine.
       return sighting.marks() == null
           || Objects.equals(mountBelow.get(sighting.folder()), view.mountId())
-          || (sighting.hasParentOf(view) && !isShared(sighting.folder()));
+          || (oneMachine && sighting.hasParentOf(view) && !isShared(sighting.folder()));
     }
     // A machine's own folder may never have had the mount point, and a clone's has the same inode.
     return above.get().is(viewOf(Path.of(above.get().folder())))
@@ -533,15 +721,17 @@ public final class KnownDisks {
     Sighting old =
         known.stream().filter(each -> each.folder().equals(folder)).findAny().orElse(null);
     boolean isDeeper = old == null || old.rise(view) > 0;
-    boolean isKnown = old != null && old.is(view) && !isDeeper && !old.isHollow();
-    if (isKnown || real.getParent() == null) {
+    if ((old != null && old.isUpToDateWith(view)) || real.getParent() == null) {
       return;
     }
     MountPoints mounts = MountPoints.read(mountinfo);
-    boolean hasFile = Mounts.hasFile(real, entry -> !mounts.has(entry));
+    boolean hasFile = hasOwnFile(real, mounts);
+    boolean liesOnADisk = view.mountDepth() > 0 && view.inode() != FolderView.NO_FOLDER;
     // In a container even a bare mount point is mounted, so without a file it replaces little.
     boolean isHollowDisk =
-        isDeeper && (old == null || old.isHollow()) && (mounts.has(real) || Mounts.hasFile(real));
+        (isDeeper || (old != null && old.isLocalInPlaceOf(view)))
+            && (old == null || old.isHollow())
+            && (mounts.has(real) || liesOnADisk || Mounts.hasFile(real));
     // What was just found there may have been on a disk that came or went meanwhile.
     if ((hasFile || isHollowDisk) && view.isUnmoved(mountinfo)) {
       known.removeIf(each -> each.folder().equals(folder));
@@ -550,9 +740,9 @@ public final class KnownDisks {
     }
   }
 
-  private List<Sighting> decode(ObjectContent content) {
+  private Sightings decode(ObjectContent content) {
     try {
-      return Stored.decode(content.bytes(), Sightings.class).all();
+      return Stored.decode(content.bytes(), Sightings.class);
     } catch (RuntimeException e) {
       throw new StoreException(
           StoreException.Kind.TRY_AGAIN,
@@ -570,7 +760,7 @@ public final class KnownDisks {
         state
             .call(() -> store.get(url))
             .map(found -> new Copy(decode(found), new Condition.IfMatch(found.etag()), now))
-            .orElse(new Copy(List.of(), Condition.IF_ABSENT, now));
+            .orElse(new Copy(new Sightings(List.of()), Condition.IF_ABSENT, now));
     copy = read;
     return read;
   }

@@ -26,6 +26,17 @@ record MountPoints(Map<String, Mount> visible, Set<String> hidden) {
   private static final String AUTOMOUNTER = "autofs";
   private static final Set<String> STORING_BIRTH = Set.of("ext4", "xfs", "btrfs", "zfs");
 
+  private static final Set<String> OTHERS_OF_A_MACHINE = Set.of("tmpfs", "overlay");
+  private static final Set<String> NETWORKED =
+      Set.of("nfs", "nfs4", "cifs", "smb3", "ceph", "lustre");
+
+  /** How far a file system of this type can be seen. */
+  enum Scope {
+    MACHINE,
+    NETWORK,
+    UNKNOWN
+  }
+
   /** Paths start at the process's root, whatever is mounted under or over it. */
   private static final Mount ROOT = new Mount(-1, 1, "");
 
@@ -42,6 +53,13 @@ record MountPoints(Map<String, Mount> visible, Set<String> hidden) {
     /** Others make a folder's time of birth up at each mount, or give it to some nodes only. */
     boolean storesBirth() {
       return STORING_BIRTH.contains(type);
+    }
+
+    Scope scope() {
+      if (storesBirth() || OTHERS_OF_A_MACHINE.contains(type)) {
+        return Scope.MACHINE;
+      }
+      return NETWORKED.contains(type) ? Scope.NETWORK : Scope.UNKNOWN;
     }
   }
 

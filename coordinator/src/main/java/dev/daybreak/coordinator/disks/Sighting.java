@@ -1,7 +1,9 @@
 package dev.daybreak.coordinator.disks;
 
+import dev.daybreak.coordinator.disks.MountPoints.Scope;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +22,15 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
    * @param above the inode of the folder that it lay in
    * @param born null where the file system may keep no such time
    * @param storesBirth as in {@link MountPoints.Mount}
+   * @param aboveBorn as in {@link FolderView}
    */
-  record Marks(int layers, long above, @Nullable Instant born, boolean storesBirth) {}
+  record Marks(
+      int layers,
+      long above,
+      @Nullable Instant born,
+      boolean storesBirth,
+      @Nullable Instant aboveBorn,
+      @Nullable Scope scope) {}
 
   Sighting(String folder, long inode, int mountDepth, Instant at) {
     this(folder, inode, mountDepth, at, null);
@@ -35,7 +44,8 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
         view.inode(),
         view.mountDepth(),
         hasFile ? Instant.now() : NEVER,
-        new Marks(view.layers(), view.above(), born, view.storesBirth()));
+        new Marks(
+            view.layers(), view.above(), born, view.storesBirth(), view.aboveBorn(), view.scope()));
   }
 
   /** Whether it was an empty disk, or had files only on the disks below it. */
@@ -63,6 +73,20 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
     return view.inode() == inode && (!ageTells || view.born().equals(marks.born()));
   }
 
+  /** Whether a new note of that folder would add nothing to this one. */
+  boolean isUpToDateWith(FolderView view) {
+    return is(view) && rise(view) <= 0 && !isHollow();
+  }
+
+  /** Whether this was a machine's own folder, and that is a network disk which is mounted alike. */
+  boolean isLocalInPlaceOf(FolderView view) {
+    return hadScope(Scope.MACHINE) && view.scope() == Scope.NETWORK && rise(view) == 0;
+  }
+
+  private boolean hadScope(Scope scope) {
+    return marks != null && marks.scope() == scope;
+  }
+
   private boolean isTop() {
     return Path.of(folder).getNameCount() <= mountDepth;
   }
@@ -83,10 +107,24 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
   }
 
   /**
+   * Whether the folder that it lay in is at its old path again. A new folder may be given the inode
+   * of a deleted one, so it must also be of the same age, or have the disk.
+   */
+  boolean isBackAt(FolderView view) {
+    return marks != null
+        && hasParentOf(view)
+        && (Objects.equals(marks.aboveBorn(), view.aboveBorn()) || (rise(view) >= 0 && is(view)));
+  }
+
+  /**
    * Whether that is this folder, or has replaced it. Invariant: no write to a bare mount point
    * makes it so, since a call that is under way when the disk goes does write there.
    */
   boolean admits(FolderView view) {
+    // Only its server has a network disk as one of its own, and then with the same inode.
+    if (view.inode() != inode && hadScope(Scope.NETWORK) && view.scope() == Scope.MACHINE) {
+      return false;
+    }
     if (is(view) || view.mountDepth() > mountDepth) {
       return true;
     }

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.disks;
 
+import static dev.daybreak.coordinator.disks.MountPoints.Scope.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,12 +13,15 @@ import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,7 +69,7 @@ class KnownDisksTest {
   private KnownDisks nodeReading(Path mountinfo) {
     var state = new StateFolder(root.resolve("state").toString(), () -> {});
     return new KnownDisks(
-        ObjectStores.fromEnvironment(), state, List.of(shared.toString()), mountinfo);
+        ObjectStores.fromEnvironment(), state, List.of(shared.toString()), false, mountinfo);
   }
 
   /** As a mount does, this changes neither of the two folders. */
@@ -270,13 +274,22 @@ class KnownDisksTest {
     Instant later = Instant.ofEpochSecond(2);
     Path top = Path.of("/lake");
     Sighting disk =
-        Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, false, born, later, later), true);
-    assertThat(disk.admits(new FolderView(top, 2, 2, 1, 2, 8, false, later, later, later)))
+        Sighting.of(
+            new FolderView(top, 2, 2, 1, 1, 7, false, born, later, later, null, UNKNOWN), true);
+    assertThat(
+            disk.admits(
+                new FolderView(top, 2, 2, 1, 2, 8, false, later, later, later, null, UNKNOWN)))
         .isFalse();
-    assertThat(disk.admits(new FolderView(top, 2, 2, 1, 2, 8, false, born, later, later))).isTrue();
+    assertThat(
+            disk.admits(
+                new FolderView(top, 2, 2, 1, 2, 8, false, born, later, later, null, UNKNOWN)))
+        .isTrue();
     Sighting ageless =
-        Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, false, born, born, born), true);
-    assertThat(ageless.admits(new FolderView(top, 2, 2, 1, 2, 8, false, later, later, later)))
+        Sighting.of(
+            new FolderView(top, 2, 2, 1, 1, 7, false, born, born, born, null, UNKNOWN), true);
+    assertThat(
+            ageless.admits(
+                new FolderView(top, 2, 2, 1, 2, 8, false, later, later, later, null, UNKNOWN)))
         .isTrue();
   }
 
@@ -335,6 +348,67 @@ class KnownDisksTest {
   }
 
   @Test
+  void aFolderOnADiskIsNotedAgainOnceTheRecordIsDeleted() throws IOException {
+    Set<String> noted = new HashSet<>();
+    nodeWith(shared.getParent()).lookAround();
+    nodeWith(shared.getParent()).noteMounts(noted);
+    Files.delete(root.resolve("state/disks"));
+    nodeWith(shared.getParent()).noteMounts(noted);
+    swapDisk();
+    KnownDisks bare = nodeWith();
+    assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
+  }
+
+  @Test
+  void aFolderIsNotedWhenADiskIsMountedAboveItAfterTheStart() throws IOException {
+    swapDisk();
+    KnownDisks disks = nodeReading(setMounts());
+    Set<String> noted = new HashSet<>();
+    disks.lookAround();
+    disks.noteMounts(noted);
+    swapDisk();
+    setMounts(shared.getParent());
+    disks.noteMounts(noted);
+    swapDisk();
+    setMounts();
+    assertMissed(disks, () -> disks.requireMounted(shared + "/out.csv"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyFolderOnADiskIsKnownToo(boolean bareStartsFirst) throws IOException {
+    Files.delete(shared.resolve("scans/a.csv"));
+    if (bareStartsFirst) {
+      swapDisk();
+      nodeWith(root).lookAround();
+      swapDisk();
+    }
+    nodeWith(root, shared.getParent()).lookAround();
+    swapDisk();
+    KnownDisks bare = nodeWith(root);
+    assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
+    swapDisk();
+    nodeWith(shared.getParent()).requireMounted(shared.toString(), List.of());
+    nodeWith(shared).requireMounted(shared + "/out.csv");
+  }
+
+  @Test
+  void anotherDisksNoteMakesNoFollowerBelieveAStrayFile() throws IOException {
+    Files.delete(shared.resolve("scans/a.csv"));
+    nodeWith(shared.getParent()).lookAround();
+    swapDisk();
+    Set<String> noted = new HashSet<>();
+    nodeWith(shared.getParent()).noteMounts(noted);
+    Files.createFile(shared.resolve("cron.log"));
+    Path record = root.resolve("state/disks");
+    var notes = Stored.decode(Files.readAllBytes(record), KnownDisks.Sightings.class).all();
+    remember(notes.getFirst(), new Sighting("/elsewhere", 1, 1, Instant.EPOCH));
+    nodeWith(shared.getParent()).noteMounts(noted);
+    swapDisk();
+    nodeWith(shared.getParent()).requireMounted(shared + "/out.csv");
+  }
+
+  @Test
   void aFileThatComesToAFollowersBareVolumeDoesNotLockTheDiskOut() throws IOException {
     Files.delete(shared.resolve("scans/a.csv"));
     nodeWith(shared).lookAround();
@@ -365,10 +439,65 @@ class KnownDisksTest {
     Files.move(disk, root.resolve("unmounted"));
     Files.createDirectory(disk);
     setMounts();
-    KnownIssue.shows(
-        "renamed-parent-forgets-disk",
-        "Expecting code to raise a throwable",
-        () -> assertMissed(disks, () -> disks.requireMounted(shared.toString())));
+    assertMissed(disks, () -> disks.requireMounted(shared.toString()));
+  }
+
+  /** Notes a disk, unmounts it, and lets the pool see the folder above it renamed. */
+  private void renameParentOfUnmounted(Path disk, Path renamed) throws IOException {
+    KnownDisks disks = laptop(disk);
+    Files.setLastModifiedTime(shared, FileTime.fromMillis(0));
+    disks.requireMounted(disk.toString());
+    Files.move(disk, root.resolve("unmounted"));
+    Files.createDirectory(disk);
+    // An unmount does not write to it, and this time may stand in for that of its birth.
+    Files.setLastModifiedTime(shared, FileTime.fromMillis(0));
+    Files.move(shared, renamed);
+    setMounts();
+    disks.noteMounts(new HashSet<>());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfItIsUnmountedAndThePoolRestartsMeanwhile(boolean byLink) throws IOException {
+    Path disk = shared.resolve("scans");
+    Path links = Files.createDirectory(root.resolve("links"));
+    Files.createSymbolicLink(links.resolve("scans"), disk);
+    renameParentOfUnmounted(disk, root.resolve("renamed"));
+    Files.move(root.resolve("renamed"), shared);
+    KnownDisks disks = laptop();
+    List<String> table = List.of((byLink ? links : shared).toString());
+    assertMissed(disks, () -> disks.reading(table, null, () -> 1));
+  }
+
+  @Test
+  void aMountPointThatCameBackWithItsParentCanStillBeRemoved() throws IOException {
+    Path disk = shared.resolve("scans");
+    renameParentOfUnmounted(disk, root.resolve("renamed"));
+    Files.move(root.resolve("renamed"), shared);
+    KnownDisks disks = laptop();
+    disks.noteMounts(new HashSet<>());
+    Files.delete(disk);
+    disks.noteMounts(new HashSet<>());
+    Files.createDirectory(disk);
+    disks.requireMounted(disk + "/out.csv");
+  }
+
+  @Test
+  void aNewFolderWithTheInodeOfTheOldParentBringsNoDiskBack() {
+    Instant old = Instant.ofEpochSecond(1);
+    Instant now = Instant.ofEpochSecond(2);
+    Path top = Path.of("/proj/raw");
+    Sighting disk =
+        Sighting.of(new FolderView(top, 2, 7, 2, 1, 5, true, old, now, now, old, UNKNOWN), true);
+    assertThat(
+            disk.isBackAt(new FolderView(top, 8, 7, 0, 1, -1, true, now, now, now, now, UNKNOWN)))
+        .isFalse();
+    assertThat(
+            disk.isBackAt(new FolderView(top, 8, 7, 0, 1, -1, true, old, now, now, old, UNKNOWN)))
+        .isTrue();
+    // With no time of birth, the parent's age changes at each write.
+    assertThat(disk.isBackAt(new FolderView(top, 2, 7, 2, 1, 5, true, old, now, now, now, UNKNOWN)))
+        .isTrue();
   }
 
   @Test
@@ -380,9 +509,78 @@ class KnownDisksTest {
     laptop(phone).requireMounted(glob, files);
     Files.move(phone, root.resolve("unmounted"));
     Files.createDirectory(phone);
-    KnownDisks disks = laptop();
-    KnownIssue.shows(
-        "glob-needs-unrelated-disk", "Check its mounts", () -> disks.requireMounted(glob, files));
+    laptop().requireMounted(glob, files);
+  }
+
+  /** The job's own files may lie elsewhere, as behind links. */
+  @ParameterizedTest
+  @CsvSource({
+    "/*/*/b.csv, file, true",
+    "/*/*/b.csv, link, true",
+    "/*/*/b.csv/*.csv, folder, true",
+    "/*/*/b.csv/*.csv, lost, true",
+    "/*/*, file, true",
+    "/**/*.csv, file, true",
+    "/disk[1]/*/b.csv, file, true",
+    "/**/a.csv, file, false",
+    "/**/a.csv, link, false",
+    "/*/a.csv, folder, false"
+  })
+  void aGlobNeedsADiskWithAFileThatItNamesOrALinkThatItFollows(
+      String glob, String kind, boolean needed) throws IOException {
+    Path disk = Files.createDirectory(shared.resolve("disk[1]"));
+    Path entry = Files.createDirectory(disk.resolve("2025")).resolve("b.csv");
+    switch (kind) {
+      case "file" -> Files.createFile(entry);
+      case "link" -> Files.createSymbolicLink(entry, shared.resolve("scans/a.csv"));
+      case "folder" -> Files.createSymbolicLink(entry, shared.resolve("scans"));
+      default -> Files.createSymbolicLink(entry, shared.resolve("nowhere"));
+    }
+    var files = List.of(new PinnedFile(shared + "/scans/a.csv", 1, ""));
+    laptop(disk).requireMounted(shared + glob, files);
+    Files.move(disk, root.resolve("unmounted"));
+    Files.createDirectory(disk);
+    KnownDisks bare = laptop();
+    if (needed) {
+      assertMissed(bare, () -> bare.requireMounted(shared + glob, files));
+    } else {
+      bare.requireMounted(shared + glob, files);
+    }
+  }
+
+  @Test
+  void theTableOfMountsIsNotReadForEachDiskBelowATable() throws IOException {
+    assertThat(readsOfMountsForATableOf(12)).isPositive().isEqualTo(readsOfMountsForATableOf(3));
+  }
+
+  private long readsOfMountsForATableOf(int count) throws IOException {
+    Path table = root.resolve("table" + count);
+    Path[] mounts = new Path[count];
+    List<PinnedFile> files = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      mounts[i] = Files.createDirectories(table.resolve("day=" + i));
+      files.add(new PinnedFile(Files.createFile(mounts[i].resolve("a.csv")).toString(), 1, ""));
+    }
+    KnownDisks disks = laptop(mounts);
+    Path events = root.resolve("reads.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileRead").withoutThreshold();
+      recording.start();
+      for (int job = 0; job < 2; job++) {
+        var _ = disks.reading(List.of(table.toString()), null, () -> 1);
+        disks.requireMounted(table.toString(), files);
+      }
+      recording.dump(events);
+    }
+    for (Path disk : mounts) {
+      Files.move(disk, table.resolve(".unmounted" + disk.getFileName()));
+      Files.createDirectory(disk);
+      KnownDisks bare = laptop();
+      assertMissed(bare, () -> bare.requireMounted(disk.toString()));
+    }
+    return RecordingFile.readAllEvents(events).stream()
+        .filter(read -> root.resolve("mountinfo").toString().equals(read.getString("path")))
+        .count();
   }
 
   @Test
@@ -469,8 +667,13 @@ class KnownDisksTest {
 
   /** As {@code daybreak up} makes it: every folder is allowed, so few are noted. */
   private KnownDisks laptop(Path... mounts) throws IOException {
+    return allowingAll(true, mounts);
+  }
+
+  private KnownDisks allowingAll(boolean oneMachine, Path... mounts) throws IOException {
     var state = new StateFolder(root.resolve("state").toString(), () -> {});
-    return new KnownDisks(ObjectStores.fromEnvironment(), state, List.of("/"), setMounts(mounts));
+    return new KnownDisks(
+        ObjectStores.fromEnvironment(), state, List.of("/"), oneMachine, setMounts(mounts));
   }
 
   private Path setMounts(Path... mounts) throws IOException {
@@ -540,7 +743,9 @@ class KnownDisksTest {
             now.storesBirth(),
             earlier,
             now.written(),
-            now.changed());
+            now.changed(),
+            now.aboveBorn(),
+            now.scope());
     remember(Sighting.of(old, true));
     return nodeReading(mountinfo);
   }
@@ -578,8 +783,10 @@ class KnownDisksTest {
     Instant later = Instant.ofEpochSecond(2);
     Path top = Path.of("/lake");
     Sighting disk =
-        Sighting.of(new FolderView(top, 2, 2, 1, 1, 7, false, written, written, written), true);
-    var cover = new FolderView(top, 2, 2, 1, 2, 8, false, later, later, later);
+        Sighting.of(
+            new FolderView(top, 2, 2, 1, 1, 7, false, written, written, written, null, UNKNOWN),
+            true);
+    var cover = new FolderView(top, 2, 2, 1, 2, 8, false, later, later, later, null, UNKNOWN);
     KnownIssue.shows(
         "other-disk-passes", "to be false", () -> assertThat(disk.is(cover)).isFalse());
   }
@@ -587,14 +794,67 @@ class KnownDisksTest {
   @Test
   void aCloneDoesNotForgetADiskWhereEveryFolderIsAllowed() throws IOException {
     Path disk = shared.resolve("scans");
+    KnownDisks first = allowingAll(false, disk);
+    first.requireMounted(disk.toString());
+    Files.move(disk, root.resolve("unmounted"));
+    KnownDisks clone = allowingAll(false);
+    clone.noteMounts(new HashSet<>());
+    assertMissed(clone, () -> clone.requireMounted(disk + "/out.csv"));
+    first.noteMounts(new HashSet<>());
+    allowingAll(false).requireMounted(disk + "/out.csv");
+  }
+
+  @Test
+  void aPoolOfOneMachineForgetsAMountPointThatWasRemovedWhileItWasDown() throws IOException {
+    Path disk = shared.resolve("scans");
     laptop(disk).requireMounted(disk.toString());
     Files.move(disk, root.resolve("unmounted"));
-    KnownDisks clone = laptop();
-    clone.noteMounts(new HashSet<>());
-    KnownIssue.shows(
-        "clone-forgets-disk-below-root",
-        "Expecting code to raise a throwable",
-        () -> assertMissed(clone, () -> clone.requireMounted(disk + "/out.csv")));
+    laptop().requireMounted(disk + "/out.csv");
+  }
+
+  private KnownDisks nodeWithA(String type, Path mount) throws IOException {
+    String line = "2 1 7:0 / %s rw - %s disk rw".formatted(mount, type);
+    return nodeReading(Files.writeString(Files.createTempFile(root, "mountinfo", ""), line));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"nfs4,ext4,false", "nfs,xfs,true", "ceph,overlay,true"})
+  void aMachinesOwnVolumeDoesNotPassForAnEmptyNetworkDisk(
+      String network, String own, boolean startsFirst) throws IOException {
+    Files.delete(shared.resolve("scans/a.csv"));
+    if (startsFirst) {
+      swapDisk();
+      nodeWithA(own, shared).lookAround();
+      swapDisk();
+    }
+    nodeWithA(network, shared).lookAround();
+    swapDisk();
+    Files.createFile(shared.resolve("stray.csv"));
+    KnownDisks bare = nodeWithA(own, shared);
+    bare.lookAround();
+    assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
+    swapDisk();
+    nodeWithA(network, shared).requireMounted(shared + "/out.csv");
+  }
+
+  @Test
+  void norForAFolderOnOneThatIsMountedFurtherUp() throws IOException {
+    nodeWithA("nfs4", shared.getParent()).lookAround();
+    swapDisk();
+    Files.createFile(shared.resolve("stray.csv"));
+    KnownDisks bare = nodeWithA("ext4", shared);
+    assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theServerOfANetworkDiskHasItToo(boolean empty) throws IOException {
+    if (empty) {
+      Files.delete(shared.resolve("scans/a.csv"));
+    }
+    for (String type : List.of("ext4", "nfs4", "ext4", "nfs", "ext4")) {
+      nodeWithA(type, shared).requireMounted(shared + "/out.csv");
+    }
   }
 
   @Test
@@ -752,7 +1012,9 @@ class KnownDisksTest {
   void aDiskThatIsMountedOverAKnownFolderTakesItsPlace() {
     var sighting = new Sighting("/mnt/shared", 7, 0, Instant.MAX);
     Instant old = Instant.EPOCH;
-    assertThat(sighting.admits(new FolderView(shared, 2, 1, 2, 1, 0, false, old, old, old)))
+    assertThat(
+            sighting.admits(
+                new FolderView(shared, 2, 1, 2, 1, 0, false, old, old, old, null, UNKNOWN)))
         .isTrue();
   }
 

@@ -49,7 +49,7 @@ class RemountTest {
     Files.createDirectories(disk);
     Files.createFile(Files.createDirectory(root.resolve("unmounted")).resolve("a.csv"));
     state = new StateFolder(root.resolve("state").toString(), () -> {});
-    disks = new KnownDisks(store, state, List.of(root + "/lake"), root.resolve("mountinfo"));
+    disks = new KnownDisks(store, state, List.of(root + "/lake"), false, root.resolve("mountinfo"));
     mount();
     disks.requireMounted(disk.toString());
   }
