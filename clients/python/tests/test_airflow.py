@@ -79,6 +79,15 @@ class Airflow:
     def kill(self, name: str) -> None:
         os.killpg(self.services[SERVICES.index(name)].pid, signal.SIGKILL)
 
+    def lose_machine_of(self, task_id: str, with_scheduler: bool = False) -> None:
+        task = int(str(self.task(task_id, "pid")))
+        supervisor = int(Path(f"/proc/{task}/stat").read_text().rpartition(")")[2].split()[1])
+        if with_scheduler:
+            self.kill("scheduler")
+        for process in (supervisor, task):
+            with suppress(ProcessLookupError):
+                os.kill(process, signal.SIGKILL)
+
     def send(self, method: str, path: str, body: object) -> None:
         with httpx.Client(base_url=self.url, trust_env=False, timeout=60) as api:
             headers = {"Authorization": "Bearer " + api.get("/auth/token").json()["access_token"]}
@@ -142,13 +151,7 @@ def test_a_task_that_is_cleared_after_its_machine_died_runs_a_new_job(
     cluster.hold_work()
     airflow.run("dags", "trigger", "sales")
     [first] = until(lambda: jobs_of(cluster, "sales"))
-    task = int(str(airflow.task("clean", "pid")))
-    supervisor = int(Path(f"/proc/{task}/stat").read_text().rpartition(")")[2].split()[1])
-    if with_scheduler:
-        airflow.kill("scheduler")
-    for process in (supervisor, task):
-        with suppress(ProcessLookupError):
-            os.kill(process, signal.SIGKILL)
+    airflow.lose_machine_of("clean", with_scheduler)
     cluster.release_work()
     cluster.client.wait(first.id).check()
 
@@ -164,6 +167,18 @@ def test_a_task_that_is_cleared_after_its_machine_died_runs_a_new_job(
         airflow.query("UPDATE task_instance SET last_heartbeat_at = ?", long_ago)
     airflow.await_task("clean", "success", try_number=2)
     if [job.state for job in jobs_of(cluster, "sales.clean")] != [State.SUCCEEDED] * 2:
+        raise OldJobKept
+
+
+@pytest.mark.xfail(strict=True, raises=OldJobKept, reason="Known issue: airflow-failed-after-death-publishes")
+def test_a_task_that_is_marked_failed_after_its_machine_died_loses_its_job(cluster: Cluster, airflow: Airflow) -> None:
+    cluster.hold_work()
+    airflow.run("dags", "trigger", "sales")
+    [job] = until(lambda: jobs_of(cluster, "sales"))
+    airflow.lose_machine_of("clean")
+    airflow.mark_failed("sales", "clean")
+    cluster.release_work()
+    if cluster.client.wait(job.id).state is not State.CANCELLED:
         raise OldJobKept
 
 
