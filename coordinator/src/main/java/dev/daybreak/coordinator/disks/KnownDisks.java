@@ -220,7 +220,7 @@ public final class KnownDisks {
       for (String mount : shared) {
         // So a disk is noted again once an operator has deleted the record.
         String done = mount + mounts.holding(mount) + stored.unchanged();
-        if (before.contains(done) || tryToNote(mount)) {
+        if (before.contains(done) || (tryToNote(mount) && !isNotedAsPlainFolder(mount))) {
           noted.add(done);
         }
       }
@@ -240,6 +240,14 @@ public final class KnownDisks {
     } catch (IOException | StoreException | InvalidPathException _) {
       // The next look may fare better.
     }
+  }
+
+  /**
+   * An empty disk does not replace the note of a mount point with files, but its first file must.
+   */
+  private boolean isNotedAsPlainFolder(String mount) {
+    return stored(WATCHER_KEEPS_FOR).sightings().stream()
+        .anyMatch(each -> each.folder().equals(mount) && !each.isHollow() && !each.isTop());
   }
 
   /** Most mounts are not the business of a pool that may use every folder. */

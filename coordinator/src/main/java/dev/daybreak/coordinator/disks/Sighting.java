@@ -87,7 +87,7 @@ record Sighting(String folder, long inode, int mountDepth, Instant at, @Nullable
     return marks != null && marks.scope() == scope;
   }
 
-  private boolean isTop() {
+  boolean isTop() {
     return Path.of(folder).getNameCount() <= mountDepth;
   }
 

@@ -632,6 +632,20 @@ class KnownDisksTest {
   }
 
   @Test
+  void suchADiskIsNotedOnceAnotherProgramFillsIt() throws IOException {
+    noteBareMountPointOn(root);
+    KnownDisks disks = nodeReading(setMounts(root, shared));
+    Set<String> noted = new HashSet<>();
+    disks.noteMounts(noted);
+    disks.noteMounts(noted);
+    Files.createFile(shared.resolve("b.csv"));
+    disks.noteMounts(noted);
+    swapDisk();
+    setMounts(root);
+    assertMissed(disks, () -> disks.requireMounted(shared + "/t", List.of()));
+  }
+
+  @Test
   void anEmptyDiskIsTakenThoughAMachineWithOtherMountsNotedItsMountPoint() throws IOException {
     noteBareMountPointOn(root);
     KnownDisks mounted = nodeWith(shared);
