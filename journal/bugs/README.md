@@ -6,7 +6,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## Lost data and false successes
 
 - [A cleared task succeeded with its old job](airflow-clear-runs-nothing.md)
-- [A dead try's late submission and its retry both run, if their outputs differ](airflow-late-submission-other-output.md) (open)
+- [A dead try's late submission and its retry both ran, if their outputs differed](airflow-late-submission-other-output.md)
 - [A link in the output's path hid a task's job from its retry](airflow-link-appends-twice.md)
 - [A DAG run that was made again ran nothing](airflow-new-run-runs-nothing.md)
 - [An Airflow task took another Airflow's job for its own](airflow-takes-like-output.md)
@@ -19,7 +19,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Behind a 301 or 302, every write succeeded and committed nothing](catalog-redirect-loses-commit.md)
 - [A job that ran while the clock was behind lost its key at the next failover](clock-behind-forgets-newest.md)
 - [A cloned machine forgot a disk that it never had](clone-forgets-added-disk.md)
-- [A cloned machine can forget a disk in a pool that allows `/`](clone-forgets-disk-below-root.md) (open)
+- [A cloned machine could forget a disk in a pool that allows `/`](clone-forgets-disk-below-root.md)
 - [Two files with one version's number lost a succeeded job's rows](compression-forks-version.md)
 - [A container's bare mount point is taken for the disk once it is written to](container-remount.md)
 - [A coordinator deleted other programs' files, and another coordinator's live log](coordinator-deletes-raft-folder.md)
@@ -35,6 +35,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An input with no rows gave an invented row, which replaced a partition](empty-input-replaces-partition.md)
 - [A container's empty volume passed for a disk that is mounted further up](empty-volume-replaces-disk-further-up.md)
 - [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md) (open)
+- [An allowed folder below a mount point was not noted](folder-on-a-disk-is-not-noted.md)
 - [A stray file on a follower moved the pool's outputs there](followers-stray-file-takes-outputs.md)
 - [A late commit took a freed number, and nobody read it](freed-version-number.md)
 - [Hadoop's rename replaced a version that a job had committed](hadoop-local-race.md)
@@ -94,6 +95,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A value after the sample was changed by its column's type](after-the-sample.md)
 - [Clearing a deferred task left its job running beside the new one](airflow-clear-deferred-keeps-job.md)
+- [A task that was cleared after its machine died succeeded with its old job](airflow-clear-of-dead-task-keeps-job.md) (open)
 - [A doubled slash hid a task's job from its retry](airflow-output-spelling-appends-twice.md)
 - [A retry in a run that was queued again started a second job](airflow-requeued-run-appends-twice.md)
 - [An alias hid its column inside a repeated key](alias-over-a-key.md)
@@ -133,6 +135,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [fastparquet's missing time was read as a day in 1677](fastparquet-missing-time.md)
 - [fastparquet's timedeltas were read as times of day](fastparquet-timedelta.md)
 - [format ignored a field's fill](fill-of-a-format.md)
+- [A disk that was mounted empty over a marker file was not noted once it was filled](filled-disk-over-marked-mount-point.md)
 - [A FILTER or CASE counted N/A as a value](filter-counts-doubtful-nulls.md)
 - [A filter hid a finer type in a file that was not examined](finer-type.md)
 - [A record above an empty column was taken for a header](first-line.md)
@@ -195,7 +198,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Keys that were refused for a moment let a Delta table be read as plain files](refused-keys-hide-log.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
 - [A remount during a listing dropped a disk's rows](remount-drops-rows.md)
-- [A rename there and back drops a disk's note](renamed-parent-forgets-disk.md) (open)
+- [A rename there and back drops a disk's note](renamed-parent-forgets-disk.md)
 - [A renamed table that failed to load counted as absent](renamed-table-fails-to-load.md)
 - [A repeated header was read as a row](repeated-header.md)
 - [Files that Databricks or Hudi had replaced were read](replaced.md)
@@ -368,7 +371,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
-- [A glob needs a disk that gave it no file](glob-needs-unrelated-disk.md) (open)
+- [A glob needed a disk that gave it no file](glob-needs-unrelated-disk.md)
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
 - [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
@@ -402,6 +405,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Aggregates of values of 10 MiB killed workers](long-values-aggregate-exhausts-heap.md)
 - [Coordinators that brought a lost state up to date could not bring back its plans](lost-state-loses-plans.md) (open)
 - [A window over 1,000 large, even partitions needed more than 2,000 stages](many-hot-partitions.md)
+- [Each job on a table of many disks took minutes to submit](many-mounts-slow-every-job.md)
 - [A table of 3,000 wide partitions ran its worker out of heap](many-partitions-crash-worker.md)
 - [A split that drew the kernel's out-of-memory killer was tried for ever](memory-killer-never-blamed.md)
 - [A sound table whose totals were too high was refused once its history had expired](miscounted-list-refused.md)
@@ -494,6 +498,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A job stayed late for another team's cancelled job](after-makes-others-late.md)
 - [A deferred task outlived its timeout](airflow-deferred-never-times-out.md)
+- [A task that is marked failed after its process died still publishes](airflow-failed-after-death-publishes.md) (open)
 - [With no triggerer, a task that was marked failed still published](airflow-failed-without-triggerer.md)
 - [A retry whose parameters had changed was always refused](airflow-retry-never-runs.md)
 - [Templates in a `Table` were not rendered](airflow-table-not-templated.md)

@@ -15,7 +15,7 @@ The operator knows its jobs from another Airflow's by their output, and the pool
 ## Fix
 
 A key now ends in a digest of the output as the task wrote it, and a job with that digest is its own too. A retry whose output is rendered anew still finds the earlier job, by
-the rest of its key. It can miss that job only if the submission was still on its way when its try died; the two jobs then have different outputs.
+the rest of its key. It could miss that job if the submission was still on its way when its try died, so [the output has since moved to a parameter](airflow-late-submission-other-output.md).
 
 The first fix followed links on Airflow's machine, and failed the task where it lacked the folder. Another tester broke it within minutes: a container can have the folder
 but not the link, which appended twice, and a folder that Airflow's user may not enter raised `PermissionError`. No view of Airflow's says what the pool sees.

@@ -14,4 +14,4 @@ That fix compares the task's output with the job's, which the pool has tidied.
 
 ## Fix
 
-Both are tidied before they are compared. That [missed links](airflow-link-appends-twice.md), so the key also names the output.
+Both are tidied before they are compared. That [missed links](airflow-link-appends-twice.md), so a job also records the output as it was written.

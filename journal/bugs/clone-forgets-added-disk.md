@@ -15,4 +15,4 @@ The empty folder was not noted, and with no note above it the parent's inode alo
 ## Fix
 
 That will do only where `/` is allowed, which is taken for one machine's pool. Elsewhere the node must [have seen the mount point](removed-parent-of-mount-point-blocks.md).
-On real processes the third machine now hands over. Clones in a pool that allows `/` [can still forget a disk](clone-forgets-disk-below-root.md).
+On real processes the third machine now hands over. Clones in a pool that allows `/` [were mended later](clone-forgets-disk-below-root.md).

@@ -1,9 +1,8 @@
-# A cloned machine can forget a disk in a pool that allows `/`
+# A cloned machine could forget a disk in a pool that allows `/`
 
 - **Harm:** lost data
 - **Found by:** the author of the fix of `clone-forgets-added-disk`, by reasoning
-- **Test:** `KnownDisksTest.aCloneDoesNotForgetADiskWhereEveryFolderIsAllowed`
-- **Open:** no sign is known that tells a clone from the machine itself
+- **Test:** `KnownDisksTest.aCloneDoesNotForgetADiskWhereEveryFolderIsAllowed`, `aPoolOfOneMachineForgetsAMountPointThatWasRemovedWhileItWasDown`
 
 ## How it showed
 
@@ -15,4 +14,7 @@ Where `/` is allowed no folder above the disk is noted, and the pool is [taken f
 
 ## Fix
 
-None was tried. To ask that the node has seen the mount point, as elsewhere, would block a folder on a laptop whose mount point was removed while the pool was down.
+A pool is taken for one machine's only if all its coordinators are on loopback, as under `daybreak up`. In any other, a node must have seen a mount point to find it removed.
+There, one that is removed while the pool is down now needs `disks` deleted, as in pools that allow only their shared folders. The clone was tried with tables of mounts only.
+
+The parent's last change was the other sign at hand. A clone's is older than the note only until something else is made in that folder.

@@ -16,3 +16,5 @@ Only a job's use brought a note up to date, and [a bare volume passes for an emp
 ## Fix
 
 Each coordinator looked once a second for a first file on each such disk. That was undone, since [a stray file on a follower then locked the real disk out](followers-stray-file-takes-outputs.md).
+
+A folder on a disk that is mounted further up is now [noted while it is empty](folder-on-a-disk-is-not-noted.md), so only a container's volume passes for it.

@@ -1,9 +1,8 @@
-# A glob needs a disk that gave it no file
+# A glob needed a disk that gave it no file
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to shared disks
-- **Test:** `KnownDisksTest.aGlobDoesNotNeedADiskThatGaveItNoFile`
-- **Open:** no fix was tried, for lack of time
+- **Test:** `KnownDisksTest.aGlobDoesNotNeedADiskThatGaveItNoFile`, `aGlobNeedsADiskWithAFileThatItNamesOrALinkThatItFollows`
 
 ## How it showed
 
@@ -15,4 +14,7 @@ Under `daybreak up`, `home/*/sales.csv` was read while an unrelated disk was at 
 
 ## Fix
 
-None yet. To undo that rule would bring back a wrong answer.
+A glob notes a disk only if that has a file which it names, or a link which it follows. A table that is a folder notes every disk with a file, as before.
+
+A disk that a glob only passed over is thus one that no job has used. If it is given files and unmounted before a job reads one, it is not missed, like any unused disk where `/` is allowed.
+Nothing tells that from the phone, once the disk has gone.

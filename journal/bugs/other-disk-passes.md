@@ -20,3 +20,6 @@ It costs the manual's step when such a disk is replaced or formatted anew.
 
 To compare every age would stop a pool after each reboot with a tmpfs, and where only some nodes of a network disk are given one. A plain folder's age shows nothing,
 since it may be made anew. A mark on each disk would tell, but disks may be read-only.
+
+A machine's own disk [no longer passes for a network one](bare-volume-passes-for-empty-disk.md). The other signs in the table of mounts were weighed and not built, since each would refuse the right disk:
+one export has several names (a host's aliases, a failover address, the paths of NFS 3 and 4), and devices are numbered anew at each boot.

@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), trying the fixes to shared disks
-- **Test:** `KnownDisksTest.aDiskIsNotForgottenWhenItsParentIsRenamedAndBack`
-- **Open:** no fix was tried, for lack of time
+- **Test:** `KnownDisksTest.aDiskIsNotForgottenWhenItsParentIsRenamedAndBack`, `norIfItIsUnmountedAndThePoolRestartsMeanwhile`, `aMountPointThatCameBackWithItsParentCanStillBeRemoved`, `aNewFolderWithTheInodeOfTheOldParentBringsNoDiskBack`
 
 ## How it showed
 
@@ -15,4 +14,9 @@ The rename passes for [a mount point that went with its parent](removed-parent-o
 
 ## Fix
 
-None yet. To undo that rule would block a folder for good once its mount point has gone with its parent.
+A note whose mount point goes with its parent is kept in `disks`, among the last 1,000 that are away. It holds up nothing until that parent is back at its path.
+The parent is known by its inode and its age, since a new folder may be given a deleted one's inode. Where a file system keeps no time of birth, the parent must not have been
+written to, or the disk must be mounted there. Each coordinator looks at those paths once a second, and a job at the ones that it reaches.
+
+To keep the note while the disk is mounted elsewhere was rejected: a new folder under the old name would get 503 for good. So was a memory in the process, which a restart loses.
+Under its new path, a renamed disk is still noted only at its first use there.

@@ -21,3 +21,7 @@ The disk's first file then replaces the note. It costs a read of the table of mo
 
 To undo the rule was the other choice. Its bug is worse: it loses outputs for a disk in use, needs no stray file, and locks the real disk out.
 The rest was not mended, since a folder with files and an empty mount in its place look the same whichever of the two is the shared one.
+
+The tests show this. `anEmptyDiskIsTakenThoughAMachineWithOtherMountsNotedItsMountPoint` and `anEmptyVolumeDoesNotPassForAFolderOnADiskThatIsMountedFurtherUp` give the pool the same kind of sightings, and want opposite answers.
+So do `aBareMountPointWithAFileDoesNotPassForAnEmptyDisk` and `anEmptyDiskIsTakenThoughItsBareMountPointWasNotedWithAFile` beside `anEmptyVolumeWithinAnotherDoesNotPassForADiskThatIsMountedFurtherUp`.
+To refuse both folders would stop every pool that mounts a new disk over a marker file. To let an empty network disk overrule a local folder with files was not built: it would let any passing mount lock out a folder that is in use.
