@@ -79,12 +79,16 @@ final class WitnessWriter {
   }
 
   boolean isOverdue() {
-    return watchdog.isOverdue(patience.forTestimony(checkpoint));
+    return watchdog.isOverdue(patience.forTestimony(isCheckpoint()));
+  }
+
+  private boolean isCheckpoint() {
+    return checkpoint || witnessSession.catchesUp();
   }
 
   /** Call it if the term ends because this is overdue. */
   void ranOut() {
-    patience.ranOut(checkpoint);
+    patience.ranOut(isCheckpoint());
   }
 
   void run() throws InterruptedException {
@@ -117,7 +121,7 @@ final class WitnessWriter {
       LOG.warn("Cannot write to the state store: {}", e.getMessage());
       return false;
     }
-    patience.testified(checkpoint, Duration.ofNanos(nanoClock.getAsLong() - beganNanos));
+    patience.testified(isCheckpoint(), Duration.ofNanos(nanoClock.getAsLong() - beganNanos));
     Testimony last = witnessSession.last();
     listener.witnessed(last.position().version());
     if (last.checkpoint() > prunedUpTo) {

@@ -48,6 +48,7 @@ public final class WitnessSession {
   private Moment confirmed;
 
   private int jobsAtCheckpoint;
+  private volatile boolean catchesUp;
 
   public WitnessSession(Witness witness, long epoch, Supplier<Moment> clocks, Source source) {
     this.witness = witness;
@@ -73,6 +74,13 @@ public final class WitnessSession {
       }
       boolean checkpoint = isCheckpointDue();
       Evidence evidence = source.since(checkpoint ? 0 : last.position().version());
+      // Changes tell of the last removal only. A leader waits for each to be witnessed, but a state
+      // that has come from a backup may lack many, and would keep those jobs as they were then.
+      catchesUp = !last.writer().equals(writer) && evidence.changes().removal() != null;
+      if (catchesUp) {
+        checkpoint = true;
+        evidence = source.since(0);
+      }
       Position position = evidence.changes().position();
       if (position.isBefore(last.position())
           || (last.epoch() == epoch && !last.writer().equals(writer))) {
@@ -114,7 +122,14 @@ public final class WitnessSession {
         || Duration.between(confirmed.wall(), now.wall()).abs().compareTo(limit) > 0;
   }
 
-  /** Whether the next testimony will hold the whole job log. A leader's first never does. */
+  /**
+   * Whether the latest try is a leader's first, and holds the whole job log. Any thread may ask.
+   */
+  public boolean catchesUp() {
+    return catchesUp;
+  }
+
+  /** Whether the next testimony will hold the whole job log, other than to catch up. */
   public boolean isCheckpointDue() {
     return last != null
         && last.writer().equals(writer)

@@ -3,13 +3,17 @@ package dev.daybreak.coordinator.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.coordinator.leader.Moment;
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -156,6 +160,38 @@ class WitnessTest {
     } else {
       assertThatThrownBy(found::latestUnlessNew).hasMessageContaining("are missing");
     }
+  }
+
+  @Test
+  void aWitnessThatIsBroughtUpToDateLosesEveryJobThatWasRemovedSince() {
+    Leader first = elect(1, new JobLog());
+    List<String> ids = List.of("old", "later", "kept");
+    for (String id : ids) {
+      var job = new Submission("", Map.of(), Map.of(), id, false, "a", null, id, null, List.of());
+      first.log.apply(
+          new Batch(first.epoch, List.of(Change.Submitted.of(id, job, null, Instant.EPOCH))));
+    }
+    var _ = first.witnessSession.testify();
+    // The witness has none of this, as if it had been restored from a backup.
+    var ending =
+        new Ending(JobState.CANCELLED, null, null, Instant.EPOCH, 0, 0, SlotSeconds.NONE, null);
+    for (String id : ids.subList(0, 2)) {
+      first.log.apply(
+          new Batch(
+              first.epoch,
+              List.of(
+                  new Change.Ended(id, ending),
+                  new Change.Cleaned(id),
+                  new Change.Removed(List.of(id)))));
+    }
+    Leader next = elect(2, first.log);
+    next.weigh("team");
+    witness.prune(next.witnessSession.last());
+    assertThat(first.weigh("late")).isEqualTo(WitnessSession.Standing.DEPOSED);
+
+    JobLog base = JobLog.of(witness.base(witness.join(MEMBERS, _ -> false)));
+    assertThat(base.jobs().values()).extracting(LoggedJob::id).containsExactly("kept");
+    assertThat(base.settings().weights()).containsOnlyKeys("team");
   }
 
   @Test
