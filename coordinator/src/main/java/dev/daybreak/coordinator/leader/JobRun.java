@@ -419,7 +419,10 @@ final class JobRun implements Commit.Context {
       case BlockingCall.NoneRecalled() -> mustRecall = false;
       case BlockingCall.Unpublished unpublished -> {
         trouble = unpublished.cause().message();
-        mustRecall &= !job.upload().publishable();
+        // The object in its way may have replaced one that an upload which is forgotten published.
+        boolean overtaken =
+            unpublished.etag() != null && !unpublished.etag().equals(job.upload().replaces());
+        mustRecall &= !job.upload().publishable() || (mayBeRestored && overtaken);
         commit.unpublished(job.upload(), unpublished, !heldCancels.isEmpty());
       }
       case BlockingCall.Unsettled unsettled -> {

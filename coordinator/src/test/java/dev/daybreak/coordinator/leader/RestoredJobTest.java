@@ -74,6 +74,30 @@ class RestoredJobTest {
     assertThat(store.hasParts(output, world.logged(JOB).upload().id())).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,", "false,OUTPUT_EXISTS"})
+  void aJobWhoseObjectWasReplacedLooksForAKeptVersion(boolean kept, String code) {
+    String output = root.resolve("out.csv").toString();
+    ObjectStore bucket =
+        FaultyStore.of(
+            store, (method, _, real) -> method.equals("hasVersionOf") ? kept : real.get());
+    var world = new World(bucket, store, root.resolve("state"));
+    world.submit(JOB, World.job(output), null);
+    world.runUntil(() -> !world.backUp().jobs().isEmpty());
+    Snapshot backup = world.backUp();
+    world.settle();
+    store.delete(output);
+    store.put(output, new byte[] {'b'}, Condition.ALWAYS);
+    world.reported.clear();
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(kept ? JobState.SUCCEEDED : JobState.FAILED);
+    assertThat(world.status(JOB).errorCode()).isEqualTo(code);
+    assertThat(Path.of(output)).hasContent("b");
+    assertThat(world.logged(JOB).cleaned()).isTrue();
+    assertThat(root.toFile().list()).isSubsetOf("out.csv", "state");
+  }
+
   private Submission job(String name, boolean table, String... after) {
     String path = root.resolve(name).toString();
     Submission job =
