@@ -11,21 +11,27 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.coordinator.host.NotLeading;
+import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -353,6 +359,52 @@ class FailoverTest {
       CodeInjectionForTesting.remove(hook);
       stall.complete(true);
     }
+  }
+
+  /** Each follower's link takes 600 kbit/s, in order, so heartbeats wait behind an entry. */
+  @Test
+  void aLargeEntryOnASlowLinkCostsNoLeader() {
+    cluster.submit("small");
+    RaftNode raft = cluster.supervisor(cluster.leader()).raft().orElseThrow();
+    long term = raft.term();
+    var noise = new byte[450_000];
+    new Random(1).nextBytes(noise);
+    var large =
+        new Submission(
+            "SELECT 1",
+            Map.of(),
+            Map.of("p", Base64.getEncoder().encodeToString(noise)),
+            root.resolve("large.csv").toString(),
+            false,
+            null,
+            null,
+            "large",
+            null,
+            List.of());
+    String hook = "RaftServerImpl.appendEntries";
+    Map<Object, CompletableFuture<Boolean>> crossed = new ConcurrentHashMap<>();
+    CodeInjectionForTesting.put(
+        hook,
+        (follower, _, args) -> {
+          long millis = ((AppendEntriesRequestProto) args[1]).getSerializedSize() * 8L / 600;
+          if (millis > 1000) {
+            crossed.putIfAbsent(
+                follower,
+                new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
+          }
+          return crossed.get(follower) instanceof CompletableFuture<Boolean> link && link.join();
+        });
+    try {
+      cluster.client().submit(large);
+    } finally {
+      CodeInjectionForTesting.remove(hook);
+    }
+    assertThat(crossed).isNotEmpty();
+    KnownIssue.shows(
+        "large-entry-deposes-leader",
+        "the term",
+        () -> assertThat(raft.term()).as("the term").isEqualTo(term));
   }
 
   @Test
