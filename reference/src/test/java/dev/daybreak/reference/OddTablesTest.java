@@ -6,11 +6,15 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
+import java.util.Map;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
@@ -41,6 +45,90 @@ class OddTablesTest {
         assertThatThrownBy(() -> tables.query("SELECT %s FROM t".formatted(column)))
             .hasMessageContainingAll("\"a\" and \"b\"", "name-mapping");
       }
+    }
+  }
+
+  /** Its one file has no field ids. */
+  private static Table imported(TestTable tables) {
+    var schema =
+        new Schema(
+            optional(1, "id", Types.IntegerType.get()), optional(2, "kg", Types.IntegerType.get()));
+    Table table = tables.create(schema, PartitionSpec.unpartitioned(), 2);
+    String mapping = NameMappingParser.toJson(MappingUtil.create(schema));
+    table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+    append(tables, table, "SELECT 1 AS id, 10 AS kg", "");
+    return table;
+  }
+
+  private static void append(TestTable tables, Table table, String sql, String ids) {
+    table.newAppend().appendFile(tables.dataFile(table, tables.parquet(sql, ids)).build()).commit();
+  }
+
+  @Test
+  void soIsOneWhoseColumnsNameHasGoneToANewColumn() {
+    try (var tables = new TestTable(folder)) {
+      Table table = imported(tables);
+      table.updateSchema().renameColumn("kg", "net").commit();
+      table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
+      for (String column : new String[] {"net", "kg"}) {
+        assertThatThrownBy(() -> tables.query("SELECT %s FROM t".formatted(column)))
+            .hasMessageContainingAll("\"kg\"", "\"net\"", "name-mapping");
+      }
+      assertThat(tables.query("SELECT id FROM t")).containsExactly("1");
+
+      String corrected =
+          """
+          [{"field-id": 1, "names": ["id"]}, {"field-id": 2, "names": ["kg", "net"]}]""";
+      table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, corrected).commit();
+      assertThat(tables.query("SELECT * FROM t")).containsExactly("1,10,");
+    }
+  }
+
+  @Test
+  void butNotOneThatHasBothColumnsOrItsOwnIds() {
+    try (var tables = new TestTable(folder)) {
+      Table table = imported(tables);
+      table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+      append(tables, table, "SELECT 1 AS id, 10 AS kg", "id: 1, kg: 2");
+      table.updateSchema().renameColumn("kg", "net").commit();
+      table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
+      append(tables, table, "SELECT 2 AS id, 20 AS net, 21 AS kg", "");
+      assertThat(tables.query("SELECT * FROM t")).containsExactly("1,10,", "2,20,21");
+    }
+  }
+
+  @Test
+  void aColumnThatIsDroppedAndAddedAgainIsNullInAnImportedFile() {
+    try (var tables = new TestTable(folder)) {
+      Table table = imported(tables);
+      table.updateSchema().deleteColumn("kg").commit();
+      table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
+      KnownIssue.shows(
+          "imported-dropped-column-returns",
+          "1,10",
+          () -> assertThat(tables.query("SELECT * FROM t")).containsExactly("1,"));
+    }
+  }
+
+  @Test
+  void nullsThatAPartitionsValueDeniesAreFoundByTheirCount() {
+    var schema =
+        new Schema(
+            optional(1, "id", Types.IntegerType.get()), optional(2, "s", Types.StringType.get()));
+    try (var tables = new TestTable(folder)) {
+      Table table =
+          tables.create(schema, PartitionSpec.builderFor(schema).identity("s").build(), 2);
+      Path file =
+          tables.parquet("FROM (VALUES (1, 'a'), (2, NULL), (3, 'a')) v(id, s)", "id: 1, s: 2");
+      var counts = new Metrics(3L, null, Map.of(2, 3L), Map.of(2, 1L), null);
+      table
+          .newAppend()
+          .appendFile(
+              tables.dataFile(table, file).withPartitionPath("s=a").withMetrics(counts).build())
+          .commit();
+      assertThat(tables.query("SELECT id FROM t WHERE s IS NULL")).containsExactly("2");
+      assertThat(tables.query("SELECT id FROM t WHERE s IS NOT NULL")).containsExactly("1", "3");
+      assertThat(tables.query("SELECT count(*) FROM t WHERE s = 'a'")).containsExactly("2");
     }
   }
 

@@ -62,7 +62,8 @@ class StoredPlansTest {
 
   @Test
   void whatScansMustCheckOfATextTableIsReadWhole() throws IOException {
-    Query query = readWhole(Path.of("src/test/resources/stored-v2/query-assumed-commas"), Query.class);
+    Query query =
+        readWhole(Path.of("src/test/resources/stored-v2/query-assumed-commas"), Query.class);
     TextSchema text = query.tables().get("big").schema().text();
     assertThat(text.options().emptyRows()).isEqualTo(TextOptions.EmptyRows.KEEP);
     assertThat(text.doubts().get("sent").extent()).isEqualTo(Doubt.Extent.SPELLING);

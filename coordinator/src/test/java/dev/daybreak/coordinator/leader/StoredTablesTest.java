@@ -10,6 +10,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableWrite;
@@ -57,6 +58,12 @@ class StoredTablesTest {
     assertThat(FileReport.pack(alsoNarrowed)).isEqualTo(second);
     assertThat(FileReport.unpack(second, written.table())).isEqualTo(alsoNarrowed);
     assertThat(files).singleElement().extracting(FileReport::rows).isEqualTo(10L);
+  }
+
+  @Test
+  void savedFormerIdsAreReadWhole() throws IOException {
+    FieldIds ids = readWhole(Path.of("src/test/resources/stored-v2/field-ids"), FieldIds.class);
+    assertThat(ids.formerIds()).containsOnlyKeys("kg").containsValue(1);
   }
 
   @Test

@@ -210,7 +210,10 @@ public final class SnapshotReader {
       Types.NestedField column = table.schema().asStruct().field(field.name());
       Literal value = partition.get(field.name());
       bounds.put(
-          field.name(), value == null ? boundsOf(data, column, field.type()) : Bounds.of(value));
+          field.name(),
+          value == null
+              ? boundsOf(data, column, field.type())
+              : boundsInPartition(data, column, field.type(), value));
       bytes.compute(field.name(), (_, _) -> metric(data.columnSizes(), column));
     }
     List<SnapshotEntry.Deletes> deletes =
@@ -256,6 +259,15 @@ public final class SnapshotReader {
       }
     }
     return values;
+  }
+
+  /** A file is imported by its bounds, so it may have nulls beside its partition's value. */
+  private static Bounds boundsInPartition(
+      DataFile file, Types.NestedField column, Type type, Literal value) {
+    Long nulls = metric(file.nullValueCounts(), column);
+    boolean agrees =
+        nulls == null || nulls == (value instanceof Literal.Null ? file.recordCount() : 0);
+    return agrees ? Bounds.of(value) : Bounds.of(value).union(boundsOf(file, column, type));
   }
 
   private static Bounds boundsOf(DataFile file, Types.NestedField column, Type type) {

@@ -9,11 +9,13 @@ import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.Unusable;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedField;
@@ -49,7 +51,22 @@ final class SnapshotSchema {
                     .formatted(column.name(), url, what)));
       }
     }
-    return TableSchema.byIds(columns, url, unusable, new FieldIds(names, mappingOf(table)));
+    Map<String, Integer> mapping = mappingOf(table);
+    var ids = new FieldIds(names, mapping, formerIds(table, mapping));
+    return TableSchema.byIds(columns, url, unusable, ids);
+  }
+
+  /** Of the columns that are still there. Iceberg's library moves a name to its latest column. */
+  private static Map<String, Integer> formerIds(TableMetadata table, Map<String, Integer> mapping) {
+    Map<String, Integer> first = new TreeMap<>();
+    table.schemas().stream()
+        .sorted(Comparator.comparingInt(Schema::schemaId))
+        .flatMap(schema -> schema.columns().stream())
+        .filter(column -> mapping.containsKey(column.name()))
+        .filter(column -> table.schema().asStruct().field(column.fieldId()) != null)
+        .forEach(column -> first.putIfAbsent(column.name(), column.fieldId()));
+    first.entrySet().removeIf(name -> name.getValue().equals(mapping.get(name.getKey())));
+    return first;
   }
 
   private static Map<String, Integer> mappingOf(TableMetadata table) {

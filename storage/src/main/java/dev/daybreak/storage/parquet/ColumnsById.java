@@ -49,7 +49,32 @@ final class ColumnsById {
                 used -> result.positionOf(used.name()) < 0 || result.isAmbiguous(used.name()))) {
       requireOneNameForEachId(footer, ids, url);
     }
+    if (!hasIds) {
+      requireNoMovedName(footer, result, request, ids, url);
+    }
     return result;
+  }
+
+  /** A file that lacks a renamed column, and has its old name, may be from before the rename. */
+  private static void requireNoMovedName(
+      Footer footer, Footer renamed, ScanRequest request, FieldIds ids, String url) {
+    for (FileColumn column : footer.columns()) {
+      if (ids.formerIds().get(column.name()) instanceof Integer id
+          && ids.columns().get(id) instanceof String former
+          && renamed.positionOf(former) < 0) {
+        String latest = ids.columns().get(ids.mapping().get(column.name()));
+        if (request.columns().stream()
+            .anyMatch(used -> used.name().equals(former) || used.name().equals(latest))) {
+          throw new MalformedException(
+                  """
+                  it has no field ids, and its "%s" may be the column that has been renamed "%s", \
+                  but its table's schema.name-mapping.default gives that name to another. Correct \
+                  that property, or rewrite the file with field ids"""
+                      .formatted(column.name(), former))
+              .at(url);
+        }
+      }
+    }
   }
 
   /** A name that a rename gave to another column has left its first column without one. */

@@ -1,0 +1,15 @@
+# A dropped column's values return in an imported file
+
+- **Harm:** wrong answer
+- **Found by:** the author of [the fix for a rename](imported-rename-then-add.md)
+- **Test:** `OddTablesTest.aColumnThatIsDroppedAndAddedAgainIsNullInAnImportedFile`, expected to fail
+- **Open:** no fix was built
+
+## How it showed
+A column was dropped, and another added under its name. A file with no field ids gave the old values for it. By reading, two columns that swap names swap their values.
+
+## Cause
+Iceberg's library moves the name in the table's mapping, which is followed as written.
+
+## Fix
+None. The refusal that mends a rename would here also refuse every file that is imported afterwards, since those have the same names. It needs each file's own age, or the ids in its manifest entry, in the plan.
