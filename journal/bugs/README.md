@@ -46,6 +46,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two `team limit` commands at once lost one limit](limits-undo-each-other.md)
 - [A link that failed for want of room gave success with no output](local-full-ext4-succeeds.md)
 - [A failed link and a chmod gave success with no output](local-success-without-file.md)
+- [A state that was brought up to date from an old backup ran a job again](lost-state-revives-old-job.md)
 - [A file whose record count is -1 was left out](negative-record-count.md)
 - [A night's job that appends replaced its output](night-ignores-write.md)
 - [`"mode": 3` and `"overwrite": 2` replaced a table's rows](number-as-mode-overwrites.md)
@@ -149,7 +150,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A glob read only what it excluded, and skipped folders with a line end in their names](glob.md)
 - [A cast failed on a row that an earlier condition removes](guard.md)
 - [A function read a key that the query did not name](hidden-key.md)
+- [A dropped column's values return in an imported file](imported-dropped-column-returns.md) (open)
 - [An imported Iceberg file lost a column when another took its old name](imported-file-after-rename.md)
+- [A null in an imported file's partition column matched no filter](imported-null-in-partition.md)
+- [An imported file's values moved to a new column of their old name](imported-rename-then-add.md)
 - [Trino's instants were times on a clock](instant-of-trino.md)
 - [`INTERVAL (1.5) HOUR` was one hour](interval-drops-fraction.md)
 - [A join lost the order of a list's items](join-loses-list-order.md)
@@ -384,6 +388,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A join of an integer to a double tried every pair](join-of-integer-and-double.md)
 - [Planning 150 joins took ten times as long](join-order-compares-all-moves.md)
 - [A join's table copied a repeated text once for each row](join-unpacks-repeated-text.md)
+- [A large entry on a slow link between coordinators still deposes leaders](large-entry-deposes-leader.md) (open)
 - [One large footer made a pin read all other files one at a time](large-footer-ends-read-ahead.md)
 - [A large output of wide rows failed after its scan, for the size of its plan](large-output-plan-limit.md)
 - [A late column failed a query that could not mean it](late-key-fails-unrelated-query.md)
@@ -549,6 +554,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A coordinator that was removed while it ran never exited](removed-coordinator-lives-on.md)
 - [A revocation that worked was reported as refused](repeated-revoke-reports-refusal.md)
 - [After a restore, a job that found its own object left its second upload open](restored-job-leaves-upload.md)
+- [A restored job failed though the bucket kept its version](restored-replaced-output-fails.md)
 - [A chain of NOT INs of three columns was refused as too large](row-in-chain-too-large.md)
 - [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
 - [A job's and the pool's slot time fell](slot-time-falls.md)
