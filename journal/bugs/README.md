@@ -34,7 +34,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A late version hid a table that had been made anew](dropped-during-commit.md)
 - [An input with no rows gave an invented row, which replaced a partition](empty-input-replaces-partition.md)
 - [A container's empty volume passed for a disk that is mounted further up](empty-volume-replaces-disk-further-up.md)
-- [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md) (open)
+- [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md) (open, as a case of `bare-volume-passes-for-empty-disk`)
 - [An allowed folder below a mount point was not noted](folder-on-a-disk-is-not-noted.md)
 - [A stray file on a follower moved the pool's outputs there](followers-stray-file-takes-outputs.md)
 - [A late commit took a freed number, and nobody read it](freed-version-number.md)
@@ -96,7 +96,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A value after the sample was changed by its column's type](after-the-sample.md)
 - [Clearing a deferred task left its job running beside the new one](airflow-clear-deferred-keeps-job.md)
-- [A task that was cleared after its machine died succeeded with its old job](airflow-clear-of-dead-task-keeps-job.md) (open)
+- [A task that was cleared after its machine died succeeded with its old job](airflow-clear-of-dead-task-keeps-job.md)
+- [A task that is cleared after it died with its scheduler succeeds with its old job](airflow-clear-of-orphan-keeps-job.md) (open)
 - [A doubled slash hid a task's job from its retry](airflow-output-spelling-appends-twice.md)
 - [A retry in a run that was queued again started a second job](airflow-requeued-run-appends-twice.md)
 - [An alias hid its column inside a repeated key](alias-over-a-key.md)

@@ -3,7 +3,6 @@
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), clients and connectors
 - **Test:** `test_airflow.py`, `test_a_task_that_is_cleared_after_its_machine_died_runs_a_new_job`
-- **Open:** if the scheduler died too. The README lists that as `airflow-clear-of-orphan-keeps-job`
 
 ## How it showed
 
@@ -17,5 +16,4 @@ A try knows of a clear by `max_tries`. Airflow 3.1 raises that for a running tas
 
 When the scheduler sends a cleared Daybreak task to a retry, the plugin's listener raises `max_tries` as Airflow would have. It reads the earlier state from the row, since Airflow tells listeners `running` in any case.
 
-A scheduler that resets the task of a dead scheduler calls no listener, and the next try is told the same as after a reset with no clear. A try number beyond `max_tries` + 1 looked like proof of a clear, but such a reset gives that too,
-so a new job there would append twice.
+It [stays open if the scheduler died too](airflow-clear-of-orphan-keeps-job.md).
