@@ -376,7 +376,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
-- [A glob needed a disk that gave it no file](glob-needs-unrelated-disk.md)
+- [A glob needed a disk that gave it no file](glob-needs-unrelated-disk.md) (open)
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
 - [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)

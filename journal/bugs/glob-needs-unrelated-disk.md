@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to shared disks
-- **Test:** `KnownDisksTest.aGlobDoesNotNeedADiskThatGaveItNoFile`, `aGlobNeedsADiskWithAFileThatItNamesOrALinkThatItFollows`
+- **Test:** `KnownDisksTest.aGlobDoesNotNeedADiskThatGaveItNoFile`, expected to fail
 
 ## How it showed
 
@@ -14,7 +14,6 @@ Under `daybreak up`, `home/*/sales.csv` was read while an unrelated disk was at 
 
 ## Fix
 
-A glob notes a disk only if that has a file which it names, or a link which it follows. A table that is a folder notes every disk with a file, as before.
-
-A disk that a glob only passed over is thus one that no job has used. If it is given files and unmounted before a job reads one, it is not missed, like any unused disk where `/` is allowed.
-Nothing tells that from the phone, once the disk has gone.
+None: it is open. In 5808d636 a glob noted a disk only if that had a file which it named, or a link which it followed. That was taken back.
+A disk that a glob had only passed over could then be given files and be unmounted, and its rows were missing with no error. Once the disk has gone,
+nothing tells that from the phone, and a refusal that says what to do is the lesser harm.

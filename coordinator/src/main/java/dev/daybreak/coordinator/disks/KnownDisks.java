@@ -469,7 +469,7 @@ public final class KnownDisks {
               && !isShared(mount)
               && !withFiles.contains(mount)
               && overlaps(Path.of(mount), start, reach.glob())
-              && Mounts.hasListedFile(Path.of(mount), start, reach.glob())) {
+              && Mounts.hasFile(Path.of(mount))) {
             found.add(Path.of(mount));
           }
         } catch (InvalidPathException _) {

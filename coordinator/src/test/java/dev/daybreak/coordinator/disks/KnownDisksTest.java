@@ -509,25 +509,26 @@ class KnownDisksTest {
     laptop(phone).requireMounted(glob, files);
     Files.move(phone, root.resolve("unmounted"));
     Files.createDirectory(phone);
-    laptop().requireMounted(glob, files);
+    KnownDisks disks = laptop();
+    KnownIssue.shows(
+        "glob-needs-unrelated-disk", "Check its mounts", () -> disks.requireMounted(glob, files));
   }
 
-  /** The job's own files may lie elsewhere, as behind links. */
+  /** The job's own files may lie elsewhere, and the disk may since have been given some. */
   @ParameterizedTest
   @CsvSource({
-    "/*/*/b.csv, file, true",
-    "/*/*/b.csv, link, true",
-    "/*/*/b.csv/*.csv, folder, true",
-    "/*/*/b.csv/*.csv, lost, true",
-    "/*/*, file, true",
-    "/**/*.csv, file, true",
-    "/disk[1]/*/b.csv, file, true",
-    "/**/a.csv, file, false",
-    "/**/a.csv, link, false",
-    "/*/a.csv, folder, false"
+    "/*/*/b.csv, file",
+    "/*/*/b.csv, link",
+    "/*/*/b.csv/*.csv, folder",
+    "/*/*/b.csv/*.csv, lost",
+    "/*/*, file",
+    "/**/*.csv, file",
+    "/disk[1]/*/b.csv, file",
+    "/**/a.csv, file",
+    "/**/a.csv, link"
   })
-  void aGlobNeedsADiskWithAFileThatItNamesOrALinkThatItFollows(
-      String glob, String kind, boolean needed) throws IOException {
+  void aGlobNeedsADiskWithAFileOrALinkThatItCouldReach(String glob, String kind)
+      throws IOException {
     Path disk = Files.createDirectory(shared.resolve("disk[1]"));
     Path entry = Files.createDirectory(disk.resolve("2025")).resolve("b.csv");
     switch (kind) {
@@ -541,11 +542,7 @@ class KnownDisksTest {
     Files.move(disk, root.resolve("unmounted"));
     Files.createDirectory(disk);
     KnownDisks bare = laptop();
-    if (needed) {
-      assertMissed(bare, () -> bare.requireMounted(shared + glob, files));
-    } else {
-      bare.requireMounted(shared + glob, files);
-    }
+    assertMissed(bare, () -> bare.requireMounted(shared + glob, files));
   }
 
   @Test

@@ -67,19 +67,6 @@ public final class Mounts {
     }
   }
 
-  /** Whether a folder has a file that a listing from there takes, or a link that it follows. */
-  public static boolean hasListedFile(Path folder, Path start, String glob) {
-    return hasFile(
-        folder,
-        entry -> {
-          String name = start.relativize(entry).toString();
-          return glob.isEmpty()
-              || (Files.isRegularFile(entry)
-                  ? Glob.covers(glob, name)
-                  : isListed(glob, name + "/"));
-        });
-  }
-
   /** Folders and hidden files show nothing: a leader makes those below a bare mount point too. */
   public static boolean hasFile(Path folder) {
     return hasFile(folder, _ -> true);
