@@ -20,6 +20,14 @@ class SightingTest {
   }
 
   @Test
+  void soDoTheOtherScopes() throws IOException {
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/stored-v2/disks-scopes"));
+    assertThat(Stored.decode(saved, KnownDisks.Sightings.class).all())
+        .extracting(sighting -> sighting.marks().scope())
+        .containsExactly(MountPoints.Scope.MACHINE, MountPoints.Scope.UNKNOWN);
+  }
+
+  @Test
   void soDoTheDisksThatAreAway() throws IOException {
     var marks =
         new Sighting.Marks(

@@ -19,6 +19,7 @@ import dev.daybreak.coordinator.witness.Mark;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -298,6 +299,13 @@ class StoredTest {
     Path saved = SAMPLES.resolveSibling("stored-v2").resolve("profile-slot-wait");
     assertThat(Stored.decode(Files.readAllBytes(saved), JobProfile.class))
         .isEqualTo(new JobProfile("plan", List.of(), List.of(), 2.5));
+  }
+
+  @Test
+  void aSavedDoubtOfNullsStillMeansTheSame() throws IOException {
+    Path saved = SAMPLES.resolveSibling("stored-v2").resolve("doubt-nulls");
+    assertThat(Stored.decode(Files.readAllBytes(saved), Doubt.class))
+        .isEqualTo(new Doubt(Doubt.Extent.NULLS, "reason"));
   }
 
   @Test
