@@ -3,6 +3,7 @@ package dev.daybreak.scheduler;
 import static dev.daybreak.scheduler.core.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -74,6 +75,26 @@ class CutWorkersTest {
     while (three.stateOf("w1") != PoolView.State.UP) {
       three.pass(SECOND / 10);
     }
+    assertThat(three.stateOf("w0")).isEqualTo(PoolView.State.UP);
+  }
+
+  @Test
+  void noneWaitsOutTheLongTermOfAnother() {
+    Rig three = new Rig(3, 1);
+    Stage scan = Rig.scan(0, 6);
+    three.submit("job", scan);
+    three.finishAll();
+    three.tell(Rig.stages("job", Rig.shuffle(1, 16, scan)));
+    for (int relapse = 0; relapse < 8; relapse++) {
+      three.fail(three.on("w2").getFirst(), ErrorCode.DISK_FAILED);
+      three.pass(((2L << relapse) + 1) * SECOND);
+    }
+    failFetch(three, "w2", "w0");
+    three.pass(2 * SECOND);
+    failFetch(three, "w1", "w0");
+    assertThat(three.stateOf("w0")).isEqualTo(PoolView.State.SUSPECT);
+    three.pass(2 * SECOND);
+    assertThat(three.stateOf("w2")).isEqualTo(PoolView.State.SUSPECT);
     assertThat(three.stateOf("w0")).isEqualTo(PoolView.State.UP);
   }
 

@@ -62,11 +62,17 @@ public final class Quarantine {
         new Command.Notice(Command.Notice.Kind.QUARANTINED, worker.name(), text, List.of()));
   }
 
-  /** Draws out the terms of those that are serving one, to end with the last of them. */
+  /**
+   * Draws out the terms of those that are serving one, to end with the last of them. A term that is
+   * far longer than the shortest is left out, since it tells of that worker's own lasting fault.
+   */
   public void endTogether(Set<Member> members) {
     List<Member> serving = members.stream().filter(quarantined::contains).toList();
-    long last = serving.stream().mapToLong(member -> member.quarantinedUntil).max().orElse(0);
-    serving.forEach(member -> member.quarantinedUntil = last);
+    long shortest = serving.stream().mapToLong(member -> member.quarantineMicros).min().orElse(0);
+    long latest = state.now + Tuning.QUARANTINE_STRETCH * Math.max(shortest, Tuning.RETURN_MICROS);
+    List<Member> near = serving.stream().filter(m -> m.quarantinedUntil <= latest).toList();
+    long last = near.stream().mapToLong(member -> member.quarantinedUntil).max().orElse(0);
+    near.forEach(member -> member.quarantinedUntil = last);
   }
 
   /** Its next term will be a first one. */
