@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to SQL; the stack by the author of the fix
-- **Test:** `SqlCompilerTest.takesAChainOfJustTheStatedLength`
+- **Test:** `SqlCompilerTest.takesAChainOfJustTheStatedLength`, `refusesAChainThatIsTooDeepBeforeItBindsATerm`
 
 ## How it showed
 
@@ -16,4 +16,4 @@ The limit was on the depth of the whole parsed tree, which also counts the first
 ## Fix
 
 The parser counts a chain's own terms, and the tree may be 100 deeper. Those two walks are loops, and a coordinator plans on a stack of 8 MiB.
-A chain of 1,000 `EXCEPT`s is beyond the depth of a plan, and in a local run still fills the stack before it is refused.
+A chain of 1,000 `EXCEPT`s is beyond the depth of a plan, and in a local run still filled the stack before it was refused. Its operations are now counted before any is bound.

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Refusals, limits and the shapes of plans. Answers are checked in the reference module. */
 class SqlCompilerTest {
@@ -176,6 +177,14 @@ class SqlCompilerTest {
     assertThat(compile(query.formatted(repeated(999, link))).names()).hasSize(1);
     assertThat(refusal(query.formatted(repeated(1000, link))))
         .hasMessageContaining("More than 1000 terms");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" EXCEPT SELECT %d", " INTERSECT SELECT %d"})
+  void refusesAChainThatIsTooDeepBeforeItBindsATerm(String link) {
+    assertThat(compile("SELECT 0 AS a" + repeated(90, link)).names()).hasSize(1);
+    assertThat(refusal("SELECT no_such_column" + repeated(999, link)))
+        .hasMessageContaining("more than 500 operators deep");
   }
 
   @Test

@@ -133,6 +133,8 @@ public final class QueryBinder {
   }
 
   private Table setOperation(SqlCall call, boolean all, Scope scope) {
+    // Binding recurses for each, and each is at least a union over a projection.
+    Trees.requireDepth(2 * operationsInChain(call));
     SetOperations sets = new SetOperations(context);
     List<Table> inputs = new ArrayList<>();
     boolean byName = false;
@@ -147,6 +149,16 @@ public final class QueryBinder {
       byName = Dialect.isByName(operand);
     }
     return sets.combine(call.getKind(), all, inputs);
+  }
+
+  private static int operationsInChain(SqlCall last) {
+    int count = 0;
+    for (SqlNode left = last;
+        left instanceof SqlCall operation && operation.isA(SqlKind.SET_QUERY);
+        left = operands(operation).getFirst()) {
+      count++;
+    }
+    return count;
   }
 
   /** A chain of UNIONs of one kind is one operation. */

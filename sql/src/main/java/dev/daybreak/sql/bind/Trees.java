@@ -119,15 +119,19 @@ final class Trees {
   }
 
   private static void charge(Node node, Context context, int depth) {
+    requireDepth(depth);
+    context.count(1);
+    exprs(node).forEach(context::charge);
+    Nodes.inputs(node).forEach(input -> charge(input, context, depth + 1));
+  }
+
+  static void requireDepth(int depth) {
     if (depth > Limits.PLAN_DEPTH) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
           "This query is more than %d operators deep. Split it into jobs."
               .formatted(Limits.PLAN_DEPTH));
     }
-    context.count(1);
-    exprs(node).forEach(context::charge);
-    Nodes.inputs(node).forEach(input -> charge(input, context, depth + 1));
   }
 
   /** A join that gives every column that its kind can. */
