@@ -261,6 +261,20 @@ class JoiningTest {
     assertThat(cluster.submit("job")).isEqualTo(job);
   }
 
+  @Test
+  void aStateWithNoOwnerIsRestoredThoughTheNewCoordinatorStartsFirst() throws IOException {
+    String job = cluster.submit("job");
+    cluster.stopAll();
+    Files.delete(cluster.state().resolve("owner"));
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+    }
+    list(List.of(cluster.members.get(0), cluster.members.get(1), TestCluster.newMember("new")));
+    cluster.start(2);
+    cluster.start(0);
+    assertThat(cluster.submit("job")).isEqualTo(job);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void noStaleFileBringsAnOldListBack(boolean disksHaveNotes) throws IOException {
