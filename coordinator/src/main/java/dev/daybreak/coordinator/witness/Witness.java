@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -48,6 +49,21 @@ public final class Witness {
 
   /** A generation, and the version of the object that named the owner of its state. */
   private record Seen(UUID group, Optional<String> ownerEtag) {}
+
+  /** The contents' names, listed when first needed. A copy brought all that its claims lack. */
+  private final class Offers {
+    private @Nullable Map<String, List<String>> byNumber;
+
+    synchronized List<String> namesFor(long number) {
+      if (byNumber == null) {
+        byNumber =
+            namesIn(contents)
+                .filter(name -> name.contains("."))
+                .collect(Collectors.groupingBy(name -> name.substring(0, name.indexOf('.'))));
+      }
+      return byNumber.getOrDefault(nameOf(number), List.of());
+    }
+  }
 
   private final ObjectStore store;
   private final String testimonies;
@@ -248,11 +264,12 @@ public final class Witness {
     }
     var log = new JobLog();
     long founded = generation.foundedAt();
+    var offers = new Offers();
     // Together they can be many times the size of the log, since each repeats what it changes.
-    long checkpoint = read(founded).checkpoint();
+    long checkpoint = read(founded, offers).checkpoint();
     LongStream.range(checkpoint, founded)
         .boxed()
-        .gather(Gatherers.mapConcurrent(READ_AT_ONCE, this::read))
+        .gather(Gatherers.mapConcurrent(READ_AT_ONCE, number -> read(number, offers)))
         .forEachOrdered(
             testimony -> {
               // Changes would pass for the whole log, if they stood in for its checkpoint.
@@ -419,6 +436,10 @@ public final class Witness {
   }
 
   private Testimony read(long number) {
+    return read(number, new Offers());
+  }
+
+  private Testimony read(long number, Offers offers) {
     String url = urlOf(number);
     ObjectContent content =
         store
@@ -426,15 +447,14 @@ public final class Witness {
             .flatMap(found -> store.get(found.owner() == null ? url : contents + found.owner()))
             .orElseThrow(() -> new StoreException(StoreException.Kind.CHANGED, url + " is gone."));
     return content.bytes().length == 0
-        ? readUnnamed(number)
+        ? readUnnamed(number, offers)
         : Stored.decode(content.bytes(), Testimony.class);
   }
 
   /** A claim that has been copied to a file and back has lost the name of its content. */
-  private Testimony readUnnamed(long number) {
+  private Testimony readUnnamed(long number, Offers offers) {
     List<Testimony> offered =
-        namesIn(contents)
-            .filter(name -> name.startsWith(nameOf(number) + "."))
+        offers.namesFor(number).stream()
             .flatMap(name -> store.get(contents + name).stream())
             .map(content -> Stored.decode(content.bytes(), Testimony.class))
             .toList();
@@ -443,7 +463,7 @@ public final class Witness {
       // If a checkpoint has won, what the others build on may have been pruned.
       offered = offered.stream().filter(this::isWhole).toList();
     }
-    return Contenders.choose(offered, asksNext ? read(number + 1) : null)
+    return Contenders.choose(offered, asksNext ? read(number + 1, offers) : null)
         .orElseThrow(
             () ->
                 new StoreException(

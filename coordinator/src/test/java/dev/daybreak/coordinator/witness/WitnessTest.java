@@ -22,6 +22,7 @@ import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.S3Settings;
 import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.testkit.EmbeddedS3;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -462,9 +463,49 @@ class WitnessTest {
 
   /** As a bucket's is, once it has been copied to files. */
   private void unnameTheRace() throws IOException {
-    Path claim = state.resolve("witness/" + RACED);
-    Files.move(claim, Path.of(contentOfRace("winner")));
+    unname(Long.parseLong(RACED), "winner");
+  }
+
+  private void unname(long number, String content) throws IOException {
+    Path claim = state.resolve("witness/%015d".formatted(number));
+    Path contents = Files.createDirectories(state.resolve("testimonies"));
+    Files.move(claim, contents.resolve(claim.getFileName() + "." + content));
     Files.createFile(claim);
+  }
+
+  @Test
+  void theContentsOfACopyAreListedOnceForAllItsTestimonies() throws IOException {
+    Leader leader = elect(1, new JobLog());
+    IntStream.range(0, 50).forEach(i -> leader.weigh("team" + i));
+    for (long number = 1; number <= leader.witnessSession.last().number(); number++) {
+      unname(number, "winner");
+    }
+    Generation next = witness.join(MEMBERS, _ -> false);
+    var listings = new AtomicInteger();
+    ObjectStore counted =
+        FaultyStore.of(
+            store,
+            (method, _, real) -> {
+              listings.addAndGet(method.equals("list") ? 1 : 0);
+              return real.get();
+            });
+    assertThat(new Witness(counted, state.toString()).base(next).settings().weights()).hasSize(50);
+    assertThat(listings).hasValue(1);
+  }
+
+  @Test
+  void aCopyThatEndsWithAContestedFoundingIsRestored() throws IOException {
+    Leader old = elect(1, new JobLog());
+    old.weigh("kept");
+    long founded = witness.join(MEMBERS, _ -> false).foundedAt();
+    unname(founded, "loser");
+    Files.delete(state.resolve("witness/%015d".formatted(founded)));
+    assertThat(witness.join(MEMBERS, _ -> false).foundedAt()).isEqualTo(founded);
+    unname(founded, "winner");
+    KnownIssue.shows(
+        "contested-backup-needs-metadata",
+        "no metadata says",
+        () -> assertThat(teamsInANewGeneration()).containsExactly("kept"));
   }
 
   @ParameterizedTest
