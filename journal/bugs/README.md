@@ -198,8 +198,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A number parameter still missed month=09 one step away](parameter-still-misses-month.md)
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
 - [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
+- [pandas' periods of different frequencies are mixed as plain counts](periods-mix-frequencies.md) (open)
 - [PIVOT dropped its aggregate's FILTER](pivot.md)
 - [A title as wide as the table is counted as rows if it has no usual signs](plain-title-is-counted.md) (open)
+- [A quoted `N/A` among padded ids is their maximum despite `null_text`](quoted-null-text-is-greatest.md) (open)
 - [Keys that were refused for a moment let a Delta table be read as plain files](refused-keys-hide-log.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
 - [A remount during a listing dropped a disk's rows](remount-drops-rows.md)
@@ -254,6 +256,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A column that the sample missed was taken for an alias or an outer query's column](unsampled-column-captured.md)
 - [A job that waited during the upgrade gave nulls for a column with a byte-order mark in its name](upgrade-blanks-marked-column.md)
 - [A WHERE without FROM hid an outer column](where-without-from.md)
+- [pandas' durations of whole days are ordered as text](whole-days-ordered-as-text.md) (open)
 - [Parts with no header and different widths were read by position](widths.md)
 - [A key that pandas kept as a range was null](pandas-range-index-is-null.md)
 - [Polars' Int128 was read as text](int128-read-as-text.md)
@@ -273,6 +276,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A reader of standard error that stopped also stopped the leader](blocked-log-stalls-leader.md)
 - [A job could publish just after its grant was revoked](commit-after-revoke.md)
 - [Metadata that was added after planning killed leaders at the commit](commit-reads-unbounded-metadata.md)
+- [A backup that ends with a contested generation is refused without its metadata](contested-backup-needs-metadata.md) (open)
 - [Large commits of Databricks ran the leader out of heap](databricks-commits-kill-leader.md)
 - [`denied` missed a name with brackets that came after a wildcard](denied-bracket-after-wildcard.md)
 - [Odd spellings in `denied` closed nothing](denied-closes-nothing.md)
@@ -298,6 +302,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A node that started while DNS was away was never restarted](name-lookup-ends-nodes.md)
 - [Named tables filled the coordinators' heaps](named-tables-kill-coordinators.md)
 - [Jackson kept users' names outside every budget](names-kept-without-budget.md)
+- [A new coordinator that started first was refused a backup of 0.2.0](new-coordinator-first-is-refused.md)
 - [New credentials left the lost operator's token in force, and had none of their own](new-credentials-keep-lost-token.md)
 - [A new generation held every testimony since the last checkpoint at once](new-generation-holds-all-testimonies.md)
 - [One unreadable plan stopped all scheduling](one-plan-stops-all.md)
@@ -311,6 +316,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A replaced coordinator that woke ended a generation every ten seconds](replaced-coordinator-wakes.md)
 - [A coordinator that had not joined took the replaced operator token](replaced-operator-token-returns.md)
 - [A restore brought back coordinators that had been removed](restore-keeps-retired-coordinators.md)
+- [A restore without metadata listed a whole folder for each testimony](restore-lists-for-each-testimony.md)
 - [Running workers ignored a restored leader for good](restore-loses-workers.md)
 - [A retired coordinator put its old list back in force](retired-coordinator-returns.md)
 - [A waiting job read a file that was written after its grant was revoked](revoked-grant-still-pins.md)
@@ -380,6 +386,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
 - [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
+- [A healthy worker's quarantine was drawn out to a faulty one's](healthy-worker-serves-long-term.md)
 - [A part that the store takes in late can leave its upload open](held-part.md) (open)
 - [A mount below a hidden folder blocked its table for good](hidden-mount-blocks-table.md)
 - [A hot `string_agg` beside another aggregate killed a small worker](hot-string-agg-exhausts-heap.md)

@@ -15,3 +15,6 @@ A new leader ordered the history by the times of the ends, so that job was both 
 ## Fix
 
 An end counts as no earlier than any submission with a lower number. Going by number alone would make a long job old as soon as it ended.
+
+A job that was dated ahead now holds back the expiry of those after it, also after a failover. They are only kept longer, and the history's budget still bounds them:
+`HistoryTest.aJobFromTheFutureKeepsNoHistoryBeyondItsBudget`.

@@ -319,6 +319,25 @@ class MisreadTextTest {
   }
 
   @Test
+  void durationsOfWholeDaysAreNotOrderedAsText() throws IOException {
+    write("a.csv", "id,x\n1,9 days\n2,10 days\n");
+    KnownIssue.shows(
+        "whole-days-ordered-as-text",
+        "Expecting code to raise a throwable",
+        () -> assertRefused("SELECT max(x) FROM t", "VARCHAR"));
+  }
+
+  @Test
+  void aQuotedNullTextAmongPaddedIdsIsNotTheGreatest() throws IOException {
+    write("a.csv", "id,x\n1,\"00001\"\n2,\"00002\"\n3,\"N/A\"\n");
+    options = new TextOptions(null, null, null, null, List.of("N/A"), null, null, null);
+    KnownIssue.shows(
+        "quoted-null-text-is-greatest",
+        "but was: \"N/A\"",
+        () -> assertThat(run("SELECT max(x) FROM t")).isEqualTo("00002"));
+  }
+
+  @Test
   void ninesAreNoDateOfAnotherSpelling() throws IOException {
     write("a.csv", "id,d\n1,2026.01.31\n2,2026.02.01\n");
     assertThat(run("SELECT count(*) FROM t WHERE d <> '9999'")).isEqualTo("2");

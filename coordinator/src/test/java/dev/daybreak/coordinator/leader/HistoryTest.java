@@ -107,6 +107,16 @@ class HistoryTest {
   }
 
   @Test
+  void aJobFromTheFutureKeepsNoHistoryBeyondItsBudget() {
+    clock = THEN.plus(History.KEPT_FOR.multipliedBy(100));
+    addJobs(1, true);
+    clock = THEN;
+    addJobs(History.MIN_JOBS + 5, true);
+    trim(THEN.plus(History.KEPT_FOR.multipliedBy(2)), History.MAX_BYTES, 1);
+    assertThat(log.jobs()).hasSize(History.MIN_JOBS);
+  }
+
+  @Test
   void aJobThatCannotBeSweptStaysUntilItIsAndHoldsNoOtherBack() {
     addJobs(1, true, false);
     addJobs(History.MIN_JOBS + 5, true);

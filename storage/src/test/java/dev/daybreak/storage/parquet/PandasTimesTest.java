@@ -11,6 +11,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.storage.DuckFiles;
 import dev.daybreak.storage.Reading;
+import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -38,6 +39,10 @@ class PandasTimesTest {
 
   private static final String SECONDS = "YACAAGAAYAAAAAAAAA";
   private static final String MILLIS = "AABAAEAAQAAAAAAAAA";
+
+  /** pyarrow's schema for a column d of pandas' periods. Its frequency goes in the gap. */
+  private static final String PERIODS =
+      "/////xABAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAYAAAAAAASABgACAAGAAcADAAAABAAFAASAAAAAAABAhQAAACwAAAACAAAABAAAAAAAAAAAQAAAGQAAAACAAAATAAAAAQAAADE////HAAAAAQAAAANAAAAcGFuZGFzLnBlcmlvZAAAABQAAABBUlJPVzpleHRlbnNpb246bmFtZQAAAAAIAAwABAAIAAgAAAAcAAAABAAAAA0AAAB7ImZyZXEiOiAi%sJ9AAAAGAAAAEFSUk9XOmV4dGVuc2lvbjptZXRhZGF0YQAAAAAIAAwACAAHAAgAAAAAAAABQAAAAA==";
 
   @TempDir Path folder;
 
@@ -117,6 +122,23 @@ class PandasTimesTest {
       assertThatThrownBy(() -> reading.table().schema().requireUsable("d"))
           .hasMessageContainingAll("seconds in", "a.parquet", "milliseconds in", "b.parquet");
     }
+  }
+
+  private void writePeriod(String name, long ordinal, String frequency) throws IOException {
+    var schema = new KeyValue("ARROW:schema").setValue(PERIODS.formatted(frequency));
+    FooterEdits.edit(
+        holding(name, ordinal), footer -> footer.setKey_value_metadata(List.of(schema)));
+  }
+
+  @Test
+  void periodsOfTwoFrequenciesAreNotMixed() throws IOException {
+    writePeriod("t/months.parquet", 683, "TS");
+    writePeriod("t/days.parquet", 20_454, "RC");
+    var schema = Reading.of(folder.resolve("t")).table().schema();
+    KnownIssue.shows(
+        "periods-mix-frequencies",
+        "Expecting code to raise a throwable",
+        () -> assertThatThrownBy(() -> schema.requireUsable("d")).hasMessageContaining("months"));
   }
 
   @Test

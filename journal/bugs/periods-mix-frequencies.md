@@ -1,0 +1,19 @@
+# pandas' periods of different frequencies are mixed as plain counts
+
+- **Harm:** wrong answer
+- **Found by:** an independent tester (a model), trying other tools' files
+- **Test:** `PandasTimesTest.periodsOfTwoFrequenciesAreNotMixed`
+- **Open**
+
+## How it showed
+
+One Parquet file had December 2026 as a month, and another 1 January 2026 as a day. `min` gave 683, which is the month, and `max` 20454.
+The files were written by pyarrow with the extension type `pandas.period`, and not by pandas itself.
+
+## Cause
+
+A period is stored as a count since 1970. Its frequency is only in the field's metadata in Arrow's schema, which is not read.
+
+## Fix
+
+None was built. The check of durations' units would be the place, but it carries a `ChronoUnit` from the footer to the scan, and that cannot name a quarter or a week's last day.
