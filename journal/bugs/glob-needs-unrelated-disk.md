@@ -3,6 +3,7 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to shared disks
 - **Test:** `KnownDisksTest.aGlobDoesNotNeedADiskThatGaveItNoFile`, expected to fail
+- **Open:** its fix was undone
 
 ## How it showed
 
