@@ -484,6 +484,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Each `AT TIME ZONE` multiplied the work of those inside it](time-zones-multiply.md)
 - [A job that fitted nowhere never failed while one worker was cut off from the store](too-large-beside-cut-off-worker.md)
 - [A job that fitted nowhere never failed beside a worker with stale keys](too-large.md)
+- [A join that fits nowhere waits for a worker that is cut off from the store](too-large-join-waits-for-cut-off-worker.md) (open)
 - [A coordinator's trial of the store left an upload open](trial-upload-left-open.md)
 - [A task that stuck on two workers was never tried on a third](two-hung-disks-stall-job.md)
 - [A month of tables under `UNION ALL BY NAME` could not be planned](union-by-name-chain-not-planned.md)

@@ -2,7 +2,7 @@
 
 - **Harm:** a job fails for no fault of its own
 - **Found by:** an independent tester (a model), testing the core
-- **Test:** `WhoseFaultTest.theOneWorkerWithRoomHasAMinuteToComeBack`
+- **Test:** `WhoseFaultTest.theOneWorkerWithRoomHasAMinuteToComeBack`, `aJobThatFitsNowhereFailsBesideAWorkerThatKeepsRestarting`
 
 ## How it showed
 One of two disks was full, and the job had a long task on the other worker. That was paused for 8 s, and the job failed at once.
@@ -11,6 +11,7 @@ One of two disks was full, and the job had a long task on the other worker. That
 The minute for which a job must fit nowhere began at its first failure on the full disk, and ran on while it was at work elsewhere.
 
 ## Fix
-While the pool is depleted, at most half of the minute counts as gone. So it ends a minute after the loss at the soonest.
-Asking only that the pool is not depleted would have given 30 s. The cost: in a small pool that loses a worker every minute, a job
-that fits nowhere keeps waiting.
+The minute does not run while one of the job's tasks has been at work for 30 s on a worker that it has not found full.
+
+The first fix, eef3b75f, held the minute back while the pool was depleted. Another tester (a model) showed that it missed a drain,
+and that a job which fitted nowhere never ended beside a worker that restarted every 25 s.

@@ -12,7 +12,7 @@ The fix of [a job that never failed beside a cut-off worker](too-large-beside-cu
 failures at the store for proof that the store served it. Its uploads failed as they fetched their blocks, and never called the store.
 
 ## Fix
-Only a scan with no other input is such proof, since all that it writes came from the store. The cost: a job that fits nowhere
-in a later stage waits, with the store's answer in its status, for as long as one worker with room is cut off from the store.
+Only a scan with no other input is such proof, since all that it writes came from the store. The cost is
+[an open bug](too-large-join-waits-for-cut-off-worker.md).
 
 The first test used an upload, and failed for another reason: an upload that takes no part for a minute is begun anew.

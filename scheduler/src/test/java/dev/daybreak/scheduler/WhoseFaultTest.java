@@ -160,7 +160,45 @@ class WhoseFaultTest {
   }
 
   @Test
-  void theOneWorkerWithRoomHasAMinuteToComeBack() {
+  void aJobThatFitsNowhereFailsBesideAWorkerThatKeepsRestarting() {
+    Rig rig = new Rig(3, 1);
+    rig.submit("job", Rig.scan(0, 100));
+    for (int restarts = 0; restarts < 6; restarts++) {
+      rig.forEachTask(17, task -> rig.refuse(task, Map.of()));
+      rig.kill("w2");
+      rig.forEachTask(8, task -> rig.refuse(task, Map.of()));
+      rig.start("w2");
+    }
+    assertThat(rig.commands(Command.StageFailed.class))
+        .extracting(Command.StageFailed::code)
+        .containsExactly(ErrorCode.DISK_FULL);
+  }
+
+  @Test
+  void aJoinThatFitsNowhereFailsBesideAWorkerThatIsCutOffFromTheStore() {
+    Rig rig = new Rig(3, 1);
+    var small = Rig.scan(0, 1);
+    rig.submit("job", small);
+    rig.finishAll();
+    rig.tell(Rig.stages("job", Rig.shuffle(1, 9, small)));
+    rig.forEachTask(
+        300,
+        task -> {
+          if (task.worker().equals("w2")) {
+            rig.fail(task, ErrorCode.STORE_UNAVAILABLE);
+          } else {
+            rig.refuse(task, Map.of("job", DISK));
+          }
+        });
+    KnownIssue.shows(
+        "too-large-join-waits-for-cut-off-worker",
+        "Expecting actual not to be empty",
+        () -> assertThat(rig.commands(Command.StageFailed.class)).isNotEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOneWorkerWithRoomHasAMinuteToComeBack(boolean drained) {
     Rig rig = new Rig(2, 1);
     rig.submit("job", Rig.scan(0, 100));
     Consumer<Rig.Held> fitsOnlyOnW0 =
@@ -171,7 +209,11 @@ class WhoseFaultTest {
         };
     rig.begin(rig.on("w0").getFirst());
     rig.forEachTask(90, fitsOnlyOnW0);
-    rig.kill("w0");
+    if (drained) {
+      rig.tell(new Event.Drain("w0", true));
+    } else {
+      rig.kill("w0");
+    }
     rig.forEachTask(50, fitsOnlyOnW0);
     assertThat(rig.commands(Command.StageFailed.class)).isEmpty();
 

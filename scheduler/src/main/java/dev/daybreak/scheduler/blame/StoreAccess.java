@@ -71,6 +71,11 @@ public final class StoreAccess {
     firstUnserved.remove(worker);
   }
 
+  /** Whether the store has failed a try of the worker's, and served it none since. */
+  public boolean isUnserved(Worker worker) {
+    return firstUnserved.containsKey(worker);
+  }
+
   /**
    * Whether the store has for long failed all of the worker's tries and none of the other's, and
    * has done so since that time too.

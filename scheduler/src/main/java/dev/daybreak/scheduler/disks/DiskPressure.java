@@ -78,7 +78,25 @@ public final class DiskPressure {
       }
       measure(worker);
     }
+    for (Job job : state.jobs.all()) {
+      if (job.disk.aloneSince != null && seemsToFitSomewhere(job)) {
+        job.disk.aloneSince = state.now;
+      }
+    }
     turns.review();
+  }
+
+  /** Whether it has long been at work on a worker that has shown no lack. */
+  private boolean seemsToFitSomewhere(Job job) {
+    return job.stages.values().stream()
+        .flatMap(stage -> stage.attempts.stream())
+        .filter(attempt -> attempt.ranMicros(state.now) >= Tuning.RETURN_MICROS)
+        .map(attempt -> attempt.worker)
+        .anyMatch(
+            worker ->
+                !worker.member.draining
+                    && !job.disk.fullUntil.containsKey(worker)
+                    && !job.store.isUnserved(worker));
   }
 
   /** Acts on a task that found its disk full. Returns false if its job can never fit. */
@@ -131,10 +149,6 @@ public final class DiskPressure {
       job.disk.exhausted.add(worker);
     }
     long aloneSince = Objects.requireNonNullElse(job.disk.aloneSince, state.now);
-    if (state.pool.isDepleted(state.now)) {
-      // A worker that has just gone may have had room.
-      aloneSince = Math.max(aloneSince, state.now - Tuning.RETURN_MICROS);
-    }
     job.disk.aloneSince = aloneSince;
     return !((filledAlone && surelyTooLarge(worker, job, use))
         || fitsNowhereSince(attempt, aloneSince));
