@@ -97,6 +97,45 @@ class OddTablesTest {
     }
   }
 
+  /** Its file was imported after {@code kg} had been renamed and added again, as id 3. */
+  private static Table importedLate(TestTable tables, String sql, Map<Integer, Long> counts) {
+    Table table = imported(tables);
+    table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    append(tables, table, "SELECT 1 AS id, 10 AS kg", "id: 1, kg: 2");
+    table.updateSchema().renameColumn("kg", "v1").commit();
+    table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
+    var metrics = new Metrics(1L, null, counts, null, null);
+    table
+        .newAppend()
+        .appendFile(tables.dataFile(table, tables.parquet(sql, "")).withMetrics(metrics).build())
+        .commit();
+    return table;
+  }
+
+  @Test
+  void norOneThatItsManifestShowsToHaveOnlyTheNewColumn() {
+    try (var tables = new TestTable(folder)) {
+      var _ = importedLate(tables, "SELECT 2 AS id, 21 AS kg", Map.of(1, 1L, 3, 1L));
+      assertThat(tables.query("SELECT * FROM t")).containsExactly("1,10,", "2,,21");
+      assertThat(tables.query("SELECT id FROM t WHERE v1 IS NULL")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void aNameThatIsReusedASecondTimeIsNoticedToo() {
+    try (var tables = new TestTable(folder)) {
+      Table table =
+          importedLate(tables, "SELECT 2 AS id, 20 AS v1, 21 AS kg", Map.of(1, 1L, 2, 1L, 3, 1L));
+      table.updateSchema().renameColumn("kg", "v2").commit();
+      table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
+      for (String column : new String[] {"v2", "kg"}) {
+        assertThatThrownBy(() -> tables.query("SELECT %s FROM t".formatted(column)))
+            .hasMessageContainingAll("\"kg\"", "\"v2\"", "name-mapping");
+      }
+      assertThat(tables.query("SELECT v1 FROM t")).containsExactly("10", "20");
+    }
+  }
+
   @Test
   void aColumnThatIsDroppedAndAddedAgainIsNullInAnImportedFile() {
     try (var tables = new TestTable(folder)) {

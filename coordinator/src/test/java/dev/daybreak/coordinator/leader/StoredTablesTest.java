@@ -64,6 +64,8 @@ class StoredTablesTest {
   void savedFormerIdsAreReadWhole() throws IOException {
     FieldIds ids = readWhole(Path.of("src/test/resources/stored-v2/field-ids"), FieldIds.class);
     assertThat(ids.formerIds()).containsOnlyKeys("kg").containsValue(1);
+    ids = readWhole(Path.of("src/test/resources/stored-v2/field-ids-later"), FieldIds.class);
+    assertThat(ids.renamedFrom("kg")).containsExactly("v1", "v2");
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.SnapshotEntry;
@@ -216,6 +217,7 @@ public final class SnapshotReader {
               : boundsInPartition(data, column, field.type(), value));
       bytes.compute(field.name(), (_, _) -> metric(data.columnSizes(), column));
     }
+    noteRenamedAreAbsent(data, measured, partition);
     List<SnapshotEntry.Deletes> deletes =
         task.deletes().stream()
             .sorted(Comparator.comparing(DeleteFile::location))
@@ -231,6 +233,25 @@ public final class SnapshotReader {
         data.recordCount(),
         bounds,
         bytes);
+  }
+
+  /**
+   * A file whose entry counts values of the column that now has a name, and none of one that had
+   * it, came after the rename. That column is null in it, and the scan need not doubt the mapping.
+   */
+  private void noteRenamedAreAbsent(
+      DataFile data, List<Field> measured, Map<String, Literal> absent) {
+    FieldIds ids = requireNonNull(schema.fieldIds());
+    Map<Integer, Long> counts = data.valueCounts();
+    for (String name : ids.formerIds().keySet()) {
+      if (counts != null && counts.containsKey(ids.mapping().get(name))) {
+        List<String> renamed = ids.renamedFrom(name);
+        measured.stream()
+            .filter(field -> renamed.contains(field.name()))
+            .filter(field -> metric(counts, table.schema().asStruct().field(field.name())) == null)
+            .forEach(field -> absent.putIfAbsent(field.name(), new Literal.Null(field.type())));
+      }
+    }
   }
 
   private PinnedFile pinOf(ContentFile<?> file, Map<String, PinnedFile> pinned) {

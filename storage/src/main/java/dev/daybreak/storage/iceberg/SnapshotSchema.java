@@ -11,6 +11,7 @@ import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,22 +52,38 @@ final class SnapshotSchema {
                     .formatted(column.name(), url, what)));
       }
     }
-    Map<String, Integer> mapping = mappingOf(table);
-    var ids = new FieldIds(names, mapping, formerIds(table, mapping));
-    return TableSchema.byIds(columns, url, unusable, ids);
+    return TableSchema.byIds(columns, url, unusable, idsOf(table, names));
   }
 
-  /** Of the columns that are still there. Iceberg's library moves a name to its latest column. */
-  private static Map<String, Integer> formerIds(TableMetadata table, Map<String, Integer> mapping) {
-    Map<String, Integer> first = new TreeMap<>();
+  /**
+   * Iceberg's library moves a name to its latest column, so the schemas must tell of the others.
+   */
+  private static FieldIds idsOf(TableMetadata table, Map<Integer, String> names) {
+    Map<String, Integer> mapping = mappingOf(table);
+    Map<String, Set<Integer>> holders = new TreeMap<>();
     table.schemas().stream()
         .sorted(Comparator.comparingInt(Schema::schemaId))
         .flatMap(schema -> schema.columns().stream())
-        .filter(column -> mapping.containsKey(column.name()))
-        .filter(column -> table.schema().asStruct().field(column.fieldId()) != null)
-        .forEach(column -> first.putIfAbsent(column.name(), column.fieldId()));
-    first.entrySet().removeIf(name -> name.getValue().equals(mapping.get(name.getKey())));
-    return first;
+        .filter(column -> mapping.containsKey(column.name()) && names.containsKey(column.fieldId()))
+        .forEach(
+            column ->
+                holders
+                    .computeIfAbsent(column.name(), _ -> new LinkedHashSet<>())
+                    .add(column.fieldId()));
+    Map<String, Integer> first = new TreeMap<>();
+    Map<String, List<Integer>> later = new TreeMap<>();
+    holders.forEach(
+        (name, ids) -> {
+          List<Integer> former =
+              ids.stream().takeWhile(id -> !id.equals(mapping.get(name))).toList();
+          if (!former.isEmpty()) {
+            first.put(name, former.getFirst());
+          }
+          if (former.size() > 1) {
+            later.put(name, List.copyOf(former.subList(1, former.size())));
+          }
+        });
+    return new FieldIds(names, mapping, first, later);
   }
 
   private static Map<String, Integer> mappingOf(TableMetadata table) {

@@ -1,8 +1,11 @@
 package dev.daybreak.storage.parquet;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FieldIds;
+import dev.daybreak.plan.table.PinnedFile;
+import dev.daybreak.plan.table.SnapshotEntry;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.source.MalformedException;
@@ -17,7 +20,8 @@ final class ColumnsById {
   private ColumnsById() {}
 
   /** The footer as a scan must see it. It is unchanged if the table goes by names. */
-  static Footer rename(Footer footer, ScanRequest request, String url) {
+  static Footer rename(Footer footer, ScanRequest request, PinnedFile file) {
+    String url = file.url();
     FieldIds ids = request.schema().fieldIds();
     if (ids == null) {
       return footer;
@@ -50,28 +54,30 @@ final class ColumnsById {
       requireOneNameForEachId(footer, ids, url);
     }
     if (!hasIds) {
-      requireNoMovedName(footer, result, request, ids, url);
+      requireNoMovedName(footer, result, request, ids, file);
     }
     return result;
   }
 
   /** A file that lacks a renamed column, and has its old name, may be from before the rename. */
   private static void requireNoMovedName(
-      Footer footer, Footer renamed, ScanRequest request, FieldIds ids, String url) {
+      Footer footer, Footer renamed, ScanRequest request, FieldIds ids, PinnedFile file) {
+    Map<String, Literal> absent =
+        file.entry() instanceof SnapshotEntry entry ? entry.partition() : Map.of();
     for (FileColumn column : footer.columns()) {
-      if (ids.formerIds().get(column.name()) instanceof Integer id
-          && ids.columns().get(id) instanceof String former
-          && renamed.positionOf(former) < 0) {
+      for (String former : ids.renamedFrom(column.name())) {
         String latest = ids.columns().get(ids.mapping().get(column.name()));
-        if (request.columns().stream()
-            .anyMatch(used -> used.name().equals(former) || used.name().equals(latest))) {
+        if (renamed.positionOf(former) < 0
+            && !(absent.get(former) instanceof Literal.Null)
+            && request.columns().stream()
+                .anyMatch(used -> used.name().equals(former) || used.name().equals(latest))) {
           throw new MalformedException(
                   """
                   it has no field ids, and its "%s" may be the column that has been renamed "%s", \
-                  but its table's schema.name-mapping.default gives that name to another. Correct \
-                  that property, or rewrite the file with field ids"""
+                  though its table's schema.name-mapping.default gives that name to another. \
+                  Write its rows to the table again under the right names, in place of the file"""
                       .formatted(column.name(), former))
-              .at(url);
+              .at(file.url());
         }
       }
     }

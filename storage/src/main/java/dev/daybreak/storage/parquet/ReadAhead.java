@@ -66,7 +66,7 @@ public final class ReadAhead {
       started.addLast(
           footers
               .of(piece.file())
-              .thenApply(footer -> ColumnsById.rename(footer, request, piece.file().url()))
+              .thenApply(footer -> ColumnsById.rename(footer, request, piece.file()))
               .thenApply(footer -> requestFirst(piece, footer)));
     }
   }
