@@ -137,4 +137,18 @@ public final class Exprs {
           };
     };
   }
+
+  /**
+   * A cast of text to 38 digits, in which a number that would be rounded becomes 10^38 units. That
+   * is not null and equals no value of the type, so the result may only be tested for equality. The
+   * flag is the third argument, since the second is TRY's.
+   */
+  public static Call castUnrounded(Function cast, Type type, Expr text) {
+    return Call.of(cast, type, text, TRUE, TRUE);
+  }
+
+  /** Whether {@link #castUnrounded} made this cast. */
+  public static boolean isUnrounded(Call cast) {
+    return cast.args().size() > 2;
+  }
 }

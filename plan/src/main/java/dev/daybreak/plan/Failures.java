@@ -82,7 +82,9 @@ public final class Failures {
     }
     if (call.function() == Function.CAST || call.function() == Function.TRY_CAST) {
       Expr value = nullIfRejected(call.args().getFirst());
-      return Call.of(Function.TRY_CAST, call.type(), value, Exprs.TRUE);
+      return Exprs.isUnrounded(call)
+          ? Exprs.castUnrounded(Function.TRY_CAST, call.type(), value)
+          : Call.of(Function.TRY_CAST, call.type(), value, Exprs.TRUE);
     }
     Function same = call.function() == Function.STRPTIME ? Function.TRY_STRPTIME : call.function();
     boolean passesNullOn = same != call.function() || isTest(same);

@@ -180,6 +180,13 @@ class DoubtfulTextTest {
   }
 
   @Test
+  void aNumberOfTwoReadingsIsNotComparedWithASum() throws IOException {
+    Files.writeString(table.resolve("a.csv"), "id;x\n1;7\n2;1.200\n");
+    assertThatThrownBy(() -> run("SELECT id FROM t WHERE x = (SELECT sum(id) * 400 FROM t)"))
+        .hasMessageContainingAll("1.200", "decimal_mark");
+  }
+
+  @Test
   void aSpreadsheetsTotalIsNotAddedToItself() throws IOException {
     Path file = Files.writeString(table.resolve("a.csv"), "firm,x\nEni,1.5\nBP,2\nTotal,4\n");
     assertThat(run("SELECT sum(x) FROM t")).isEqualTo("7.5");

@@ -58,11 +58,16 @@ class ExpectedRowsTest {
   }
 
   @Test
-  void aColumnOfTextKeepsItsFractionBesideASum() {
+  void aColumnOfTextKeepsItsFractionBesideASum() throws IOException {
+    ExpectedRows.check(warehouse, TABLE, "sum(x) = max('45.' || id) FROM t => false");
+  }
+
+  @Test
+  void aLongSIsALetterInAnyCase() {
     KnownIssue.shows(
-        "text-rounded-beside-sum",
-        "but was: \"true\"",
-        () -> ExpectedRows.check(warehouse, TABLE, "sum(x) = max('45.' || id) FROM t => false"));
+        "long-s-is-no-letter",
+        "but was: \"false\"",
+        () -> ExpectedRows.check(warehouse, TABLE, "regexp_matches(chr(383), '(?i)\\w') => true"));
   }
 
   private static Iterable<DynamicTest> cases(String file) throws IOException {

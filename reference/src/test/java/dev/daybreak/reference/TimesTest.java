@@ -101,6 +101,9 @@ class TimesTest {
           SELECT '2026-01-01'::TIMESTAMP(12) | at most 9 digits
           SELECT TRY_CAST(concat(id, '-01-01 23:30:00 PST') AS DATE) FROM TICKS | time zone PST
           SELECT '2026-01-01 11:30 PM -06:00'::DATE | offset
+          SELECT '2026-01-01 11:30:00 PM -06'::DATE | offset
+          SELECT '2026-01-01 11:30 PM GMT-6'::DATE | offset
+          SELECT concat(id, '-01-01 11:30 PM PST')::DATE FROM TICKS | zone's name
           SELECT '2026-01-01' AT TIME ZONE 'UTC' | takes no text
           SELECT now() AT TIME ZONE 'Mars/Olympus' | no time zone
           SELECT now() AT TIME ZONE id::VARCHAR FROM TICKS | constant

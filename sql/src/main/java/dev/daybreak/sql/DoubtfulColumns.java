@@ -9,6 +9,7 @@ import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -215,7 +216,9 @@ final class DoubtfulColumns {
 
   /** Text that is compared with a number is cast to the widest type, which queries seldom write. */
   private static boolean isOfAComparison(Call cast) {
-    return cast.type().kind() == Type.Kind.DECIMAL && cast.type().precision() == Type.MAX_PRECISION;
+    Type type = cast.type();
+    return Exprs.isUnrounded(cast)
+        || (type.kind() == Type.Kind.DECIMAL && type.precision() == Type.MAX_PRECISION);
   }
 
   /** As {@code NULLIF(x, 'N/A')} does, which so says what the odd values mean. */

@@ -12,12 +12,14 @@ import dev.daybreak.engine.text.TextParser;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.Type.Kind;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 
 /** CAST and TRY_CAST. The common casts try a whole batch at once before they go row by row. */
@@ -159,6 +161,8 @@ final class Casts {
   private Kernel parse() {
     TextParser parser = new TextParser(to);
     boolean objects = !Failures.hidesObjections(call);
+    boolean unrounded = Exprs.isUnrounded(call);
+    Int128 noNumber = new Int128().set(BigInteger.TEN.pow(Type.MAX_PRECISION));
     return rowWise(
         (row, out) -> {
           Text text = row.text(0);
@@ -172,7 +176,9 @@ final class Casts {
                 ErrorCode.NOT_SUPPORTED,
                 "Cannot cast %s to %s: %s.".formatted(row.show(0), to, parser.objection()));
           }
-          if (valid) {
+          if (valid && unrounded && !parser.exact()) {
+            out.set(noNumber);
+          } else if (valid) {
             out.set(parser.high(), parser.low());
           }
           return valid;

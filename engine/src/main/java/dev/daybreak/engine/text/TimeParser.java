@@ -12,8 +12,10 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +34,12 @@ final class TimeParser {
 
   private static final Pattern TIME_WITH_OFFSET =
       Pattern.compile("[ t]++\\d[^+-]*+[+-](?!00:?00)\\d\\d:?\\d\\d\\b.*");
+
+  /** The last word, if it follows AM or PM after a space: "9 AM-11" is a span of hours. */
+  private static final Pattern WORD_AFTER_HALF_DAY =
+      Pattern.compile("[ t]++\\d[\\d:.]*+ *+[ap]m ++(\\S++)\\s*+");
+
+  private static final Pattern WHOLE_HOURS = Pattern.compile("(?:gmt|utc)?[+-](?!0++$)\\d\\d?");
 
   private byte[] bytes = {};
   private int at;
@@ -103,11 +111,22 @@ final class TimeParser {
     start(text, from, to);
     skipSpaces();
     value = date();
-    if (value != INVALID
-        && TIME_WITH_OFFSET.matcher(TextParser.lowerCase(text, at, to)).matches()) {
-      objection = "it has an offset from UTC, after a time in an unknown form. Use strptime";
+    if (value != INVALID && hasZone(TextParser.lowerCase(text, at, to))) {
+      objection =
+          "it has an offset from UTC or a zone's name, after a time in an unknown form. Use strptime, or cast its first ten characters";
     }
     return value != INVALID && !isDigit(peek()) && objection == null;
+  }
+
+  private static boolean hasZone(String time) {
+    Matcher last = WORD_AFTER_HALF_DAY.matcher(time);
+    return TIME_WITH_OFFSET.matcher(time).matches()
+        || (last.matches() && isZone(Objects.requireNonNull(last.group(1))));
+  }
+
+  private static boolean isZone(String word) {
+    return WHOLE_HOURS.matcher(word).matches()
+        || (!word.equals("utc") && !word.equals("gmt") && Zones.NAMES.contains(word));
   }
 
   private void start(byte[] text, int from, int to) {

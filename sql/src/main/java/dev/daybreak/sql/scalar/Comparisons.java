@@ -32,8 +32,8 @@ public final class Comparisons {
     Type type = meet(Coercion.adapted(a, b), Coercion.adapted(b, a), equality);
     List<Expr> sides =
         List.of(
-            Unrounded.compared(comparable(type, a), a, List.of(b), equality),
-            Unrounded.compared(comparable(type, b), b, List.of(a), equality));
+            Unrounded.compared(comparable(type, a, equality), a, List.of(b), equality),
+            Unrounded.compared(comparable(type, b, equality), b, List.of(a), equality));
     sides = equality ? sides : Unrounded.ordered(sides, List.of(a, b));
     return Exprs.test(comparison, sides.getFirst(), sides.getLast());
   }
@@ -87,11 +87,13 @@ public final class Comparisons {
       type = meet(type, Coercion.adapted(item, new Literal.Null(type)), true);
     }
     List<Expr> args =
-        new ArrayList<>(List.of(Unrounded.compared(Coercion.to(type, value), value, list, true)));
+        new ArrayList<>(List.of(Unrounded.compared(matchable(type, value), value, list, true)));
     List<Expr> tests = new ArrayList<>();
     for (Expr item : list) {
-      Expr typed = Unrounded.compared(Coercion.to(type, item), item, List.of(value), true);
-      if (!choosesText(typed) && Constants.fold(typed) instanceof Literal constant) {
+      Expr typed = Unrounded.compared(matchable(type, item), item, List.of(value), true);
+      if (lacksPlaces(type, value) && lacksPlaces(type, item)) {
+        tests.add(equalAsNumbers(type, value, item));
+      } else if (!choosesText(typed) && Constants.fold(typed) instanceof Literal constant) {
         args.add(constant);
       } else {
         tests.add(Exprs.test(Function.EQUAL, args.getFirst(), typed));
@@ -188,7 +190,40 @@ public final class Comparisons {
         : Type.decimal(Type.MAX_PRECISION, type.scale() + Math.min(spare, TEXT_FRACTION_DIGITS));
   }
 
-  private static Expr comparable(Type type, Expr value) {
+  /** Whether it is text, and the type could not spare it the usual places. */
+  private static boolean lacksPlaces(Type type, Expr value) {
+    return value.type().equals(Type.VARCHAR)
+        && !Literals.isUntypedNull(value)
+        && type.exact()
+        && Coercion.asDecimal(type).precision() == Type.MAX_PRECISION
+        && type.scale() < TEXT_FRACTION_DIGITS;
+  }
+
+  /** The cast of one side of an equality. Text that it would round then equals no number. */
+  private static Expr matchable(Type type, Expr value) {
+    if (!lacksPlaces(type, value)) {
+      return Coercion.to(type, value);
+    }
+    Expr cast = Exprs.castUnrounded(Function.CAST, type, value);
+    return value instanceof Literal.Text ? Constants.evaluate(cast) : cast;
+  }
+
+  /** Two texts that are both {@link #matchable} would be equal whenever both have a fraction. */
+  private static Expr equalAsNumbers(Type type, Expr left, Expr right) {
+    Expr asReals =
+        Exprs.test(
+            Function.EQUAL,
+            Coercion.cast(Function.TRY_CAST, left, Type.DOUBLE),
+            Coercion.cast(Function.TRY_CAST, right, Type.DOUBLE));
+    return Build.and(
+        Exprs.test(Function.EQUAL, Coercion.to(type, left), Coercion.to(type, right)),
+        Build.coalesce(asReals, Exprs.TRUE));
+  }
+
+  private static Expr comparable(Type type, Expr value, boolean equality) {
+    if (equality && lacksPlaces(type, value)) {
+      return matchable(type, value);
+    }
     if (type.integral() && value.type().integral() && !(value instanceof Literal)) {
       return value;
     }
