@@ -384,6 +384,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Many empty gzip members overflowed the stack](empty-gzip-members.md)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md)
+- [An `EXISTS` over two tables with a time window on each makes all pairs of a key](exists-time-window-pairs.md) (open)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
 - [A glob needed a disk that gave it no file](glob-needs-unrelated-disk.md) (open)
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)

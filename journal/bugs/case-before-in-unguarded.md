@@ -18,3 +18,6 @@ for a null value, since the whole `IN` counted as having no branches. A `CASE` a
 `Relation.withInputsGuarded` gives such a result the guards of the subquery that reads it, and of the branches in which it stands there. `Branches` follows those of the value.
 The first form added to a map while it computed an entry of it, which random queries found. In the second, each search of an `IN` with several columns
 computed the value anew, until the query was refused as too large.
+
+The cost: with a `coalesce` of subqueries that cast on the left of `NOT IN`, the plan grows with about the cube of their number. The answers are right. An independent tester (a model)
+measured 0.7, 1.3 and 4.2 s for 3, 5 and 8 of them, where 0.2.0 takes 0.3 s, and 11.6 s of planning for 20. With `TRY_CAST`, 8 take 0.3 s.

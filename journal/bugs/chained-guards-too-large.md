@@ -2,8 +2,8 @@
 
 - **Harm:** never ends
 - **Found by:** the author of the fix, after an independent tester (a model) had one query refused
-- **Test:** `JoinKeysTest.aChainOfQueriesWithCastsInSubqueriesIsNotRefused`, and `leftJoinsWithCastsInSubqueriesDoNotMultiply` for the mended part
-- **Open:** only left joins whose subqueries read the first table were mended
+- **Test:** `JoinKeysTest.aChainOfQueriesWithCastsInSubqueriesIsNotRefused` and `leftJoinsWithGuardedCastsInSubqueriesAreNotRefused`, and `leftJoinsWithCastsInSubqueriesDoNotMultiply` for the mended part
+- **Open:** only left joins whose subqueries read the first table, and have no guard, were mended
 
 ## How it showed
 
@@ -16,7 +16,9 @@ Each such cast is guarded by a copy of the outer rows, which hold all earlier st
 
 ## Fix
 
-`OuterRows.belowLeftJoins` leaves out of the copy the left joins whose columns it does not need. That mends the left joins.
+`OuterRows.belowLeftJoins` leaves out of the copy the left joins whose columns it does not need. That mends the left joins, unless a condition guards the subquery,
+as in `ON o.v > 0 AND p.id = (…)` or `coalesce(o.v, (…))`. An independent tester (a model) had 14 of the first form refused, and 10 of either took over 4 s.
+Leaving out the joins that neither the values nor the guards read might mend those. It was not built, since it changes the plan of every guarded subquery after a left join.
 
 The rest is open. A `WITH` query's copies share its rows, and the plan that runs stays small, but every walk of the bound tree enters each copy, so the limit must count them.
 Sharing the rows before a lateral item would store a comma join before it has its key.

@@ -19,5 +19,5 @@ so they are nearly as many as the outer rows. An inner join makes all their pair
 `OuterKeys` joins the tables through the distinct outer sides of the equalities, and all conditions stay in the semi join above. Each pair that some outer row asks for
 is made once, so there are never more than in 0.2.0. A row whose own key is a bad cast is kept for the conditions above; a strict key there would have lost its guards.
 
-The cost: an inequality no longer thins one table before it meets the other. Of 15,500 random queries none had an answer other than DuckDB's. Four that answered now fail on a bad
+The cost: an inequality no longer thins one table before it meets the other, which is [an open bug](exists-time-window-pairs.md). Of 15,500 random queries none had an answer other than DuckDB's. Four that answered now fail on a bad
 cast that no earlier condition guards, as the manual allows. Some plans have far higher estimates, since the tiny table of values is taken for a foreign key's target; those that were timed were no slower.

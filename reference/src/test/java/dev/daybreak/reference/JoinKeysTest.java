@@ -263,6 +263,30 @@ class JoinKeysTest extends StagedQueries {
   }
 
   @Test
+  void leftJoinsWithGuardedCastsInSubqueriesAreNotRefused() {
+    String join =
+        "LEFT JOIN few t%1$d ON o.kind > 0 AND t%1$d.id = (SELECT max(code::INT) FROM few WHERE id = o.id + %1$d)";
+    String from =
+        IntStream.range(0, 16)
+            .mapToObj(join::formatted)
+            .collect(Collectors.joining(" ", "few o ", ""));
+    KnownIssue.shows("chained-guards-too-large", "more than 1000000 parts", () -> explain(from));
+  }
+
+  @Test
+  void anExistsThinsEachOfTwoTablesByItsOwnWindow() {
+    String plan =
+        explain(
+            """
+            few o WHERE EXISTS (FROM a, b WHERE a.kind = o.kind AND b.kind = o.kind
+              AND a.id BETWEEN o.id - 60 AND o.id + 60 AND b.id BETWEEN o.id - 60 AND o.id + 60)""");
+    KnownIssue.shows(
+        "exists-time-window-pairs",
+        TOO_MANY_ROWS,
+        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+  }
+
+  @Test
   void nestedNotInsWithCastsAreNotRefused() {
     run("SELECT id FROM " + nestedNotIns(4));
   }
