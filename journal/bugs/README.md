@@ -161,6 +161,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`array_to_string` of an emptied list was null](joined-empty-list-is-null.md)
 - [A null hid a key that came twice](json.md)
 - [`k` and `t.k` were different keys of grouping sets](key-depends-on-spelling.md)
+- [A margin of large floats was summed with the other rows](large-margin-is-summed.md)
 - [`1.200` is 1.2 beside decimal commas in rows that a job skips](late-decimal-commas-missed.md) (open)
 - [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
 - [A late `N/A` among padded ids was their maximum](late-stand-in-is-greatest.md)
@@ -174,6 +175,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A byte-order mark in a name made its column null](mark-in-a-name.md)
 - [The median of a date and infinity was in the year 148133](median-beside-infinity.md)
 - [TRY_CAST gave null for an interval with months](months-in-text.md)
+- [Durations are still compared as text in three forms](more-durations-as-text.md) (open)
 - [ORDER BY took the later of two output columns with one name](name-in-order-by.md)
 - [Trino's formats read only one length of a month's name](name-of-a-month.md)
 - [An interval with a null number of months was only half null](null-months.md)
@@ -202,6 +204,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [PIVOT dropped its aggregate's FILTER](pivot.md)
 - [A title as wide as the table is counted as rows if it has no usual signs](plain-title-is-counted.md) (open)
 - [A quoted `N/A` among padded ids is their maximum despite `null_text`](quoted-null-text-is-greatest.md) (open)
+- [A key that every file keeps as a range is taken from the outer query](range-key-is-no-column.md) (open)
 - [Keys that were refused for a moment let a Delta table be read as plain files](refused-keys-hide-log.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
 - [A remount during a listing dropped a disk's rows](remount-drops-rows.md)
@@ -242,6 +245,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A total below one row, rounded rows or subtotals was summed with them](total-row-counts-twice.md)
 - [A last row `Total,Total` below subtotals was summed with them](total-shares-subtotals-label.md)
 - [A last row of totals doubled a sum](total.md)
+- [A total below subtotals was summed if its amounts stood left of the labels](total-with-amount-first.md)
 - [trim and upper hid a stand-in for null](trim-counts-doubtful-nulls.md)
 - [TRIM with FROM left other spaces](trim-with-from.md)
 - [try_divide of a sum had only six places](try-divide-of-a-sum.md)
@@ -349,6 +353,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## A job hangs, kills a worker, or fails for no fault of its own
 
 - [A subquery that used another's alias was an internal error](alias-of-a-subquery.md)
+- [A clean file that ended in rows of `All` was read twice, and a cancel did not stop that](all-row-rereads-file.md)
 - [A split that had to run alone waited for ever, or shut other jobs out for ever](alone-behind-long-task.md)
 - [A worker without the shared mount called an upload gone](bare-mount-point-loses-upload.md)
 - [A disk that was away for a moment failed its readers](brief-unmount-fails-jobs.md)

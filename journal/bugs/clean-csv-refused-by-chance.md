@@ -29,3 +29,5 @@ The others have the very form of a file that would be misread, so narrowing them
 | `Setting,Wert`, a blank line, `name,demo`, `port,80` | `Report,Sales`, a blank line, `name,amt`, `ann,80` |
 | The pairs `(10,20)` and `(30,45)` | The debits `(10,20)` and `(30,45)` |
 | The flags `Read,4`, `Write,2`, `All,6` | [A margin](pandas-margin-is-summed.md) |
+
+Since margins are known, so is a tiny file such as `EU,2026` above `All,2026`: 4 of a tester's 396 random ones that end in `All`.

@@ -24,6 +24,6 @@ The first fix had one sum: the rows above came to twice the amount. That is so o
 So it missed a report of one group, or with a group that has only its subtotal, and still refused betting lines whose market is `Total`.
 
 Two sums hold by chance too, for a group's id and for a flag of 0 or 1 beside a firm named Total. So unless every column of numbers adds up, a number
-before the labels does not count, nor does a `1` below a single subtotal. As for any total, neither does the sum of a single row.
+before the labels does not count [if it could be an id](total-with-amount-first.md), nor does a `1` below a single subtotal. As for any total, neither does the sum of a single row.
 
 A large file that ends in two labels is read once more, until two such pairs stand below rows that do not add up to their subtotals.

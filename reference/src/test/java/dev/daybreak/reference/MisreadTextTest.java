@@ -361,6 +361,65 @@ class MisreadTextTest {
   }
 
   @Test
+  void aMarginOfLargeFloatsMayBeOffInItsLastDigit() throws IOException {
+    String rows = "hub,eur\nOslo,61234567890.12346\nRome,50000000000.123456\nAll,%s\n";
+    write("a.csv", rows.formatted("111234567890.24693"));
+    assertRefused("SELECT sum(eur) FROM t", "total of the rows above");
+    write("a.csv", rows.formatted("111234567890.26"));
+    assertThat(run("SELECT count(*) FROM t")).isEqualTo("3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "5,N,Oslo,50 4,N,Oulu,21 9,N,Total,31 3,S,Rome,12 3,S,Total,12 12,World,Total,29",
+        "5.25,N,Oslo,50 5.25,N,Total,50 3.5,S,Rome,12 3.5,S,Total,12 8.75,World,Total,29"
+      })
+  void amountsMayStandBeforeTheLabelsOfTheirSubtotals(String rows) throws IOException {
+    write("a.csv", "eur,region,hub,mean\n" + rows.replace(' ', '\n'));
+    assertRefused("SELECT sum(eur) FROM t", "total of the rows above");
+  }
+
+  @Test
+  void aDurationIsNotComparedAsTextWithAWiderOne() throws IOException {
+    write("a.csv", "id,d\n1,0 days 01:00:00\n2,3 days 02:00:00\n");
+    KnownIssue.shows(
+        "more-durations-as-text",
+        "Expecting code to raise a throwable",
+        () -> assertRefused("SELECT count(*) FROM t WHERE d < '10 days 00:00:00'", "CAST"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a.jsonl|{\"d\":\"9 days 00:00:00\"}\\n{\"d\":\"10 days 00:00:00\"}\\n",
+        "a.csv|id,d\\n1,\"9 days, 1:00:00\"\\n2,\"10 days, 1:00:00\"\\n"
+      })
+  void durationsInJsonOrFromPythonAreNotOrderedAsText(String name, String text) throws IOException {
+    write(name, text);
+    KnownIssue.shows(
+        "more-durations-as-text",
+        "Expecting code to raise a throwable",
+        () -> assertRefused("SELECT max(d) FROM t", "VARCHAR"));
+  }
+
+  @Test
+  void aKeyThatEveryFileKeepsAsARangeIsNotTheOuterQuerys() throws IOException {
+    String index =
+        """
+        {"index_columns": [{"kind": "range", "name": "hub", "start": 1, "stop": 4, "step": 1}]}""";
+    try (DuckDb db = DuckDb.open()) {
+      db.execute(
+          "COPY (SELECT 1 kg FROM range(3)) TO %s (KV_METADATA {pandas: '%s'})"
+              .formatted(DuckDb.quote(table.resolve("a.parquet")), index));
+    }
+    String sql = "SELECT hub FROM (VALUES (1), (9)) o(hub) WHERE hub IN (SELECT hub FROM t)";
+    KnownIssue.shows(
+        "range-key-is-no-column", "but was: \"1 9\"", () -> assertThat(run(sql)).isEqualTo("1"));
+  }
+
+  @Test
   void aMarginIsFoundBeyondTheSample() throws IOException {
     String rows = "hub,n\n" + "Oslo,1\n".repeat(700_000);
     write("a.csv", rows + "All,700000\n");

@@ -2,6 +2,7 @@ package dev.daybreak.storage.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
@@ -25,6 +26,9 @@ final class LastRow {
    * @param labelled whether that {@link TotalRow#resembles} a total, and not only a margin
    */
   static void judge(TextFile file, boolean labelled, List<String> rowAbove, List<String> lastRow) {
+    if (!labelled && TotalRow.repeatsMargin(rowAbove, lastRow)) {
+      return;
+    }
     try (TextWindow text = file.open(0, file.file().size(), TextFile.USUAL_BLOCK_BYTES)) {
       judge(file, text, labelled, rowAbove, lastRow);
     }
@@ -42,6 +46,9 @@ final class LastRow {
         Records.open(file, new FilePiece(file.file(), 0, size), text, new EveryField(cells));
     var last = new LastRow(file);
     for (int rows; (rows = records.read(cells)) > 0; ) {
+      if (file.task() instanceof TaskContext task) {
+        task.checkCancelled();
+      }
       last.add(cells, rows);
       boolean mayBeTotal =
           labelled

@@ -38,6 +38,9 @@ final class TotalRow {
   /** What a spreadsheet's rounding may leave between its total and the exact one. */
   private static final BigDecimal TOLERANCE = new BigDecimal("1e-6");
 
+  /** The share of a total that adding in floating point may leave. */
+  private static final BigDecimal FLOAT_ERROR = new BigDecimal("1e-14");
+
   /** Rounding of each amount explains no greater share of the total than this. */
   private static final BigDecimal MAX_ROUNDING = new BigDecimal("0.01");
 
@@ -78,12 +81,16 @@ final class TotalRow {
 
     /** Whether the latest of those left no row unaccounted for. */
     private boolean balanced;
+
+    /** Whether one of those is no group's id, which would be whole and repeat the row above. */
+    private boolean unlikeIds;
   }
 
   /** Of the values above the last. */
   private static final class Sum {
     private final String decimalMark;
     private BigDecimal above = BigDecimal.ZERO;
+    private BigDecimal latest = BigDecimal.ZERO;
     private long amounts;
     private boolean words;
     private final Map<TotalRow, Subtotals> byLabels = new HashMap<>();
@@ -96,6 +103,7 @@ final class TotalRow {
       BigDecimal amount = words ? null : amountOf(value);
       if (amount != null) {
         above = above.add(amount);
+        latest = amount;
         amounts++;
       } else {
         words = words || !(value.isBlank() || Look.of(value) == Look.STAND_IN);
@@ -112,12 +120,17 @@ final class TotalRow {
       if (!labels.endsStacked && labels.rows > 1) {
         seen.closing = seen.closing.add(amount);
         seen.balanced = isNear(above.subtract(seen.all), seen.closing, 1);
+        seen.unlikeIds |= amount.compareTo(latest) != 0 || amount.stripTrailingZeros().scale() > 0;
       }
       seen.all = seen.all.add(amount);
     }
 
     boolean isBalanced(TotalRow labels) {
       return !words && byLabels.get(labels) instanceof Subtotals seen && seen.balanced;
+    }
+
+    boolean isUnlikeIds(TotalRow labels) {
+      return byLabels.get(labels) instanceof Subtotals seen && seen.unlikeIds;
     }
 
     /** Whether the rows add up to their subtotals, and those to this value. */
@@ -150,6 +163,7 @@ final class TotalRow {
           above.scale() > 0
               ? BigDecimal.valueOf(5 * amounts, above.scale() + 1)
                   .min(total.abs().multiply(MAX_ROUNDING))
+                  .max(total.abs().multiply(FLOAT_ERROR))
               : BigDecimal.ZERO;
       return IntStream.rangeClosed(1, levels)
           .mapToObj(times -> total.multiply(BigDecimal.valueOf(times)).subtract(sum).abs())
@@ -231,6 +245,12 @@ final class TotalRow {
         && (columns.size() != lastRow.size() || columns.get(at).margins <= 1);
   }
 
+  /** Whether both rows have All in one column, so that the last is no margin. */
+  static boolean repeatsMargin(List<String> rowAbove, List<String> lastRow) {
+    int at = lastRow.indexOf(MARGIN);
+    return at >= 0 && rowAbove.size() == lastRow.size() && MARGIN.equals(rowAbove.get(at));
+  }
+
   /** Whether the last row is its column's only All, and has nothing else but sums. */
   static boolean endsInMargin(List<TotalRow> columns) {
     List<TotalRow> given =
@@ -301,12 +321,19 @@ final class TotalRow {
     if (allAddUp) {
       return columns.stream().anyMatch(addsUp);
     }
-    // A number before the labels is likely a group's id, which its subtotal repeats. And a flag
+    // A number before the labels may be a group's id, which its subtotal repeats. And a flag
     // often equals a single subtotal by chance.
     List<TotalRow> before = new ArrayList<>();
     for (TotalRow column : columns) {
       boolean flag = "1".equals(column.last);
-      List<TotalRow> telling = before.stream().filter(each -> !flag || each.labels > 2).toList();
+      List<TotalRow> telling =
+          stackedLabels.stream()
+              .filter(
+                  each ->
+                      before.contains(each)
+                          || column.sums.stream().anyMatch(sum -> sum.isUnlikeIds(each)))
+              .filter(each -> !flag || each.labels > 2)
+              .toList();
       if (column.amounts() > 1
           && column.varies
           && (column.addsUp(levels) || column.closesSubtotals(telling))) {

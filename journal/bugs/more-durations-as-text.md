@@ -1,0 +1,19 @@
+# Durations are still compared as text in three forms
+
+- **Harm:** wrong answer
+- **Found by:** an independent tester (a model), trying the last fixes to files
+- **Test:** `MisreadTextTest.aDurationIsNotComparedAsTextWithAWiderOne`, `durationsInJsonOrFromPythonAreNotOrderedAsText`
+- **Open**
+
+## How it showed
+
+`d < '10 days 00:00:00'` drops `3 days 02:00:00` if all the column's days have one digit. `max` is `9 days 00:00:00` beside `10 days 00:00:00` in JSON Lines,
+and so with Python's `9 days, 1:00:00` in CSV. 0.2.0 does the same.
+
+## Cause
+
+[The check of durations](durations-ordered-as-text.md) does not compare a literal's width, JSON strings are judged as quoted numbers, and Python's form is taken for words.
+
+## Fix
+
+None was tried.
