@@ -3,6 +3,7 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the fixes to the scheduler
 - **Test:** `WhoseFaultTest.aJoinThatFitsNowhereFailsBesideAWorkerThatIsCutOffFromTheStore`, expected to fail
+- **Open**
 
 ## How it showed
 A scan that was joined to a small table filled the disks of all workers but one, which could not reach the store. It still ran after 200 s, as in 0.2.0.
