@@ -61,6 +61,9 @@ class DeniedTest {
           """
           sec-?/x [2026]            | sec-1/x [2026]      | sec-1/x [2025]
           sec-?/x [2026]            | sec-1/x 2           | sec-1/x 2026
+          x [202?]                  | x [2026]            | x [2016]
+          x {/sec-?/y}              | x {/sec-1/y}        | x {/sec-12/y}
+          x {/sec-[12]/y}           | x {/sec-1/y}        | x {/sec-3/y}
           sec-? [2026]              | sec-1 [2026]        | sec-12 [2026]
           [ab]/x [2026]/[cd]        | a/x [2026]/d        | a/x [2026]/e
           {hr,legal [old]}/{draft}  | legal [old]/{draft} | legal/{draft}

@@ -148,7 +148,7 @@ public final class Glob {
     }
   }
 
-  /** An element, or its own text. Of a malformed one, just the first character. */
+  /** An element, or its first character and then the rest of it. Of a malformed one, just that. */
   private void readBothWays(int depth) {
     int from = at;
     Place fork = add();
@@ -162,7 +162,14 @@ public final class Glob {
     }
     Place end = add();
     fork.skips.add(places.size());
-    text.substring(from, at).codePoints().forEach(this::addLiteral);
+    addLiteral(text.charAt(from));
+    if (at > from + 1) {
+      // What lies within may still have wildcards. Its places only skip forward, to each other.
+      Glob within = new Glob(text.substring(from + 1, at), maxSteps, true);
+      int offset = places.size();
+      within.places.forEach(place -> place.skips.replaceAll(to -> to + offset));
+      places.addAll(within.places.subList(0, within.places.size() - 1));
+    }
     end.skips.add(places.size());
   }
 
