@@ -11,7 +11,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A DAG run that was made again ran nothing](airflow-new-run-runs-nothing.md)
 - [An Airflow task took another Airflow's job for its own](airflow-takes-like-output.md)
 - [A backup without metadata was restored as a nearly empty pool](backup-loses-checkpoint.md)
+- [After `disks` was deleted, a follower's bare folder was noted in place of the disk](bare-follower-deposes-healthy.md)
 - [A leader without the shared mount read its bare mount point as an empty table](bare-mount-point-is-empty-table.md)
+- [After `disks` is deleted, a bare volume at an allowed mount point can be noted first](bare-volume-is-noted-first.md) (open)
 - [A container's bare mount point passes for an empty disk](bare-volume-passes-for-empty-disk.md) (open)
 - [A bucket's folder with brackets in its name was read as a glob](bucket-folder-taken-for-glob.md)
 - [lake.hubs@test overwrote lake.hubs](catalog-at-sign-overwrites.md)
@@ -35,7 +37,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An input with no rows gave an invented row, which replaced a partition](empty-input-replaces-partition.md)
 - [A container's empty volume passed for a disk that is mounted further up](empty-volume-replaces-disk-further-up.md)
 - [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md) (open, as a case of `bare-volume-passes-for-empty-disk`)
-- [An allowed folder below a mount point was not noted](folder-on-a-disk-is-not-noted.md)
+- [An allowed folder below a mount point is not always noted](folder-on-a-disk-is-not-noted.md) (open)
 - [A stray file on a follower moved the pool's outputs there](followers-stray-file-takes-outputs.md)
 - [A late commit took a freed number, and nobody read it](freed-version-number.md)
 - [Hadoop's rename replaced a version that a job had committed](hadoop-local-race.md)
@@ -100,6 +102,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A task that is cleared after it died with its scheduler succeeds with its old job](airflow-clear-of-orphan-keeps-job.md) (open)
 - [A doubled slash hid a task's job from its retry](airflow-output-spelling-appends-twice.md)
 - [A retry in a run that was queued again started a second job](airflow-requeued-run-appends-twice.md)
+- [A cleared task of a subclass with fewer template fields keeps its old job](airflow-subclass-clear-keeps-job.md) (open)
 - [An alias hid its column inside a repeated key](alias-over-a-key.md)
 - [An amount lost its hundredths when it was ordered beside a FLOAT](amount-ordered-as-float.md)
 - [ARRAY of a subquery was a list of one item](array-of-subquery-has-one-item.md)
@@ -463,6 +466,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job below a removed mount point never ended](removed-mount-point-still-blocks.md)
 - [A folder that once held a mount point got 503 for good](removed-parent-of-mount-point-blocks.md)
 - [A window's sort sized its batches by codes, not by text](repeated-text-crashes-workers.md)
+- [A disk that is retired while its parent has another name blocks its table](retired-disk-returns-with-parent.md) (open)
 - [After a NOT IN of several columns, a join on a cast tried every pair](row-not-in-hides-pairs.md)
 - [NOT IN of several columns tried every pair](rows-not-in-subquery.md)
 - [A job hung after one backup was restored twice](second-restore-hangs-jobs.md)

@@ -1,8 +1,9 @@
-# An allowed folder below a mount point was not noted
+# An allowed folder below a mount point is not always noted
 
 - **Harm:** lost data
 - **Found by:** an independent tester (a model), the operator's tools
-- **Test:** `KnownDisksTest.aFolderOnADiskIsNotedAgainOnceTheRecordIsDeleted`, `aFolderIsNotedWhenADiskIsMountedAboveItAfterTheStart`, `anEmptyFolderOnADiskIsKnownToo`, `anotherDisksNoteMakesNoFollowerBelieveAStrayFile`
+- **Test:** `KnownDisksTest.anEmptyFolderOnADiskIsKnownToo`. `aFolderOnADiskIsNotedAgainOnceTheRecordIsDeleted` and `aFolderIsNotedWhenADiskIsMountedAboveItAfterTheStart` are expected to fail
+- **Open:** after a deletion of `disks` or a late mount. The fix for those lost outputs that had been safe, and was undone
 
 ## How it showed
 
@@ -14,7 +15,8 @@ Such a folder was looked at only at the start and by jobs, and was noted only wi
 
 ## Fix
 
-A coordinator looks again when the mount that holds the folder changes, or its note has gone. It does not at any other change of `disks`, since a follower might then believe a stray file.
-An empty folder is noted too, unless it lies on the root file system. All three cases now get 503.
+An empty folder is noted too, unless it lies on the root file system. That mends the disk that is filled after the start.
+It costs the manual's step if an empty folder is moved from a disk to one further up.
 
-It costs a read of `disks` every 30 s on each coordinator with an allowed folder, and the manual's step if an empty folder is moved from a disk to one further up.
+For the other two cases, each coordinator looked again when the mount that holds the folder changed, or its note had gone.
+That let [a follower's bare folder take the disk's place](bare-follower-deposes-healthy.md), and was undone.

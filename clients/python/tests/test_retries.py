@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 from airflow.exceptions import AirflowFailException, AirflowTaskTimeout, TaskDeferralTimeout, TaskDeferred
 
-from daybreak import Client, Job, JobFailed, Refused, State, Table
+from daybreak import Client, Job, JobFailed, Refused, State, Table, airflow_plugin
 from daybreak.airflow import DaybreakOperator
 
 BEGAN = datetime(2026, 1, 2, tzinfo=UTC)
@@ -236,3 +236,25 @@ def test_a_table_is_rendered_as_a_copy() -> None:
     operator.render_template_fields({"ds": "2026-01-02"})
     assert operator.tables == {"sales": replace(shared, path="s3://lake/sales/2026-01-02")}
     assert shared.path == "s3://lake/sales/{{ ds }}"
+
+
+FEWER_FIELDS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Known issue: airflow-subclass-clear-keeps-job"
+)
+
+
+@pytest.mark.parametrize(
+    "fields", [(*DaybreakOperator.template_fields, "sql"), pytest.param(("output_url", "tables"), marks=FEWER_FIELDS)]
+)
+def test_the_clear_of_a_dead_task_is_finished_for_a_subclass(
+    monkeypatch: pytest.MonkeyPatch, fields: tuple[str, ...]
+) -> None:
+    class Subclass(DaybreakOperator):
+        template_fields = fields
+
+    was_cleared = SimpleNamespace(state=SimpleNamespace(history=SimpleNamespace(deleted=["restarting"])))
+    monkeypatch.setattr(airflow_plugin, "inspect", lambda *_, **__: SimpleNamespace(attrs=was_cleared))
+    operator = Subclass(task_id="t", sql="SELECT 1", output_url="out.csv", retries=3)
+    task = SimpleNamespace(task=operator, state="up_for_retry", try_number=1, max_tries=3)
+    airflow_plugin.on_task_instance_failed(task)
+    assert task.max_tries == 4

@@ -108,10 +108,6 @@ public final class KnownDisks {
       return notes.all();
     }
 
-    boolean has(String folder) {
-      return sightings().stream().anyMatch(each -> each.folder().equals(folder));
-    }
-
     Set<String> withFiles() {
       return sightings().stream()
           .filter(each -> !each.isHollow())
@@ -205,15 +201,8 @@ public final class KnownDisks {
     try {
       MountPoints mounts = MountPoints.read(mountinfo);
       List<String> shared = mounts.visible().keySet().stream().filter(this::isShared).toList();
-      List<String> within =
-          allowed.stream()
-              .filter(folder -> !mounts.has(folder) && folder.getParent() != null)
-              .map(Path::toString)
-              .toList();
       Copy stored =
-          shared.isEmpty() && within.isEmpty() && copy instanceof Copy kept
-              ? kept
-              : stored(WATCHER_KEEPS_FOR);
+          shared.isEmpty() && copy instanceof Copy kept ? kept : stored(WATCHER_KEEPS_FOR);
       dropRemoved(stored, mounts);
       Set<String> before = Set.copyOf(noted);
       noted.clear();
@@ -222,19 +211,6 @@ public final class KnownDisks {
         String done = mount + mounts.holding(mount) + stored.unchanged();
         if (before.contains(done) || (tryToNote(mount) && !isNotedAsPlainFolder(mount))) {
           noted.add(done);
-        }
-      }
-      for (String folder : within) {
-        // Only a new mount or a lost note calls for a look, which might meet a stray file.
-        String done = folder + mounts.holding(folder);
-        String hadNote = done + " has a note";
-        boolean hasNote = stored.has(folder);
-        boolean isDone = before.contains(done) && (hasNote || !before.contains(hadNote));
-        if (isDone || tryToNote(folder)) {
-          noted.add(done);
-          if (hasNote || stored(WATCHER_KEEPS_FOR).has(folder)) {
-            noted.add(hadNote);
-          }
         }
       }
     } catch (IOException | StoreException | InvalidPathException _) {

@@ -356,7 +356,38 @@ class KnownDisksTest {
     nodeWith(shared.getParent()).noteMounts(noted);
     swapDisk();
     KnownDisks bare = nodeWith();
-    assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv"));
+    KnownIssue.shows(
+        "folder-on-a-disk-is-not-noted",
+        "Expecting code to raise a throwable",
+        () -> assertMissed(bare, () -> bare.requireMounted(shared + "/out.csv")));
+  }
+
+  @Test
+  void aFollowersBareVolumeAboveAFolderIsNotNotedOnceTheRecordIsDeleted() throws IOException {
+    deleteRecordBesideBareFollower(shared.getParent());
+    nodeWith(shared.getParent()).requireMounted(shared + "/out.csv");
+  }
+
+  /** The follower has a volume with a stray file where the others mount the disk. */
+  private void deleteRecordBesideBareFollower(Path mount) throws IOException {
+    nodeWith(mount).lookAround();
+    swapDisk();
+    Files.createFile(shared.resolve("NOT_MOUNTED"));
+    Set<String> noted = new HashSet<>();
+    nodeWith(mount).noteMounts(noted);
+    Files.delete(root.resolve("state/disks"));
+    nodeWith(mount).noteMounts(noted);
+    swapDisk();
+  }
+
+  @Test
+  void aFollowersBareVolumeAtAMountPointIsNotNotedOnceTheRecordIsDeleted() throws IOException {
+    deleteRecordBesideBareFollower(shared);
+    KnownDisks leader = nodeWith(shared);
+    KnownIssue.shows(
+        "bare-volume-is-noted-first",
+        "Check its mounts",
+        () -> leader.requireMounted(shared + "/out.csv"));
   }
 
   @Test
@@ -371,7 +402,10 @@ class KnownDisksTest {
     disks.noteMounts(noted);
     swapDisk();
     setMounts();
-    assertMissed(disks, () -> disks.requireMounted(shared + "/out.csv"));
+    KnownIssue.shows(
+        "folder-on-a-disk-is-not-noted",
+        "Expecting code to raise a throwable",
+        () -> assertMissed(disks, () -> disks.requireMounted(shared + "/out.csv")));
   }
 
   @ParameterizedTest
@@ -480,6 +514,23 @@ class KnownDisksTest {
     disks.noteMounts(new HashSet<>());
     Files.createDirectory(disk);
     disks.requireMounted(disk + "/out.csv");
+  }
+
+  @Test
+  void aDiskThatIsRetiredWhileItsParentHasAnotherNameStaysRetired() throws IOException {
+    Path disk = shared.resolve("scans");
+    Path renamed = root.resolve("renamed");
+    renameParentOfUnmounted(disk, renamed);
+    Files.delete(renamed.resolve("scans"));
+    Files.createFile(Files.createDirectory(renamed.resolve("scans")).resolve("b.csv"));
+    // This time may stand in for that of its birth.
+    Files.setLastModifiedTime(renamed, FileTime.fromMillis(0));
+    Files.move(renamed, shared);
+    KnownDisks disks = laptop();
+    KnownIssue.shows(
+        "retired-disk-returns-with-parent",
+        "Check its mounts",
+        () -> disks.requireMounted(disk + "/out.csv"));
   }
 
   @Test
