@@ -364,7 +364,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a restart, a cancel of an older job waited without limit for a look at its output](cancel-after-restart-waits-for-output.md)
 - [A committing job could not be cancelled, even while nothing could be published](cancel-loses-between-uploads.md)
 - [Searches of cancelled jobs piled up](cancelled-regexes-pile-up.md)
-- [A `CASE` on the left of `IN` does not guard its subquery](case-before-in-unguarded.md)
+- [A `CASE` on the left of `IN` does not guard its subquery](case-before-in-unguarded.md) (open)
 - [A cast key between two subqueries pairs all rows](cast-key-between-subqueries-pairs.md)
 - [Two cast keys made a join store all pairs of a key with few values](cast-keys-store-all-pairs.md)
 - [A catalog's secret that was refused for five seconds failed committing jobs](catalog-secret-fails-commits.md)
@@ -398,12 +398,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
 - [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
+- [Four conditions with a `CASE` of subqueries before `NOT IN` were refused](guarded-ins-refused.md)
 - [A healthy worker's quarantine was drawn out to a faulty one's](healthy-worker-serves-long-term.md)
 - [A part that the store takes in late can leave its upload open](held-part.md) (open)
 - [A mount below a hidden folder blocked its table for good](hidden-mount-blocks-table.md)
 - [A hot `string_agg` beside another aggregate killed a small worker](hot-string-agg-exhausts-heap.md)
 - [A cut window that reached over 2,048 rows failed as INTERNAL_ERROR](hot-window-long-offset.md)
 - [A healthy worker was blamed for ever for another's hung disk](hung-disk.md)
+- [An earlier inequality does not guard the cast keys of a subquery over two tables](inequality-leaves-outer-cast-unguarded.md) (open)
 - [A join on a cast tried every pair if a subquery was written before it](join-key-after-subquery.md)
 - [A join of an integer to a double tried every pair](join-of-integer-and-double.md)
 - [Planning 150 joins took ten times as long](join-order-compares-all-moves.md)
@@ -426,6 +428,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A chain of 1,000 terms was refused, and a shorter one could fill the stack](long-chain-refused.md)
 - [A stream of short jobs kept a long one from its turn at the disks](long-job-never-gets-turn.md)
 - [A table of groups doubled its text unforeseen](long-keys.md)
+- [A chain of some hundreds of `LIKE`, `BETWEEN` or `::` terms is refused](long-like-chain-refused.md) (open)
 - [A plain query of long texts failed as "Planning could not be stopped"](long-texts-fail-planning.md)
 - [Aggregates of values of 10 MiB killed workers](long-values-aggregate-exhausts-heap.md)
 - [Coordinators that brought a lost state up to date could not bring back its plans](lost-state-loses-plans.md) (open)

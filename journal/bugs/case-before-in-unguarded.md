@@ -3,6 +3,7 @@
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the later fixes to SQL and files
 - **Test:** `GuardsTest.aCaseBeforeAnInGuardsItsSubquery`
+- **Open:** a fix was taken back
 
 ## How it showed
 
@@ -15,9 +16,9 @@ for a null value, since the whole `IN` counted as having no branches. A `CASE` a
 
 ## Fix
 
-`Relation.withInputsGuarded` gives such a result the guards of the subquery that reads it, and of the branches in which it stands there. `Branches` follows those of the value.
-The first form added to a map while it computed an entry of it, which random queries found. In the second, each search of an `IN` with several columns
+Commit e3369b11 gave such a result the guards of the subquery that reads it, and of the branches in which it stands there.
+Its first form added to a map while it computed an entry of it, which random queries found. In the second, each search of an `IN` with several columns
 computed the value anew, until the query was refused as too large.
 
-The cost: with a `coalesce` of subqueries that cast on the left of `NOT IN`, the plan grows with about the cube of their number. The answers are right. An independent tester (a model)
-measured 0.7, 1.3 and 4.2 s for 3, 5 and 8 of them, where 0.2.0 takes 0.3 s, and 11.6 s of planning for 20. With `TRY_CAST`, 8 take 0.3 s.
+The third form passed the test, but [had valid queries refused](guarded-ins-refused.md) that 0.2.0 answers. It was taken back, since this bug is as old as 0.2.0 and needs a bad value.
+Keeping it for a single subquery on the left of the `IN` was not tried. A fix must compute the guarded value once, for all searches of the `IN`.

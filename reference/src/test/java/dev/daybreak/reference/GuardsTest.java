@@ -62,9 +62,30 @@ class GuardsTest extends StagedQueries {
         "SELECT device FROM devices d WHERE "
             + condition.formatted(
                 "(SELECT max(CAST(body AS INT)) FROM events e WHERE e.device = d.device)");
-    check(sql, SMALL);
     assertThatThrownBy(() -> check(sql.replace("used", "(used OR device = 2)"), SMALL))
         .hasMessageContaining("'n/a'");
+    KnownIssue.shows(
+        "case-before-in-unguarded", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
+  }
+
+  @Test
+  void anInequalityGuardsTheCastKeysOfTwoTables() {
+    String rows =
+        """
+        SELECT i::INT AS id, (i %% 5)::INT AS v, (i %% 3)::VARCHAR AS z FROM range(12) t(i)
+        UNION ALL SELECT (%d + i)::INT, i::INT, 'n/a' FROM range(3) t(i)""";
+    table("bad_last", rows.formatted(100));
+    table("bad_first", rows.formatted(-200));
+    String sql =
+        """
+        SELECT (SELECT count(*) FROM bad_first b, bad_first c
+                WHERE c.id > o.id AND CAST(c.z AS INT) = o.v AND b.v = CAST(o.z AS INT)) AS n
+        FROM bad_last o""";
+    check(sql.replace("CAST(c.z AS INT)", "c.v"), SMALL);
+    KnownIssue.shows(
+        "inequality-leaves-outer-cast-unguarded",
+        "n/a",
+        () -> write(sql, "csv", SMALL, new ArrayList<>()));
   }
 
   @ParameterizedTest

@@ -286,6 +286,26 @@ class JoinKeysTest extends StagedQueries {
         () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CASE WHEN %1$s > 0 THEN %2$s ELSE %3$s END NOT IN | 4",
+        "CASE WHEN %1$s > 0 THEN %2$s ELSE %3$s END IN | 6"
+      })
+  void branchesWithCastsInSubqueriesBeforeInsAreNotRefused(String test, int times) {
+    String value = "(SELECT max(code::INT) FROM few WHERE id = o.id + %d)";
+    String where =
+        IntStream.range(0, times)
+            .mapToObj(
+                i ->
+                    test.formatted(
+                            value.formatted(i), value.formatted(i + 10), value.formatted(i + 20))
+                        + " (SELECT code::INT FROM few WHERE kind <= o.kind + %d)".formatted(i))
+            .collect(Collectors.joining(" AND "));
+    assertThat(explain("few o WHERE " + where)).isNotEmpty();
+  }
+
   @Test
   void nestedNotInsWithCastsAreNotRefused() {
     run("SELECT id FROM " + nestedNotIns(4));

@@ -8,7 +8,9 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Build;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
@@ -35,7 +37,9 @@ final class Branches {
       return expr instanceof Symbol symbol ? change.apply(symbol, reach) : expr;
     }
     if (whole.test(expr)) {
-      return replaceInWhole(expr, reach, whole, change);
+      Map<Symbol, Expr> changed = new HashMap<>();
+      Exprs.symbols(expr).forEach(symbol -> changed.put(symbol, change.apply(symbol, reach)));
+      return Trees.replace(expr, changed);
     }
     List<Expr> undecided = new ArrayList<>(reach);
     List<Expr> replaced = new ArrayList<>();
@@ -56,20 +60,6 @@ final class Branches {
       }
     }
     return new Call(function, List.copyOf(replaced), type);
-  }
-
-  /** The value that an IN seeks keeps its branches. It stands in a test for null. */
-  private static Expr replaceInWhole(
-      Expr expr,
-      List<Expr> reach,
-      Predicate<Expr> whole,
-      BiFunction<Symbol, List<Expr>, Expr> change) {
-    return expr instanceof Call(var function, var args, var type) && function != Function.IS_NULL
-        ? new Call(
-            function,
-            args.stream().map(arg -> replaceInWhole(arg, reach, whole, change)).toList(),
-            type)
-        : replace(expr, reach, whole, change);
   }
 
   private static Expr isNotTrue(Expr condition) {

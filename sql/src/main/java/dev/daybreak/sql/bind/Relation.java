@@ -12,7 +12,6 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Ordering;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -120,8 +118,7 @@ final class Relation {
         joinSubqueries(subqueries.guardedTotals(search));
       }
       if (tested != null && !Trees.freeSymbols(tested).isEmpty()) {
-        JoinKind kind = negated ? JoinKind.ANTI : JoinKind.SEMI;
-        rows.narrow(joined(kind, withInputsGuarded(tested, List.of()), List.of()), conjunct);
+        rows.narrow(joined(negated ? JoinKind.ANTI : JoinKind.SEMI, tested, List.of()), conjunct);
       } else {
         List<Expr> test = withSubqueries(List.of(conjunct));
         rows.narrow(Nodes.filter(node(), test), conjunct);
@@ -143,7 +140,7 @@ final class Relation {
     for (Symbol symbol : Exprs.symbols(values)) {
       Node row = context.subqueries.rowOf(symbol);
       if (row != null && !node().outputs().contains(symbol)) {
-        joinOneRow(withInputsGuarded(row, List.of()), List.of());
+        joinOneRow(row, List.of());
       }
     }
   }
@@ -151,27 +148,6 @@ final class Relation {
   private void joinOneRow(Node row, List<Expr> reach) {
     joinSubqueries(Nodes.concat(reach, Trees.freeSymbols(row)));
     rows.widen(new Decorrelator(context, rows, reach).joinOneRow(row));
-  }
-
-  /**
-   * A subquery may read another's result, as the search of an IN reads the value on its left. That
-   * one is then guarded by what guards this one, and by the branches that it stands in.
-   */
-  private Node withInputsGuarded(Node tree, List<Expr> reach) {
-    Set<Symbol> free = Trees.freeSymbols(tree);
-    if (free.stream().noneMatch(this::needsGuards)) {
-      return tree;
-    }
-    BiFunction<Symbol, List<Expr>, Expr> guard =
-        (symbol, conditions) ->
-            free.contains(symbol)
-                ? whereReached(symbol, Nodes.concat(reach, within(free, conditions)))
-                : symbol;
-    return Nodes.rewrite(
-        tree,
-        node ->
-            Trees.mapExprs(
-                node, expr -> Branches.replace(expr, context.subqueries::isInWithTotals, guard)));
   }
 
   /** Joins the values' subqueries in, and gives the values in terms of the tree's columns. */
@@ -215,53 +191,30 @@ final class Relation {
     return Exprs.operands(Function.AND, replaced);
   }
 
-  private static List<Expr> within(Set<Symbol> columns, List<Expr> conditions) {
-    return conditions.stream().filter(each -> columns.containsAll(Exprs.symbols(each))).toList();
-  }
-
   /** Whether it is the result of a subquery that is yet to be joined, and may fail for a row. */
   private boolean needsGuards(Symbol symbol) {
-    return context.subqueries.rowOf(symbol) instanceof Node row
-        && !node().outputs().contains(symbol)
-        && (context.subqueries.mayFail(symbol)
-            || Trees.freeSymbols(row).stream().anyMatch(this::needsGuards));
-  }
-
-  /**
-   * Whether the condition has a subquery that reads a result which this one reads, as the searches
-   * of one IN do. It cannot guard that result, and each search would compute it anew.
-   */
-  private boolean searchesAlike(Expr condition, Node row) {
-    List<Symbol> inputs =
-        Trees.freeSymbols(row).stream().filter(context.subqueries::isResult).toList();
-    return Exprs.symbols(condition).stream()
-        .anyMatch(
-            symbol ->
-                context.subqueries.rowOf(symbol) instanceof Node other
-                    && !Collections.disjoint(Trees.freeSymbols(other), inputs));
+    return !node().outputs().contains(symbol) && context.subqueries.mayFail(symbol);
   }
 
   /** A column that equals the symbol in the rows that meet the conditions. */
-  private Expr whereReached(Symbol symbol, List<Expr> all) {
+  private Expr whereReached(Symbol symbol, List<Expr> conditions) {
     if (!needsGuards(symbol) || unguarded.contains(symbol)) {
       return symbol;
     }
     Node row = Objects.requireNonNull(context.subqueries.rowOf(symbol));
-    List<Expr> ofInputs = all.stream().filter(each -> !searchesAlike(each, row)).toList();
-    List<Expr> conditions = context.subqueries.mayFail(symbol) ? all : ofInputs;
     if (conditions.isEmpty()) {
       unguarded.addAll(row.outputs());
       return symbol;
     }
     List<Expr> reach = conditions.stream().map(context.subqueries::lenient).toList();
-    Guarded key = new Guarded(row.outputs(), reach);
-    List<Symbol> columns = guarded.get(key);
-    if (columns == null) {
-      Node copy = Trees.copy(row, context);
-      joinOneRow(withInputsGuarded(copy, ofInputs), reach);
-      columns = copy.outputs();
-      guarded.put(key, columns);
-    }
+    List<Symbol> columns =
+        guarded.computeIfAbsent(
+            new Guarded(row.outputs(), reach),
+            _ -> {
+              Node copy = Trees.copy(row, context);
+              joinOneRow(copy, reach);
+              return copy.outputs();
+            });
     return columns.get(row.outputs().indexOf(symbol));
   }
 }
