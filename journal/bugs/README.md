@@ -228,6 +228,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A window in a series was never computed](series-of-a-window.md)
 - [31/01/26 became the year 31](short-year.md)
 - [ORDER BY +1 was a position](signed-position.md)
+- [Totals are summed if whole amounts stand left of the labels of single rows](single-row-groups-summed.md) (open)
 - [Integers beyond their Parquet type were taken as they were stored](small-integer.md)
 - [Spark's date functions were a day off for text with an offset](spark-day-of-text.md)
 - [A part of a dotted date was compared with an ISO date as text](spelling-lost-in-a-part.md)
@@ -405,6 +406,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A hot `string_agg` beside another aggregate killed a small worker](hot-string-agg-exhausts-heap.md)
 - [A cut window that reached over 2,048 rows failed as INTERNAL_ERROR](hot-window-long-offset.md)
 - [A healthy worker was blamed for ever for another's hung disk](hung-disk.md)
+- [A file that is imported after a list or struct was renamed is refused](imported-after-nested-rename.md) (open)
 - [An earlier inequality does not guard the cast keys of a subquery over two tables](inequality-leaves-outer-cast-unguarded.md) (open)
 - [A join on a cast tried every pair if a subquery was written before it](join-key-after-subquery.md)
 - [A join of an integer to a double tried every pair](join-of-integer-and-double.md)

@@ -16,4 +16,4 @@ A file is read if its manifest counts values of the new column and none of the r
 
 The first try knew only a name's first column, refused every later import that lacked the renamed one, and advised changing a mapping that could be right. A second tester found all three.
 
-Cost: a later import without the renamed column is still refused if its manifest has no such counts, or the table is too large for a plan to take both columns' counts. A table whose old schemas have been removed shows no rename.
+Cost: a later import without the renamed column is still refused if its manifest has no such counts, or the table is too large for a plan to take both columns' counts, or [the renamed one is a list or struct](imported-after-nested-rename.md). A table whose old schemas have been removed shows no rename.

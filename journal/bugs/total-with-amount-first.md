@@ -14,4 +14,4 @@ A report with the columns `eur,region,hub,avg` gave three times its sum. With `e
 
 ## Fix
 
-It is taken for one only if it is whole in every subtotal, and repeats the row above, as an id does. So whole amounts in groups that all have one row are still missed there.
+It is taken for one only if it is whole in every subtotal, and repeats the row above, as an id does. So whole amounts in groups that all have one row are [still missed there](single-row-groups-summed.md).

@@ -122,6 +122,31 @@ class OddTablesTest {
   }
 
   @Test
+  void aLaterImportIsReadIfTheRenamedColumnIsAList() {
+    var schema =
+        new Schema(
+            optional(1, "id", Types.IntegerType.get()),
+            optional(2, "kg", Types.ListType.ofOptional(3, Types.IntegerType.get())));
+    try (var tables = new TestTable(folder)) {
+      Table table = tables.create(schema, PartitionSpec.unpartitioned(), 2);
+      table.updateSchema().renameColumn("kg", "v1").commit();
+      table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
+      String mapping = NameMappingParser.toJson(MappingUtil.create(table.schema()));
+      table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+      var metrics = new Metrics(1L, null, Map.of(1, 1L, 4, 1L), null, null);
+      Path file = tables.parquet("SELECT 2 AS id, 21 AS kg", "");
+      table
+          .newAppend()
+          .appendFile(tables.dataFile(table, file).withMetrics(metrics).build())
+          .commit();
+      KnownIssue.shows(
+          "imported-after-nested-rename",
+          "name-mapping",
+          () -> assertThat(tables.query("SELECT id, kg FROM t")).containsExactly("2,21"));
+    }
+  }
+
+  @Test
   void aNameThatIsReusedASecondTimeIsNoticedToo() {
     try (var tables = new TestTable(folder)) {
       Table table =

@@ -71,6 +71,26 @@ class UnseenSignsTest {
   }
 
   @Test
+  void wholeAmountsBeforeTheLabelsOfSingleRowsAreNoIds() throws IOException {
+    write(
+        "a.csv",
+        """
+        region,eur,hub,mean
+        north,825,Oslo,29
+        north,825,Total,27
+        south,528,Lima,71
+        south,528,Total,55
+        west,412,Lyon,71
+        west,412,Total,66
+        World,1765,Total,45
+        """);
+    KnownIssue.shows(
+        "single-row-groups-summed",
+        "but was: \"5295\"",
+        () -> assertRefusedOrGives("SELECT sum(eur) FROM t", "total", "1765"));
+  }
+
+  @Test
   void decimalCommasCountInAPartitionThatIsSkipped() throws IOException {
     write("k=1/a.csv", "discount,n\n" + POINTS);
     write("k=2/a.csv", "discount,n\n" + POINTS + "\"4,55\",1.200\n");
