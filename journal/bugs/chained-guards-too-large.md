@@ -10,7 +10,7 @@
 Of 23 kinds of query with up to 16 correlated subqueries that cast text, five were refused that 0.2.0 plans: chains of `WITH` queries of two kinds, from 13 and 14 steps,
 nested subqueries in `FROM`, lateral items that each read the one before, and left joins with a subquery in each `ON`. Planning 12 of those lateral items takes 3 s.
 
-With a `CASE` of three such subqueries in each `ON`, planning takes 3.6 times as long for each left join, and seven took 22 s.
+With a `CASE` of three such subqueries in each `ON`, planning takes 3.6 times as long for each left join, and seven took 22 s. Nine are refused.
 
 ## Cause
 

@@ -15,3 +15,5 @@ Only a member of the last generation could claim a state that names no owner.
 ## Fix
 
 Any coordinator may whose list has such a member, with the same name, host and ports. [A second pool](second-pool-takes-state.md) with such a list could already claim it, through that member.
+
+It lets [a new coordinator with the wrong credentials](new-coordinator-claims-old-state.md) claim it too, which is open.

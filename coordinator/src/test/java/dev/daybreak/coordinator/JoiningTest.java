@@ -15,6 +15,7 @@ import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.testkit.KnownIssue;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -273,6 +274,29 @@ class JoiningTest {
     cluster.start(2);
     cluster.start(0);
     assertThat(cluster.submit("job")).isEqualTo(job);
+  }
+
+  @Test
+  void aNewCoordinatorWithOtherCredentialsTakesNoStateThatHasNoOwner() throws IOException {
+    cluster.submit("job");
+    cluster.stopAll();
+    Files.delete(cluster.state().resolve("owner"));
+    list(List.of(cluster.members.get(0), cluster.members.get(1), TestCluster.newMember("new")));
+    Path credentials = root.resolve("credentials");
+    Path kept = Files.move(credentials, root.resolve("kept"));
+    NodeCredentials.create(credentials, List.of());
+    try {
+      cluster.start(2);
+    } catch (JobException refusal) {
+      assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    }
+    cluster.stopAll();
+    FileUtils.deleteFully(credentials);
+    Files.move(kept, credentials);
+    KnownIssue.shows(
+        "new-coordinator-claims-old-state",
+        "belongs to a pool with other credentials",
+        () -> cluster.start(0));
   }
 
   @ParameterizedTest
