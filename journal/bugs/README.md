@@ -313,8 +313,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A node that started while DNS was away was never restarted](name-lookup-ends-nodes.md)
 - [Named tables filled the coordinators' heaps](named-tables-kill-coordinators.md)
 - [Jackson kept users' names outside every budget](names-kept-without-budget.md)
-- [A new coordinator with other credentials takes a `state` of 0.2.0](new-coordinator-claims-old-state.md) (open)
-- [A new coordinator that started first was refused a backup of 0.2.0](new-coordinator-first-is-refused.md)
+- [A new coordinator with other credentials took a `state` of 0.2.0](new-coordinator-claims-old-state.md)
+- [A new coordinator that started first is refused a backup of 0.2.0](new-coordinator-first-is-refused.md) (open)
 - [New credentials left the lost operator's token in force, and had none of their own](new-credentials-keep-lost-token.md)
 - [A new generation held every testimony since the last checkpoint at once](new-generation-holds-all-testimonies.md)
 - [One unreadable plan stopped all scheduling](one-plan-stops-all.md)

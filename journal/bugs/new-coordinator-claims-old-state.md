@@ -1,9 +1,8 @@
-# A new coordinator with other credentials takes a `state` of 0.2.0
+# A new coordinator with other credentials took a `state` of 0.2.0
 
 - **Harm:** pool down
 - **Found by:** an independent tester (a model), trying the last fixes
-- **Test:** `JoiningTest.aNewCoordinatorWithOtherCredentialsTakesNoStateThatHasNoOwner`, expected to fail. It does not show the second form
-- **Open:** no fix was tried
+- **Test:** `JoiningTest.aNewCoordinatorWithOtherCredentialsTakesNoStateThatHasNoOwner`. It does not show the second form
 
 ## How it showed
 
@@ -16,10 +15,9 @@ In a second form, the new coordinator had the right credentials, but started whi
 
 ## Cause
 
-Such a `state` names no owner. Since [a fix](new-coordinator-first-is-refused.md), `Joining.requireOwnState` lets any coordinator write its pool's id to `owner` if its list has an old member.
+Such a `state` names no owner. Since [a fix](new-coordinator-first-is-refused.md), `Joining.requireOwnState` let any coordinator write its pool's id to `owner` if its list has an old member.
 Before, only an old member could, though also with the wrong credentials.
 
 ## Fix
 
-None. Taking that fix back would mend both forms for a new coordinator, and refuse again one that rightly starts first on a backup.
-To recover from the first form, stop the new coordinator, empty its folder, delete `owner`, and start the old ones first. With `state` in a folder, the pool then came up with its job.
+That fix was taken back, which reopens the lesser bug.

@@ -1,12 +1,12 @@
-# A new coordinator that started first was refused a backup of 0.2.0
+# A new coordinator that started first is refused a backup of 0.2.0
 
 - **Harm:** pool down
 - **Found by:** an independent tester (a model), operator's tools
-- **Test:** `JoiningTest.aStateWithNoOwnerIsRestoredThoughTheNewCoordinatorStartsFirst`
+- **Test:** `JoiningTest.aStateWithNoOwnerIsRestoredThoughTheNewCoordinatorStartsFirst`, expected to fail
 
 ## How it showed
 
-A backup of 0.2.0 was restored for a list with old and new coordinators. A new one started before any old one, and exited with 2. The manual says so only of a list with no old one.
+A backup of 0.2.0 was restored for a list with old and new coordinators. A new one started before any old one, and exited with 2. The manual said so only of a list with no old one.
 
 ## Cause
 
@@ -14,6 +14,5 @@ Only a member of the last generation could claim a state that names no owner.
 
 ## Fix
 
-Any coordinator may whose list has such a member, with the same name, host and ports. [A second pool](second-pool-takes-state.md) with such a list could already claim it, through that member.
-
-It lets [a new coordinator with the wrong credentials](new-coordinator-claims-old-state.md) claim it too, which is open.
+None: it is open. 829cdc66 let any coordinator claim it whose list has such a member. That was taken back, since
+[one with the wrong credentials](new-coordinator-claims-old-state.md) could then claim it too, and shut the pool's own out.

@@ -271,14 +271,19 @@ class JoiningTest {
       wipe(node);
     }
     list(List.of(cluster.members.get(0), cluster.members.get(1), TestCluster.newMember("new")));
-    cluster.start(2);
-    cluster.start(0);
-    assertThat(cluster.submit("job")).isEqualTo(job);
+    KnownIssue.shows(
+        "new-coordinator-first-is-refused",
+        "does not list this coordinator",
+        () -> {
+          cluster.start(2);
+          cluster.start(0);
+          assertThat(cluster.submit("job")).isEqualTo(job);
+        });
   }
 
   @Test
   void aNewCoordinatorWithOtherCredentialsTakesNoStateThatHasNoOwner() throws IOException {
-    cluster.submit("job");
+    String job = cluster.submit("job");
     cluster.stopAll();
     Files.delete(cluster.state().resolve("owner"));
     list(List.of(cluster.members.get(0), cluster.members.get(1), TestCluster.newMember("new")));
@@ -293,10 +298,9 @@ class JoiningTest {
     cluster.stopAll();
     FileUtils.deleteFully(credentials);
     Files.move(kept, credentials);
-    KnownIssue.shows(
-        "new-coordinator-claims-old-state",
-        "belongs to a pool with other credentials",
-        () -> cluster.start(0));
+    cluster.start(0);
+    cluster.start(1);
+    assertThat(cluster.submit("job")).isEqualTo(job);
   }
 
   @ParameterizedTest

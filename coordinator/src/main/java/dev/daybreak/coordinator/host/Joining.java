@@ -166,9 +166,8 @@ final class Joining {
     if (last == null && !disk.isEmpty()) {
       throw witness.erased();
     }
-    // A state of 0.1.0 or 0.2.0 names no owner. Any listed member could claim it by starting first.
-    witness.requireOwner(
-        pool, last == null || configured.stream().anyMatch(last.generation().members()::contains));
+    // A state of 0.1.0 or 0.2.0 names no owner.
+    witness.requireOwner(pool, last == null || last.generation().members().contains(self));
     if (last != null && hasFoundedAlone(last.generation())) {
       LOG.warn("This node began a pool of its own before the state was mounted, and gives it up.");
       forgetDisk();
