@@ -13,4 +13,16 @@ nothing else. Its host was busy, so runs are slower than those in `docs/benchmar
 | | `bb8d1693` | 33.9, 29.8, 30.9 | 536, 486, 506 | 8.0, 8.3, 9.9 |
 
 The makespans differ by less than the runs do. With losses, the small jobs' p95 was higher in all three runs, by 1.2 to 2.9 s; the cause was not looked for.
-Fixes after `bb8d1693` are not in these figures.
+
+## All the fixes
+
+The same was run with seed 71187 on `dcb9f72d`, after which only one condition of a coordinator's start changed. This host was quiet, so do not compare the two tables. Every answer was right.
+
+| The night | Commit | Makespan, s | CPU, s | Small jobs' p95, s |
+|---|---|---|---|---|
+| Clean | `adbea711` | 14.3, 15.5, 13.0 | 258, 278, 232 | 3.5, 3.5, 2.9 |
+| | `dcb9f72d` | 14.5, 14.0, 14.4 | 260, 249, 260 | 3.4, 3.2, 4.2 |
+| With three losses | `adbea711` | 18.5, 18.9, 17.1 | 324, 323, 299 | 3.2, 2.9, 2.8 |
+| | `dcb9f72d` | 20.3, 18.8, 19.3 | 354, 331, 337 | 3.7, 4.0, 3.6 |
+
+Clean nights differ by less than the runs do. With losses, the median makespan and CPU time are 4% higher, and the small jobs' p95 is again higher in all three runs, by 0.5 to 1.1 s.

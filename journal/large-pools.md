@@ -178,3 +178,5 @@ repair the lineage in place. Neither is needed for 1,000.
 `bench/compare daybreak --workers 200 --slots 1 --memory 320m --scale 0.25 --seed 88301 --rounds 1`, with ten workers wiped and the leader killed in
 the second night, ran on `ea02bf8b`. The workers shared 18 cores with other work, at a load of 350 to 700. Every answer was right, in 174 s clean and 132 s with the
 faults. Those times say nothing: in the clean night, starved workers were given up as silent 707 times, and 8,990 slot-seconds were redone.
+
+It ran again on `dcb9f72d` with seed 71093. Every answer was right, in 61 s clean and 59 s with all eleven faults. About 1,200 slot-seconds were redone in each night.

@@ -20,4 +20,4 @@ Before, only an old member could, though also with the wrong credentials.
 
 ## Fix
 
-That fix was taken back, which reopens the lesser bug.
+That fix was taken back, which reopens the lesser bug. An old coordinator that is given new credentials and starts first still claims such a `state`: nothing in it names the old ones.
