@@ -2,7 +2,7 @@
 
 A case exits with 1 and a last line that matches its SHOWS while its bug is there. Any other failure is a broken
 set-up, and fails the run. So does a case that passes, unless it sets RACE: its bug has been fixed, so remove its SHOWS
-and its line in the README. A case with no SHOWS must pass.
+and its line in docs/known-issues.md. A case with no SHOWS must pass.
 """
 
 import ast
@@ -33,8 +33,8 @@ def is_as_expected(case: Path) -> bool:
     if declared(case, "SHOWS") is None:
         expected = done.returncode == 0
         outcome, last = ("passes", last) if expected else ("FAILS", (done.stdout + done.stderr)[-2000:])
-    elif f"`{case.stem}`" not in (HERE.parents[1] / "README.md").read_text():
-        expected, outcome = False, "IS NOT IN THE README"
+    elif f"`{case.stem}`" not in (HERE.parents[1] / "docs" / "known-issues.md").read_text():
+        expected, outcome = False, "IS NOT LISTED"
     elif done.returncode == 0:
         expected, outcome = (True, "lost its race") if declared(case, "RACE") else (False, "PASSES UNEXPECTEDLY")
     elif re.search(str(declared(case, "SHOWS")), last):

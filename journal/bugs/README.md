@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each: who found it, how it showed, its cause, its fix and its test. Those that are open are in the
-[README](../../README.md#known-issues).
+[known issues](../../docs/known-issues.md).
 
 ## Lost data and false successes
 

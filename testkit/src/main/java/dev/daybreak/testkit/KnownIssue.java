@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.function.Executable;
 
-/** Marks a check as expected to fail, for a bug that the README lists. */
+/** Marks a check as expected to fail, for a bug that docs/known-issues.md lists. */
 public final class KnownIssue {
   private KnownIssue() {}
 
@@ -18,7 +18,7 @@ public final class KnownIssue {
    * failure is a broken set-up. A check that passes fails the test, since its bug is then gone.
    */
   public static void shows(String name, String symptom, Executable check) {
-    Assertions.assertTrue(readme().contains("`" + name + "`"), name + " is not in the README");
+    Assertions.assertTrue(listed().contains("`" + name + "`"), name + " is not a listed issue");
     try {
       check.execute();
     } catch (Throwable failure) {
@@ -27,12 +27,12 @@ public final class KnownIssue {
       }
       throw new AssertionError("This is not how " + name + " shows", failure);
     }
-    Assertions.fail(name + " is fixed. Make this a plain test, and remove its line in the README");
+    Assertions.fail(name + " is fixed. Make this a plain test, and remove its line in the list");
   }
 
-  private static String readme() {
+  private static String listed() {
     try {
-      return Files.readString(Path.of("..", "README.md"));
+      return Files.readString(Path.of("..", "docs", "known-issues.md"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
