@@ -16,6 +16,7 @@ Every route has the first five rows' bounds.
 | Replies | `ApiServer.answer` | The same allowance, from 32 KiB | Partly: counted once encoded. The largest is 10,000 statuses, about 70 MB if each has the longest reason and output |
 | Questions to the loop | `Leadership.ask`, `Questions.answer` | Teams alternate; none begins later than 10 ms after a step; given up after 10 s | Yes. One question is not cut short |
 | `POST /v1/jobs` | `Submitter.submit`, `Turnstile.pass`, `LogRoom.take`, `JobLog.judge` | 3 a core prepared at once, with turns of 2 s; 256 in `after`; 2 MiB with named tables; 10,000 unfinished and H/32 a team, 20,000 and H/16 in all | Yes |
+| `POST /v1/jobs/{id}/compare` | `Submitter.compare` | As the next, and the manifests of the output table | Yes |
 | `POST /v1/explain` | `Submitter.explain` | Pinning and planning, below. Copies share one try | Yes |
 | `GET /v1/jobs` | `JobRoutes.list` | 10,000 statuses; one pass over the history on the loop | Yes, by the history's limit |
 | `GET /v1/jobs/{id}`, `POST /v1/watch` | `JobRoutes.watch`, `Leadership.awaitEnd` | 10,000 ids, 30 s; each status worked out once a step; each job's end looks at each watcher | Yes |

@@ -32,6 +32,9 @@ public final class Api {
   /** POST gives {@link JobStatus}, which says whether the job ended some other way first. */
   public static final String JOB_CANCEL = "/v1/jobs/{id}/cancel";
 
+  /** POST {@link Submission} gives {@link Comparison}, and submits nothing. */
+  public static final String JOB_COMPARE = "/v1/jobs/{id}/compare";
+
   /** POST {@link Watch} gives {@link JobList}. */
   public static final String WATCH = "/v1/watch";
 

@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.http;
 import static dev.daybreak.coordinator.http.Route.Access.TOKEN;
 
 import dev.daybreak.api.Api;
+import dev.daybreak.api.Comparison;
 import dev.daybreak.api.Explanation;
 import dev.daybreak.api.JobDetail;
 import dev.daybreak.api.JobList;
@@ -61,6 +62,10 @@ final class JobRoutes {
         Route.of("POST", Api.JOB_CANCEL, TOKEN, "Cancels a job, unless it is already committing")
             .gives(JobStatus.class)
             .by(this::cancel),
+        Route.of("POST", Api.JOB_COMPARE, TOKEN, "Says whether a job can stand in for a submission")
+            .takes(Submission.class)
+            .gives(Comparison.class)
+            .by(this::compare),
         Route.of("POST", Api.WATCH, TOKEN, "Gives some jobs' statuses as soon as one has ended")
             .takes(Watch.class)
             .gives(JobList.class)
@@ -88,6 +93,17 @@ final class JobRoutes {
     Leadership leader = supervisor.leadership();
     try {
       return submitter.explain(leader, request.sender(), request.team(body.team()), body);
+    } finally {
+      request.recheck();
+    }
+  }
+
+  private Comparison compare(Request request) {
+    Submission body = request.body(Submission.class);
+    LoggedJob job = read(reports -> job(reports, request.variable("id")));
+    var _ = request.team(job.team());
+    try {
+      return submitter.compare(supervisor.leadership(), request.sender(), job, body);
     } finally {
       request.recheck();
     }

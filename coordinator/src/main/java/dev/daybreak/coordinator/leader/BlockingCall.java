@@ -5,6 +5,7 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -167,7 +168,7 @@ public sealed interface BlockingCall {
   /** What came of a call. */
   sealed interface Result {}
 
-  record Pinned(Blob query) implements Result {}
+  record Pinned(Blob query, InputDigest input) implements Result {}
 
   record Loaded(Query query, String plan, List<PlannedStep> steps) implements Result {}
 

@@ -10,6 +10,7 @@ import dev.daybreak.coordinator.disks.HeldDisks;
 import dev.daybreak.coordinator.disks.KnownDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.log.Blob;
+import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
@@ -173,11 +174,14 @@ public final class BlockingCalls {
 
   /** What was listed keeps its room until the plan is stored. */
   private BlockingCall.Pinned pin(BlockingCall.Pin pin) {
+    Submission job = pin.submission();
     return Room.OF_PROCESS.keeping(
-        requireNonNull(pin.submission().team()),
-        () ->
-            new BlockingCall.Pinned(
-                keep(pin.job(), compile(pin.submission(), pin.at(), pin.grants()))));
+        requireNonNull(job.team()),
+        () -> {
+          Query query = compile(job, pin.at(), pin.grants());
+          return new BlockingCall.Pinned(
+              keep(pin.job(), query), InputDigest.of(job, job.output(), query));
+        });
   }
 
   /** Encodes a value for the log. If it is large, it is in the state store when this returns. */

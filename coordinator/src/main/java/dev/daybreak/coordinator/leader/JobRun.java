@@ -401,7 +401,8 @@ final class JobRun implements Commit.Context {
       trouble = null;
     }
     switch (result) {
-      case BlockingCall.Pinned(Blob query) -> leader.propose(new Change.Pinned(id, query), granted);
+      case BlockingCall.Pinned(Blob query, var input) ->
+          leader.propose(new Change.Pinned(id, query, input), granted);
       case BlockingCall.Loaded loaded -> start(job, loaded);
       case BlockingCall.Advanced advanced -> {
         proposedStep = advanced.step();

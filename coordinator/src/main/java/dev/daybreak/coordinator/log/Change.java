@@ -73,8 +73,12 @@ public sealed interface Change {
     }
   }
 
-  /** The job's {@link dev.daybreak.plan.Query}, and so its input. */
-  record Pinned(String job, Blob query) implements OfJob {}
+  /**
+   * The job's {@link dev.daybreak.plan.Query}, and so its input.
+   *
+   * @param input null if a release before 0.4.0 pinned it
+   */
+  record Pinned(String job, Blob query, @Nullable InputDigest input) implements OfJob {}
 
   /** The job's next step, counting from 0. */
   record Stepped(String job, int number, Blob step, Instant at) implements OfJob {}

@@ -23,6 +23,7 @@ public record LoggedJob(
     long version,
     Change.Submitted submitted,
     @Nullable Blob query,
+    @Nullable InputDigest input,
     List<Blob> steps,
     @Nullable Instant startedAt,
     Upload upload,
@@ -31,7 +32,8 @@ public record LoggedJob(
 
   static LoggedJob of(Change.Submitted submitted, long version) {
     Upload upload = Upload.first(submitted.replaces());
-    return new LoggedJob(version, version, submitted, null, List.of(), null, upload, null, false);
+    return new LoggedJob(
+        version, version, submitted, null, null, List.of(), null, upload, null, false);
   }
 
   public String id() {
@@ -89,21 +91,31 @@ public record LoggedJob(
             submitted.at(),
             submitted.confined());
     Ending end = requireNonNull(ending).withoutProfile();
-    return new LoggedJob(number, now, kept, query, steps, startedAt, upload, end, cleaned);
+    return new LoggedJob(number, now, kept, query, input, steps, startedAt, upload, end, cleaned);
   }
 
   /** The job after a change, or null if the change has come too late. */
   @Nullable LoggedJob after(Change.OfJob change, long now) {
     if (ending != null) {
       return change instanceof Change.Cleaned && !cleaned
-          ? new LoggedJob(number, now, submitted, null, List.of(), startedAt, upload, ending, true)
+          ? new LoggedJob(
+              number, now, submitted, null, input, List.of(), startedAt, upload, ending, true)
           : null;
     }
     return switch (change) {
       case Change.Pinned pinned ->
           query == null
               ? new LoggedJob(
-                  number, now, submitted, pinned.query(), steps, startedAt, upload, null, false)
+                  number,
+                  now,
+                  submitted,
+                  pinned.query(),
+                  pinned.input(),
+                  steps,
+                  startedAt,
+                  upload,
+                  null,
+                  false)
               : null;
       case Change.Stepped stepped ->
           query != null && stepped.number() == steps.size() ? withStep(stepped, now) : null;
@@ -137,15 +149,17 @@ public record LoggedJob(
   private LoggedJob withStep(Change.Stepped stepped, long now) {
     List<Blob> longer = Stream.concat(steps.stream(), Stream.of(stepped.step())).toList();
     Instant started = requireNonNullElse(startedAt, stepped.at());
-    return new LoggedJob(number, now, submitted, query, longer, started, upload, null, false);
+    return new LoggedJob(
+        number, now, submitted, query, input, longer, started, upload, null, false);
   }
 
   private LoggedJob with(Upload next, long now) {
-    return new LoggedJob(number, now, submitted, query, steps, startedAt, next, null, false);
+    return new LoggedJob(number, now, submitted, query, input, steps, startedAt, next, null, false);
   }
 
   private LoggedJob ended(Ending how, long now) {
     Upload closed = upload.closed(how.state() == JobState.SUCCEEDED);
-    return new LoggedJob(number, now, submitted, query, steps, startedAt, closed, how, false);
+    return new LoggedJob(
+        number, now, submitted, query, input, steps, startedAt, closed, how, false);
   }
 }

@@ -1,10 +1,10 @@
 package dev.daybreak.coordinator.submit;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.daybreak.api.Api;
+import dev.daybreak.api.Comparison;
 import dev.daybreak.api.Explanation;
 import dev.daybreak.api.Grants;
+import dev.daybreak.api.JobState;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.host.Leadership;
@@ -13,6 +13,8 @@ import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.leader.Precondition;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.InputDigest;
+import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
@@ -26,6 +28,7 @@ import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.CommittedRows;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
@@ -45,6 +48,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +73,7 @@ public final class Submitter {
   private final BlockingCalls calls;
   private final Turnstile turnstile = new Turnstile(PREPARED_AT_ONCE, LONGEST_TURN);
   private final SecureRandom random = new SecureRandom();
-  private final Map<Try, CompletableFuture<String>> underWay = new ConcurrentHashMap<>();
+  private final Map<Try, CompletableFuture<?>> underWay = new ConcurrentHashMap<>();
 
   private record Try(Leadership leader, Object sender, Object request) {}
 
@@ -90,18 +94,18 @@ public final class Submitter {
     Supplier<String> work = () -> take(leader, caller, team, request, fingerprint);
     return key == null
         ? work.get()
-        : once(new Try(leader, caller, List.of(team, key, fingerprint)), work);
+        : once(new Try(leader, caller, List.of(team, key, fingerprint)), String.class, work);
   }
 
   /** A client that tires of long pinning or planning tries again, and joins the work under way. */
-  private String once(Try thisTry, Supplier<String> work) {
-    var mine = new CompletableFuture<String>();
-    CompletableFuture<String> earlier = underWay.putIfAbsent(thisTry, mine);
+  private <T> T once(Try thisTry, Class<T> type, Supplier<T> work) {
+    var mine = new CompletableFuture<T>();
+    CompletableFuture<?> earlier = underWay.putIfAbsent(thisTry, mine);
     if (earlier == null) {
       var _ = mine.completeAsync(work, Runnable::run);
       underWay.remove(thisTry);
     }
-    return Async.join(requireNonNullElse(earlier, mine));
+    return earlier == null ? Async.join(mine) : type.cast(Async.join(earlier));
   }
 
   private String take(
@@ -152,7 +156,7 @@ public final class Submitter {
           (log, _) -> log.mayHavePublished(output, looked) ? Verdict.TOO_LATE : null;
       verdict = leader.propose(stands.and(isAsSeen), changes);
       if (!(verdict instanceof Verdict.Accepted)
-          && changes[changes.length - 1] instanceof Change.Pinned(_, Blob query)
+          && changes[changes.length - 1] instanceof Change.Pinned(_, Blob query, _)
           && query.bytes() == null) {
         calls.discardPlans(job);
       }
@@ -230,52 +234,127 @@ public final class Submitter {
     if (planned == null) {
       return new Change[] {submitted};
     }
-    Blob query = calls.keep(job, Async.join(planned));
-    return new Change[] {submitted, new Change.Pinned(job, query)};
+    Query query = Async.join(planned);
+    InputDigest input = InputDigest.of(submission, output, query);
+    return new Change[] {submitted, new Change.Pinned(job, calls.keep(job, query), input)};
   }
 
   /** The plan that a submission would get now. */
   public Explanation explain(
       Leadership leader, Caller caller, String team, Explanation.Request request) {
     require(request.sql() != null, "The request needs 'sql'.");
+    return new Explanation(
+        answer(
+            leader,
+            caller,
+            team,
+            request,
+            String.class,
+            sender -> {
+              Submission job =
+                  unwritten(leader, sender, request.sql(), request.tables(), request.parameters());
+              Query query = calls.compile(job, Instant.now(), sender.grants());
+              return planning.aside(() -> planning.explain(query));
+            }));
+  }
+
+  /** How a job differs from the one that the request would start now. */
+  public Comparison compare(Leadership leader, Caller caller, LoggedJob job, Submission request) {
+    validate(request);
+    if (!fingerprint(request).equals(job.submitted().fingerprint())) {
+      return new Comparison(true, false, false);
+    }
+    Object question = List.of(job.id(), job.state(), request);
+    return answer(
+        leader,
+        caller,
+        job.team(),
+        question,
+        Comparison.class,
+        sender -> compare(leader, sender, job, request));
+  }
+
+  private Comparison compare(Leadership leader, Sender sender, LoggedJob job, Submission request) {
+    Submission again =
+        unwritten(leader, sender, request.sql(), request.tables(), request.parameters());
+    if (job.ending() == null && job.query() == null) {
+      // It has pinned nothing yet, and will do so when the jobs before it have ended.
+      Submission first = job.submission();
+      return new Comparison(
+          !first.after().equals(request.after()), !first.tables().equals(again.tables()), false);
+    }
+    // The job's own clock, since a filter on the time may leave files out.
+    Query query = calls.compile(again, job.submitted().at(), sender.grants());
+    InputDigest now = InputDigest.of(again, job.output(), query);
+    CommittedRows published = published(job, sender.grants());
+    boolean sameInput =
+        job.input() instanceof InputDigest(String outputTable, String rest)
+            && rest.equals(now.rest())
+            && (outputTable.equals(now.outputTable()) || published == CommittedRows.LATEST);
+    return new Comparison(
+        false, !sameInput, job.state() == JobState.SUCCEEDED && published == CommittedRows.CHANGED);
+  }
+
+  private CommittedRows published(LoggedJob job, @Nullable Grants grants) {
+    String url = job.output();
+    var _ = checkWrite(url, grants);
+    if (IcebergUrl.is(url)) {
+      return CommittedRows.of(
+          job.id(), url, store, planning.catalog(), place -> guard.checkWrite(place, grants));
+    }
+    return store.head(url).filter(object -> job.id().equals(object.owner())).isPresent()
+        ? CommittedRows.LATEST
+        : CommittedRows.CHANGED;
+  }
+
+  /** Answers a question that changes nothing, under grants that still hold when it is answered. */
+  private <T> T answer(
+      Leadership leader,
+      Caller caller,
+      String team,
+      Object question,
+      Class<T> type,
+      Function<Sender, T> work) {
     while (true) {
       Sender sender = caller.actingFor(team, leader);
-      var plan = new CompletableFuture<String>();
+      var answer = new CompletableFuture<T>();
       var _ =
-          plan.completeAsync(
-              () -> once(new Try(leader, sender, request), () -> plan(leader, sender, request)),
+          answer.completeAsync(
+              () -> once(new Try(leader, sender, question), type, () -> work.apply(sender)),
               Runnable::run);
       // A refusal too may tell of what is no longer granted.
       var _ = leader.currentSettings();
       if (holds(leader, Precondition.stillGranted(team, sender.grants()))) {
-        return new Explanation(Async.join(plan));
+        try {
+          return Async.join(answer);
+        } catch (JobException e) {
+          throw forRequest(e);
+        } catch (StoreException e) {
+          throw forRequest(e.asJobException());
+        }
       }
     }
   }
 
-  private String plan(Leadership leader, Sender sender, Explanation.Request request) {
-    Map<String, TableDefinition> tables =
-        tablesUsed(leader, sender, request.sql(), request.tables(), request.parameters());
-    var job =
-        new Submission(
-            request.sql(),
-            tables,
-            request.parameters(),
-            "unwritten.parquet",
-            false,
-            sender.team(),
-            null,
-            null,
-            null,
-            List.of());
-    try {
-      Query query = calls.compile(job, Instant.now(), sender.grants());
-      return planning.aside(() -> planning.explain(query));
-    } catch (JobException e) {
-      throw forRequest(e);
-    } catch (StoreException e) {
-      throw forRequest(e.asJobException());
-    }
+  /** A job that is only planned. */
+  private Submission unwritten(
+      Leadership leader,
+      Sender sender,
+      String sql,
+      Map<String, TableDefinition> given,
+      Map<String, String> parameters) {
+    Map<String, TableDefinition> tables = tablesUsed(leader, sender, sql, given, parameters);
+    return new Submission(
+        sql,
+        tables,
+        parameters,
+        "unwritten.parquet",
+        false,
+        sender.team(),
+        null,
+        null,
+        null,
+        List.of());
   }
 
   /** Refuses a table that the sender could not use. */

@@ -64,7 +64,7 @@ class StoredTest {
         List.of(
             new Change.Forgotten(0),
             new Change.Submitted("j", job, "print", "etag", AT, false),
-            new Change.Pinned("j", blob),
+            new Change.Pinned("j", blob, null),
             new Change.Stepped("j", 0, blob, AT),
             new Change.UploadOpened("j", 0, "first", false),
             new Change.UploadDropped("j", 0, true, false),
@@ -149,7 +149,7 @@ class StoredTest {
                 new Change.PlanningBegun("done"),
                 new Change.PlanningEnded("done"),
                 Change.Submitted.of("j", job, null, AT),
-                new Change.Pinned("j", new Blob("digest", null, 9))));
+                new Change.Pinned("j", new Blob("digest", null, 9), null)));
     var log = new JobLog();
     log.apply(batch);
     assertThat(Stored.decode(sample("batch-limits"), Batch.class)).isEqualTo(batch);

@@ -1,0 +1,73 @@
+package dev.daybreak.storage.iceberg;
+
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.function.Consumer;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
+
+/** What has become of the rows that a job committed to a table. */
+public enum CommittedRows {
+  /** The job's commit is the table's latest. */
+  LATEST,
+  /** Others have committed since, and have left all of the job's rows. */
+  INTACT,
+  /** Some may be gone, or the table can no longer show that they are not. */
+  CHANGED;
+
+  /**
+   * Looks at the table now.
+   *
+   * @param check throws for a place that the caller may not use
+   */
+  public static CommittedRows of(
+      String job, String url, ObjectStore store, Catalog catalog, Consumer<String> check) {
+    String root = IcebergUrl.place(url);
+    StoreIo io = StoreIo.below(root, store, check);
+    return io.briefly(
+        root,
+        () ->
+            catalog
+                .homeOf(url, io)
+                .current()
+                .map(version -> of(job, version.metadata(), io))
+                .orElse(CHANGED));
+  }
+
+  private static CommittedRows of(String job, TableMetadata table, StoreIo io) {
+    Snapshot current = table.currentSnapshot();
+    if (current == null) {
+      return CHANGED;
+    }
+    for (Snapshot commit : SnapshotUtil.ancestorsOf(current.snapshotId(), table::snapshot)) {
+      if (job.equals(NextVersion.jobOf(commit))) {
+        if (commit.snapshotId() == current.snapshotId()) {
+          return LATEST;
+        }
+        return isIntact(job, commit, table, io) ? INTACT : CHANGED;
+      }
+    }
+    return CHANGED;
+  }
+
+  private static boolean isIntact(String job, Snapshot commit, TableMetadata table, StoreIo io) {
+    String folder = "/data/" + job + "/";
+    long live = 0;
+    for (ManifestFile manifest : Manifests.of(table, table.currentSnapshot(), io)) {
+      if (manifest.content() == ManifestContent.DELETES) {
+        if (manifest.sequenceNumber() > commit.sequenceNumber()) {
+          return false;
+        }
+      } else if (manifest.sequenceNumber() >= commit.sequenceNumber()) {
+        live +=
+            Manifests.liveFiles(manifest, table, io, file -> file.location().contains(folder))
+                .size();
+      }
+    }
+    return live == Manifests.stated(commit, SnapshotSummary.ADDED_FILES_PROP);
+  }
+}
