@@ -278,7 +278,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A column of text is rounded beside a number of 38 digits](text-rounded-beside-sum.md)
 - [A doubtful `1.200` was compared with a sum of integers](doubtful-number-beside-sum.md)
 - [A cast to a date dropped a zone after AM or PM](zone-after-half-day.md)
-- [The long s is no letter in a pattern that ignores case](long-s-is-no-letter.md) (open)
+- [The long s is no letter in a pattern that ignores case](long-s-is-no-letter.md)
+- [Text with an offset was cast to the wrong day](offset-moves-the-day.md)
 
 ## The pool stops, or a closed right stays open
 

@@ -3,7 +3,6 @@
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), reading the binder and the kernels
 - **Test:** `ExpectedRowsTest.aLongSIsALetterInAnyCase`
-- **Open**
 
 ## How it showed
 
@@ -15,5 +14,6 @@ RE2 folds the case of named classes, which adds `ſ` to those that have `s`. In 
 
 ## Fix
 
-None was built. Spelling the classes out would fold them, but would also send every such pattern through the rules for `ı` and `İ` in `Re2Syntax`,
-which know only an outermost negation. That puts common patterns at risk for a letter that modern text does not use.
+`Re2Syntax` spells each class out, as `[0-9A-Za-z_]` for `\w`, so the library folds it. Where case is ignored, `upper` and `lower` are both
+`A-Za-z`, which keeps the rule for `ı` and `İ` right under an inner negation. A query in `functions.sql` compares every class with DuckDB's,
+in each negation, on ASCII and those four letters.

@@ -46,4 +46,12 @@ public enum DatePart {
         ErrorCode.INVALID_ARGUMENT,
         "'%s' is not a date part. Use one of %s.".formatted(name, List.of(values())));
   }
+
+  /** Whether the day alone decides it. */
+  public boolean ofCalendar() {
+    return switch (this) {
+      case HOUR, MINUTE, SECOND, MILLISECOND, MICROSECOND, EPOCH -> false;
+      default -> true;
+    };
+  }
 }

@@ -139,16 +139,22 @@ public final class Exprs {
   }
 
   /**
-   * A cast of text to 38 digits, in which a number that would be rounded becomes 10^38 units. That
-   * is not null and equals no value of the type, so the result may only be tested for equality. The
-   * flag is the third argument, since the second is TRY's.
+   * A cast that takes text as it is written. A timestamp is not moved by its offset. A number that
+   * 38 digits would round becomes 10^38 units. That is not null and equals no value of the type, so
+   * the result may only be tested for equality. The flag is the third argument, since the second is
+   * TRY's.
    */
-  public static Call castUnrounded(Function cast, Type type, Expr text) {
+  public static Call castAsWritten(Function cast, Type type, Expr text) {
     return Call.of(cast, type, text, TRUE, TRUE);
   }
 
-  /** Whether {@link #castUnrounded} made this cast. */
+  /** Whether {@link #castAsWritten} made this cast to a number. */
   public static boolean isUnrounded(Call cast) {
+    return isAsWritten(cast) && cast.type().exact();
+  }
+
+  /** Whether {@link #castAsWritten} made this cast. */
+  public static boolean isAsWritten(Call cast) {
     return cast.args().size() > 2;
   }
 }

@@ -82,8 +82,8 @@ public final class Failures {
     }
     if (call.function() == Function.CAST || call.function() == Function.TRY_CAST) {
       Expr value = nullIfRejected(call.args().getFirst());
-      return Exprs.isUnrounded(call)
-          ? Exprs.castUnrounded(Function.TRY_CAST, call.type(), value)
+      return Exprs.isAsWritten(call)
+          ? Exprs.castAsWritten(Function.TRY_CAST, call.type(), value)
           : Call.of(Function.TRY_CAST, call.type(), value, Exprs.TRUE);
     }
     Function same = call.function() == Function.STRPTIME ? Function.TRY_STRPTIME : call.function();

@@ -57,7 +57,7 @@ public enum Function {
   /**
    * (any) to the call's type: among BOOLEAN and the numbers; anything to and from VARCHAR; among
    * DATE and the timestamps, rounding down; a timestamp to TIME. See also {@link
-   * Exprs#castUnrounded}.
+   * Exprs#castAsWritten}.
    */
   CAST,
   /** As {@link #CAST}, with null for a value that does not convert. It may have TRY's flag. */

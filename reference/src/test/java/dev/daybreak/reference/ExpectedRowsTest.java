@@ -1,6 +1,5 @@
 package dev.daybreak.reference;
 
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -63,11 +62,8 @@ class ExpectedRowsTest {
   }
 
   @Test
-  void aLongSIsALetterInAnyCase() {
-    KnownIssue.shows(
-        "long-s-is-no-letter",
-        "but was: \"false\"",
-        () -> ExpectedRows.check(warehouse, TABLE, "regexp_matches(chr(383), '(?i)\\w') => true"));
+  void aLongSIsALetterInAnyCase() throws IOException {
+    ExpectedRows.check(warehouse, TABLE, "regexp_matches(chr(383), '(?i)\\w') => true");
   }
 
   private static Iterable<DynamicTest> cases(String file) throws IOException {

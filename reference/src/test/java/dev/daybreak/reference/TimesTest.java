@@ -99,11 +99,6 @@ class TimesTest {
           SELECT INTERVAL '0.0000001 seconds' | nanoseconds
           SELECT '2026-01-01 00:00:00.0000000001'::TIMESTAMP_NS | finer than a nanosecond
           SELECT '2026-01-01'::TIMESTAMP(12) | at most 9 digits
-          SELECT TRY_CAST(concat(id, '-01-01 23:30:00 PST') AS DATE) FROM TICKS | time zone PST
-          SELECT '2026-01-01 11:30 PM -06:00'::DATE | offset
-          SELECT '2026-01-01 11:30:00 PM -06'::DATE | offset
-          SELECT '2026-01-01 11:30 PM GMT-6'::DATE | offset
-          SELECT concat(id, '-01-01 11:30 PM PST')::DATE FROM TICKS | zone's name
           SELECT '2026-01-01' AT TIME ZONE 'UTC' | takes no text
           SELECT now() AT TIME ZONE 'Mars/Olympus' | no time zone
           SELECT now() AT TIME ZONE id::VARCHAR FROM TICKS | constant
@@ -130,7 +125,7 @@ class TimesTest {
     assertThat(run("SELECT ts FROM t", new Field("ts", Type.TIMESTAMP)))
         .isEqualTo("2025-10-26 00:30:00;2025-10-26 01:10:00");
     assertThat(run("SELECT DISTINCT ts FROM t", new Field("ts", Type.DATE)))
-        .isEqualTo("2025-10-26");
+        .isEqualTo(name.equals("a.csv") ? "2025-10-26" : "2025-10-25;2025-10-26");
   }
 
   @Test

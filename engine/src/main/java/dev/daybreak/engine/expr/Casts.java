@@ -162,6 +162,9 @@ final class Casts {
     TextParser parser = new TextParser(to);
     boolean objects = !Failures.hidesObjections(call);
     boolean unrounded = Exprs.isUnrounded(call);
+    if (Exprs.isAsWritten(call)) {
+      parser.dropOffsets();
+    }
     Int128 noNumber = new Int128().set(BigInteger.TEN.pow(Type.MAX_PRECISION));
     return rowWise(
         (row, out) -> {

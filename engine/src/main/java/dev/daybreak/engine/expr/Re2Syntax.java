@@ -2,7 +2,6 @@ package dev.daybreak.engine.expr;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -57,13 +56,27 @@ final class Re2Syntax {
     return loops;
   }
 
-  /** A class such as {@code [:alpha:]}, as it stands between brackets in Java. */
-  static String namedClass(String name) {
+  /**
+   * The members of a class such as {@code [:alpha:]}. Java folds the case of none of its named
+   * classes, so they would miss the long s and the Kelvin sign.
+   */
+  private String members(String name) {
     return switch (name) {
-      case "word" -> "\\w";
-      case "ascii" -> "\\p{ASCII}";
-      case "xdigit" -> "\\p{XDigit}";
-      default -> "\\p{" + name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1) + "}";
+      case "alnum" -> "0-9A-Za-z";
+      case "alpha" -> "A-Za-z";
+      case "ascii" -> "\\x00-\\x7F";
+      case "blank" -> "\\t ";
+      case "cntrl" -> "\\x00-\\x1F\\x7F";
+      case "digit" -> "0-9";
+      case "graph" -> "!-~";
+      case "lower" -> flags.anyCase ? "A-Za-z" : "a-z";
+      case "print" -> " -~";
+      case "punct" -> "!-/:-@\\[-`{-~";
+      case "space" -> "\\t-\\r ";
+      case "upper" -> flags.anyCase ? "A-Za-z" : "A-Z";
+      case "word" -> "0-9A-Za-z_";
+      case "xdigit" -> "0-9A-Fa-f";
+      default -> throw new IllegalArgumentException("There is no class [:%s:]".formatted(name));
     };
   }
 
@@ -149,6 +162,8 @@ final class Re2Syntax {
     return switch (part(0)) {
       case "\\s" -> "[\\t\\n\\f\\r ]";
       case "\\S" -> "[^\\t\\n\\f\\r ]";
+      case "\\w" -> "[" + members("word") + "]";
+      case "\\W" -> "[^" + members("word") + "]";
       case "\\v" -> "\\x0B";
       default -> part(0);
     };
@@ -161,7 +176,7 @@ final class Re2Syntax {
       if (next == '\\') {
         java.append(escape());
       } else if (take(NAMED_CLASS)) {
-        java.append('[').append(part(1)).append(namedClass(part(2))).append(']');
+        java.append('[').append(part(1)).append(members(part(2))).append(']');
       } else {
         java.append(next == '[' || next == '&' ? "\\" : "").append(next);
         at++;

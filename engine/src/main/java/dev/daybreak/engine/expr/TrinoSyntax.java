@@ -1,5 +1,6 @@
 package dev.daybreak.engine.expr;
 
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,7 +24,7 @@ final class TrinoSyntax {
       String name = found.group(2);
       found.appendReplacement(out, "");
       if (name != null) {
-        out.append(classes == 0 ? token : "[" + found.group(1) + Re2Syntax.namedClass(name) + "]");
+        out.append(classes == 0 ? token : "[" + found.group(1) + namedClass(name) + "]");
       } else {
         classes = Math.max(0, classes + (token.startsWith("[") ? 1 : token.equals("]") ? -1 : 0));
         out.append(inAscii(token));
@@ -41,6 +42,16 @@ final class TrinoSyntax {
       case "\\s" -> "[\\t-\\r ]";
       case "\\S" -> "[^\\t-\\r ]";
       default -> token;
+    };
+  }
+
+  /** A class such as {@code [:alpha:]}, as it stands between brackets in Java. */
+  private static String namedClass(String name) {
+    return switch (name) {
+      case "word" -> "\\w";
+      case "ascii" -> "\\p{ASCII}";
+      case "xdigit" -> "\\p{XDigit}";
+      default -> "\\p{" + name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1) + "}";
     };
   }
 }

@@ -42,6 +42,11 @@ public final class TextParser {
     this.bounds = Bounds.of(type);
   }
 
+  /** From now on, a timestamp is the time on the text's own clock, and not that in UTC. */
+  public void dropOffsets() {
+    times.dropOffsets();
+  }
+
   /** Returns whether the text is a value of the type. */
   public boolean parse(byte[] bytes, int start, int length) {
     exact = true;

@@ -12,11 +12,8 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,28 +21,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads dates, times, timestamps and intervals from trimmed text.
  *
- * <p>Invariant: nothing that the text says is dropped. A time with an offset is moved to UTC, and
- * one with digits that its type cannot hold is no value.
+ * <p>A date is the day that the text names, whatever zone follows it. A time or a timestamp with an
+ * offset is moved to UTC, and one with digits that its type cannot hold is no value.
  */
 final class TimeParser {
   private static final long INVALID = Long.MIN_VALUE;
   private static final long MAX_TIMESTAMP_DAYS = Long.MAX_VALUE / MICROS_PER_DAY - 2;
   private static final int MAX_FRACTION_DIGITS = 18;
 
-  private static final Pattern TIME_WITH_OFFSET =
-      Pattern.compile("[ t]++\\d[^+-]*+[+-](?!00:?00)\\d\\d:?\\d\\d\\b.*");
-
-  /** The last word, if it follows AM or PM after a space: "9 AM-11" is a span of hours. */
-  private static final Pattern WORD_AFTER_HALF_DAY =
-      Pattern.compile("[ t]++\\d[\\d:.]*+ *+[ap]m ++(\\S++)\\s*+");
-
-  private static final Pattern WHOLE_HOURS = Pattern.compile("(?:gmt|utc)?[+-](?!0++$)\\d\\d?");
-
   private byte[] bytes = {};
   private int at;
   private int end;
   private long value;
   private boolean exact;
+  private boolean dropsOffsets;
   private @Nullable String objection;
 
   // What the last time of day had.
@@ -111,22 +100,7 @@ final class TimeParser {
     start(text, from, to);
     skipSpaces();
     value = date();
-    if (value != INVALID && hasZone(TextParser.lowerCase(text, at, to))) {
-      objection =
-          "it has an offset from UTC or a zone's name, after a time in an unknown form. Use strptime, or cast its first ten characters";
-    }
-    return value != INVALID && !isDigit(peek()) && objection == null;
-  }
-
-  private static boolean hasZone(String time) {
-    Matcher last = WORD_AFTER_HALF_DAY.matcher(time);
-    return TIME_WITH_OFFSET.matcher(time).matches()
-        || (last.matches() && isZone(Objects.requireNonNull(last.group(1))));
-  }
-
-  private static boolean isZone(String word) {
-    return WHOLE_HOURS.matcher(word).matches()
-        || (!word.equals("utc") && !word.equals("gmt") && Zones.NAMES.contains(word));
+    return value != INVALID && !isDigit(peek());
   }
 
   private void start(byte[] text, int from, int to) {
@@ -142,6 +116,10 @@ final class TimeParser {
     months = 0;
     wholeDays = 0;
     partOfMonth = false;
+  }
+
+  void dropOffsets() {
+    dropsOffsets = true;
   }
 
   long value() {
@@ -179,14 +157,20 @@ final class TimeParser {
       time = time();
       offset = time == INVALID ? 0 : offset();
     }
-    if (days == INVALID || time == INVALID || offset == INVALID) {
+    boolean namesZone = objection != null;
+    if (days == INVALID
+        || time == INVALID
+        || (offset == INVALID && !(namesZone && kind == Type.Kind.DATE))) {
       return INVALID;
     }
     if (kind == Type.Kind.DATE) {
       exact &= time == 0 && offset == 0;
-      return offset == 0 ? days : days + Civil.dateOf(time - offset);
+      objection = null;
+      return days;
     }
-    return Math.abs(days) > MAX_TIMESTAMP_DAYS ? INVALID : days * MICROS_PER_DAY + time - offset;
+    return Math.abs(days) > MAX_TIMESTAMP_DAYS
+        ? INVALID
+        : days * MICROS_PER_DAY + time - (dropsOffsets ? 0 : offset);
   }
 
   private long timeOfDay() {

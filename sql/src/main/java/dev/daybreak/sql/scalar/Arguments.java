@@ -1,5 +1,6 @@
 package dev.daybreak.sql.scalar;
 
+import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.JobException;
@@ -106,6 +107,20 @@ public record Arguments(String function, List<Expr> all) {
   /** A DATE, or else a {@link #coarseTimestamp}. */
   Expr coarseInstant(int index) {
     return get(index).type().equals(Type.DATE) ? get(index) : coarseTimestamp(index);
+  }
+
+  /** As {@link #coarseInstant}, but text is the day that it names, whatever its offset. */
+  Expr day(int index) {
+    return get(index).type().equals(Type.VARCHAR)
+        ? Coercion.to(Type.DATE, get(index))
+        : coarseInstant(index);
+  }
+
+  /** What a part is taken from: a {@link #day} for those of the calendar. */
+  Expr having(DatePart part, int index) {
+    return part.ofCalendar() && get(index).type().equals(Type.VARCHAR)
+        ? day(index)
+        : temporal(index);
   }
 
   /** A TIME or an INTERVAL, or else a {@link #coarseInstant}. */

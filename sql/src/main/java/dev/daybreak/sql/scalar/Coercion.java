@@ -184,7 +184,10 @@ public final class Coercion {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH, "%s cannot be cast to %s.".formatted(from, type));
     }
-    return Call.of(function, type, type.moment() ? Timestamps.withoutZoneName(value) : value);
+    return Call.of(
+        function,
+        type,
+        type.kind() == Type.Kind.TIMESTAMP ? Timestamps.withoutZoneName(value) : value);
   }
 
   /** The values, cast to the one type that the branches of a CASE would have. */

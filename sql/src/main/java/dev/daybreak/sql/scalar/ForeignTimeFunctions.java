@@ -99,10 +99,7 @@ final class ForeignTimeFunctions {
             Arithmetic.subtract(
                 args.get(1).type().interval() ? args.instant(0) : dayOf(args, 0), args.get(1)));
     functions.overload(
-        "datediff",
-        2,
-        args ->
-            call("date_diff", Literal.of("day"), asWritten(args.get(1)), asWritten(args.get(0))));
+        "datediff", 2, args -> call("date_diff", Literal.of("day"), args.day(1), args.day(0)));
   }
 
   private static void defineEpochs(Functions functions) {
@@ -165,7 +162,7 @@ final class ForeignTimeFunctions {
     functions.define(
         "parse_datetime", 2, 2, args -> Timestamps.withZone(true, parse(Function.STRPTIME, args)));
     functions.overload("to_timestamp", 2, args -> parse(Function.STRPTIME, args));
-    functions.define("to_date", 1, 1, args -> call("date", asWritten(args.get(0))));
+    functions.define("to_date", 1, 1, args -> call("date", args.get(0)));
     functions.overload("to_date", 2, args -> call("date", parse(Function.STRPTIME, args)));
     functions.overload(
         "unix_timestamp", 2, args -> call("unix_timestamp", parse(Function.STRPTIME, args)));
@@ -216,18 +213,7 @@ final class ForeignTimeFunctions {
   }
 
   private static Expr dayOf(Arguments args, int index) {
-    return call(
-        "date",
-        args.get(index).type().bytes() ? asWritten(args.get(index)) : args.coarseInstant(index));
-  }
-
-  /** Where Spark wants a date, it reads no further than the day, so an offset moves nothing. */
-  private static Expr asWritten(Expr value) {
-    return value.type().equals(Type.VARCHAR)
-        ? Coercion.explicit(
-            call("regexp_replace", value, Literal.of("(\\d)[T ]\\d\\d?:.*"), Literal.of("\\1")),
-            Type.DATE)
-        : value;
+    return call("date", args.day(index));
   }
 
   /** In microseconds, and without a zone. */
@@ -241,7 +227,7 @@ final class ForeignTimeFunctions {
           ErrorCode.NOT_SUPPORTED,
           "trunc takes 'YEAR', 'QUARTER', 'MONTH' or 'WEEK'. For other units, use date_trunc.");
     }
-    return call("date", call("date_trunc", args.get(1), asWritten(args.get(0))));
+    return call("date", call("date_trunc", args.get(1), args.day(0)));
   }
 
   /**

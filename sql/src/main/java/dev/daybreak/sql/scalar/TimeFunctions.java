@@ -54,31 +54,28 @@ public final class TimeFunctions {
   }
 
   private static void defineParts(Functions functions) {
-    functions.define("date_part,datepart", 2, 2, args -> part(unit(args), args.temporal(1)));
+    functions.define(
+        "date_part,datepart", 2, 2, args -> part(unit(args), args.having(unit(args), 1)));
     for (DatePart part : EnumSet.complementOf(EnumSet.of(DatePart.DOW, DatePart.DOY))) {
-      functions.define(Names.fold(part.name()), 1, 1, args -> part(part, args.temporal(0)));
+      functions.define(Names.fold(part.name()), 1, 1, args -> part(part, args.having(part, 0)));
     }
     functions.define(
         "dayofmonth,dayofweek,weekday,dayofyear,weekofyear",
         1,
         1,
-        args -> part(DatePart.named(args.function()), args.temporal(0)));
+        args -> {
+          DatePart part = DatePart.named(args.function());
+          return part(part, args.having(part, 0));
+        });
     functions.define(
-        "dayname",
-        1,
-        1,
-        args -> Functions.call("strftime", args.coarseTimestamp(0), Literal.of("%A")));
+        "dayname", 1, 1, args -> Functions.call("strftime", args.day(0), Literal.of("%A")));
     functions.define(
-        "monthname",
-        1,
-        1,
-        args -> Functions.call("strftime", args.coarseTimestamp(0), Literal.of("%B")));
+        "monthname", 1, 1, args -> Functions.call("strftime", args.day(0), Literal.of("%B")));
     functions.define(
         "last_day",
         1,
         1,
-        args ->
-            Call.of(Function.LAST_DAY, Type.DATE, Coercion.to(Type.DATE, args.coarseInstant(0))));
+        args -> Call.of(Function.LAST_DAY, Type.DATE, Coercion.to(Type.DATE, args.day(0))));
     functions.define(
         "days_in_month",
         1,

@@ -31,7 +31,16 @@ public final class Timestamps {
   private static final Pattern PAST_MIDNIGHT =
       Pattern.compile("(?i)\\s*+\\d++\\D\\d++\\D\\d++[ T]++(?!12[:0.]*+ ?AM)[0:.,]*+[1-9].*");
 
+  private static final Pattern WITH_ZONE =
+      Pattern.compile("(?i)([^:]++:[0-9:.]++) *+(?![AP]M)[-+A-Z][-+\\w:/ \\[\\]]*+");
+
   private Timestamps() {}
+
+  /** A string literal that is a timestamp, without any offset or name of a zone. */
+  static Expr withoutZone(Literal.Text text) {
+    Matcher parts = WITH_ZONE.matcher(text.value());
+    return parts.matches() ? Literal.of(Objects.requireNonNull(parts.group(1))) : text;
+  }
 
   /** A string literal that names its zone, as a time in UTC. Any other value stays as it is. */
   static Expr withoutZoneName(Expr value) {
