@@ -222,15 +222,15 @@ class StoredTest {
   void aLaterFormatIsRefusedByName() throws IOException {
     byte[] bytes = Stored.encode(batch());
     bytes[0]++;
-    assertThatThrownBy(() -> Stored.decode(bytes, Batch.class)).hasMessageContaining("format 3");
+    assertThatThrownBy(() -> Stored.decode(bytes, Batch.class)).hasMessageContaining("format 4");
   }
 
-  /** Versions 0.1.0 and 0.2.0 read format 1 only, and drop the fields that they do not know. */
+  /** Version 0.3.0 reads up to format 2, and drops the fields that it does not know. */
   @Test
   void whatIsStoredNowHasAFormatThatOlderVersionsRefuse() throws IOException {
     byte[] saved = Files.readAllBytes(SAMPLES.resolveSibling("stored-v2/batch"));
     assertThat(Stored.decode(saved, Batch.class)).isEqualTo(batch());
-    assertThat(Stored.encode(batch())[0]).isEqualTo(saved[0]).isGreaterThan(sample("batch")[0]);
+    assertThat(Stored.encode(batch())[0]).isGreaterThan(saved[0]).isGreaterThan(sample("batch")[0]);
   }
 
   @Test
