@@ -184,6 +184,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An interval with a null number of months was only half null](null-months.md)
 - [1.200 between semicolons was compared as 1.2](number-beside-doubtful-text.md)
 - [A number parameter missed 09 in other text than folders of one width](number-parameter-is-text.md)
+- [The text 999 exceeded the parameter 1000](long-parameter-is-ordered-as-text.md)
+- [Parentheses in a chain of `AND` decided whether it was a key](regrouped-and-under-rollup.md)
 - [A number as a parameter was compared as text with folders such as month=09](number-parameter-misses-month-folders.md)
 - [strptime read +530 as 53 hours](offset.md)
 - [A CSV file of only empty rows made a group for its partition](only-padding-counts.md)

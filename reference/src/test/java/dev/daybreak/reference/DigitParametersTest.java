@@ -183,6 +183,11 @@ class DigitParametersTest {
         "$m < $last",
         "$m BETWEEN $m AND $last",
         "$year < $big",
+        "concat('9', month) > $year",
+        "concat('9', month) <= $year",
+        "concat('100', month) BETWEEN $year AND $big",
+        "greatest(concat('9', month), $year) = '1'",
+        "n > 1 AND concat('2025', month) < $year",
         "least($year, $big) = '1'",
         "$rate > $cap",
         "greatest($rate, $last) = '1'",
@@ -217,7 +222,8 @@ class DigitParametersTest {
         "TRY_CAST(month AS BIGINT) = $m::BIGINT | 9",
         "n > 1 AND month = $m::INT | 9",
         "n <> 9 AND month <> $m | 1 10",
-        "n > 1 AND concat('2025', month) < $year | 9 10"
+        "n > 1 AND concat('2025', month) < $year::VARCHAR | 9 10",
+"n > 1 AND concat('20', month) < $year | 9 10"
       })
   void otherTextIsComparedWhereBothReadingsAgree(String condition, String rows) throws IOException {
     assertThat(run("SELECT n FROM v WHERE " + condition)).isEqualTo(rows);

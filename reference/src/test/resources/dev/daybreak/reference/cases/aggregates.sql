@@ -96,3 +96,9 @@ SELECT id, translate(string_agg(id) OVER (PARTITION BY g), '0123456789', '987654
 FROM (SELECT *, translate(id::VARCHAR, '0123456789', '9876543210') AS flipped FROM mid);
 -- same as SELECT 0.015::DECIMAL(4, 3), -0.0175::DECIMAL(5, 4), 0.02
 SELECT median(x), quantile_cont(-x, 0.25), quantile_cont(x, 1) FROM (VALUES (0.01), (0.02)) t(x);
+SELECT p AND (q AND r) AS k, count(*) FROM (VALUES (true, true, true), (true, false, true), (false, true, true)) t(p, q, r) GROUP BY ROLLUP (p AND q AND r, p, q, r);
+SELECT p OR (q OR r) AS k, count(*) FROM (VALUES (true, true, true), (true, false, true), (false, true, true)) t(p, q, r) GROUP BY ROLLUP (p OR q OR r, p, q, r);
+SELECT p AND q AND r AS k, count(*) FROM (VALUES (true, true, true), (true, false, true), (false, true, true)) t(p, q, r) GROUP BY ROLLUP (p AND (q AND r));
+SELECT p AND (q AND r) AS k, count(*) FROM (VALUES (true, true, true), (true, false, true), (false, true, true)) t(p, q, r) GROUP BY ROLLUP (p, q AND r, q, r);
+SELECT (p AND q) AND r AS k, count(*) FROM (VALUES (true, true, true), (true, false, true), (false, true, true)) t(p, q, r) GROUP BY ROLLUP (p AND q, r, p, q);
+SELECT p OR (q AND r) AS k, count(*) FROM (VALUES (true, true, true), (true, false, true), (false, true, true)) t(p, q, r) GROUP BY ROLLUP (p, q AND r, q, r);

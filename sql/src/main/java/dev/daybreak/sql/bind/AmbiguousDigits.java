@@ -27,10 +27,8 @@ import java.util.stream.IntStream;
 final class AmbiguousDigits {
   private static final int MAX_DIGITS = 18;
 
-  /** From this length it may be a year or a month, rightly ordered as the start of longer dates. */
-  private static final int PREFIX_DIGITS = 4;
-
   private static final Literal ZERO = Literal.of("0");
+  private static final Literal PAST_DIGITS = Literal.of(":");
 
   private AmbiguousDigits() {}
 
@@ -59,11 +57,15 @@ final class AmbiguousDigits {
       case NOT_EQUAL -> Build.and(call, checked);
       case NOT_DISTINCT -> checked;
       default -> {
-        Literal pastSuspects = Literal.of(digits.value().length() < PREFIX_DIGITS ? ":" : "1");
+        // Digits of the parameter's own length have one order, so such partitions can be skipped.
         Expr suspect =
             Build.and(
                 Exprs.test(Function.GREATER_EQUAL, text, ZERO),
-                Exprs.test(Function.LESS, text, pastSuspects));
+                Exprs.test(Function.LESS, text, PAST_DIGITS),
+                Exprs.test(
+                    Function.NOT_EQUAL,
+                    Functions.call("strlen", List.of(text)),
+                    Build.bigint(digits.value().length())));
         yield Build.and(Build.or(call, suspect), checked);
       }
     };
@@ -220,12 +222,8 @@ final class AmbiguousDigits {
   }
 
   private static Expr differ(Expr asText, Expr asNumbers, Expr text, Expr parameter) {
-    Expr length = Functions.call("strlen", List.of(parameter));
     Expr others = Functions.call("ltrim", List.of(text, Literal.of("0123456789")));
     return Build.and(
-        Build.or(
-            Exprs.test(Function.LESS, length, Build.bigint(PREFIX_DIGITS)),
-            Exprs.test(Function.STARTS_WITH, text, ZERO)),
         Exprs.test(Function.NOT_EQUAL, asText, asNumbers),
         Exprs.test(Function.EQUAL, Functions.call("strlen", List.of(others)), Build.bigint(0)),
         Build.isNotNull(number(text)),

@@ -329,7 +329,10 @@ final class ExprBinder {
       case AND, OR ->
           Functions.call(
               Names.fold(call.getOperator().getName()),
-              bindAll(Invocation.chain(call, call.getKind())));
+              // A part of the chain is no key of GROUP BY, even in parentheses.
+              Invocation.chain(call, call.getKind()).stream()
+                  .map(term -> term.getKind() == call.getKind() ? call((SqlCall) term) : bind(term))
+                  .toList());
       case EXISTS -> context.subqueries.exists(subquery(call.operand(0)).node());
       case IN -> tests.in(call.operand(0), call.operand(1));
       case NOT_IN -> Build.not(tests.in(call.operand(0), call.operand(1)));

@@ -107,12 +107,15 @@ final class Shapes {
         : ofParts("call " + call.name().replace("!=", "<>"), call.args());
   }
 
-  /** In a loop, since a chain may be too long for the stack. */
+  /** Parentheses within a chain make no difference. */
   private int ofChain(SqlCall chain) {
-    return Invocation.chain(chain, chain.getKind()).stream()
-        .mapToInt(this::of)
-        .reduce((before, term) -> number(List.of(chain.getKind(), before, term)))
-        .orElseThrow();
+    return ofParts(chain.getKind().name(), terms(chain, chain.getKind()));
+  }
+
+  private static List<SqlNode> terms(SqlNode node, SqlKind kind) {
+    return node.getKind() == kind
+        ? Invocation.chain(node, kind).stream().flatMap(term -> terms(term, kind).stream()).toList()
+        : List.of(node);
   }
 
   private int ofParts(String head, List<SqlNode> parts) {
