@@ -99,10 +99,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A value after the sample was changed by its column's type](after-the-sample.md)
 - [Clearing a deferred task left its job running beside the new one](airflow-clear-deferred-keeps-job.md)
 - [A task that was cleared after its machine died succeeded with its old job](airflow-clear-of-dead-task-keeps-job.md)
-- [A task that is cleared after it died with its scheduler succeeds with its old job](airflow-clear-of-orphan-keeps-job.md) (open)
+- [A task that is cleared after it died with its scheduler succeeds with its old job](airflow-clear-of-orphan-keeps-job.md)
 - [A doubled slash hid a task's job from its retry](airflow-output-spelling-appends-twice.md)
 - [A retry in a run that was queued again started a second job](airflow-requeued-run-appends-twice.md)
-- [A cleared task of a subclass with fewer template fields keeps its old job](airflow-subclass-clear-keeps-job.md) (open)
+- [A cleared task of a subclass with fewer template fields keeps its old job](airflow-subclass-clear-keeps-job.md)
 - [An alias hid its column inside a repeated key](alias-over-a-key.md)
 - [An amount lost its hundredths when it was ordered beside a FLOAT](amount-ordered-as-float.md)
 - [ARRAY of a subquery was a list of one item](array-of-subquery-has-one-item.md)

@@ -2,7 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), clients and connectors
-- **Test:** `test_airflow.py`, `test_a_task_that_is_cleared_after_its_machine_died_runs_a_new_job`
+- **Test:** `test_airflow.py`, `test_a_task_that_is_cleared_after_its_machine_died_keeps_no_stale_job`
 
 ## How it showed
 
@@ -14,6 +14,4 @@ A try knows of a clear by `max_tries`. Airflow 3.1 raises that for a running tas
 
 ## Fix
 
-When the scheduler sends a cleared Daybreak task to a retry, the plugin's listener raises `max_tries` as Airflow would have. It reads the earlier state from the row, since Airflow tells listeners `running` in any case.
-
-It [stays open if the scheduler died too](airflow-clear-of-orphan-keeps-job.md).
+At first the plugin raised `max_tries` as Airflow would have, which [failed if the scheduler died too](airflow-clear-of-orphan-keeps-job.md). Now a try [follows only a job that is still what it asks for](../airflow-adopts-by-comparison.md).

@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** the author of [the fix for a dead task](airflow-clear-of-dead-task-keeps-job.md), whose remainder it is
-- **Test:** `test_airflow.py`, `test_a_task_that_is_cleared_after_its_machine_died_runs_a_new_job`, expected to fail `with_scheduler`
-- **Open:** no safe sign of the clear was found
+- **Test:** `test_airflow.py`, `test_a_task_that_is_cleared_after_its_machine_died_keeps_no_stale_job`
 
 ## How it showed
 
@@ -15,4 +14,4 @@ A scheduler that resets the task of a dead scheduler calls no listener, and the 
 
 ## Fix
 
-None. A try number beyond `max_tries` + 1 looked like proof of a clear, but such a reset gives that too, so a new job there would append twice.
+Nothing looks for this clear any more. A try [follows only a job that is still what it asks for](../airflow-adopts-by-comparison.md).

@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), the fixes to shared disks and Airflow
-- **Test:** `test_retries.py`, `test_the_clear_of_a_dead_task_is_finished_for_a_subclass`, expected to fail with fewer fields
-- **Open:** no fix was tried
+- **Test:** `test_airflow.py`, `test_a_task_that_is_cleared_after_its_machine_died_keeps_no_stale_job`
 
 ## How it showed
 
@@ -15,4 +14,4 @@ The scheduler has only a description of the operator, so [the plugin](airflow-cl
 
 ## Fix
 
-None. A match on fewer fields could change the retries of other operators. It needs a mark that subclasses inherit and a serialized DAG keeps.
+Nothing looks for this clear any more. A try [follows only a job that is still what it asks for](../airflow-adopts-by-comparison.md).

@@ -141,11 +141,8 @@ class OldJobKept(AssertionError):
     pass
 
 
-ORPHAN = pytest.mark.xfail(strict=True, raises=OldJobKept, reason="Known issue: airflow-clear-of-orphan-keeps-job")
-
-
-@pytest.mark.parametrize("with_scheduler", [False, pytest.param(True, marks=ORPHAN)])
-def test_a_task_that_is_cleared_after_its_machine_died_runs_a_new_job(
+@pytest.mark.parametrize("with_scheduler", [False, True])
+def test_a_task_that_is_cleared_after_its_machine_died_keeps_no_stale_job(
     cluster: Cluster, airflow: Airflow, with_scheduler: bool
 ) -> None:
     cluster.hold_work()
@@ -154,6 +151,7 @@ def test_a_task_that_is_cleared_after_its_machine_died_runs_a_new_job(
     airflow.lose_machine_of("clean", with_scheduler)
     cluster.release_work()
     cluster.client.wait(first.id).check()
+    cluster.sales.write_text("city,day,amount\nOslo,2026-01-02,70\n")
 
     clear = {"dry_run": False, "only_failed": False, "dag_run_id": airflow.task("clean", "run_id")}
     airflow.send("POST", "/api/v2/dags/sales/clearTaskInstances", clear)
@@ -165,9 +163,15 @@ def test_a_task_that_is_cleared_after_its_machine_died_runs_a_new_job(
         airflow.launch("scheduler")
     else:
         airflow.query("UPDATE task_instance SET last_heartbeat_at = ?", long_ago)
-    airflow.await_task("clean", "success", try_number=2)
-    if [job.state for job in jobs_of(cluster, "sales.clean")] != [State.SUCCEEDED] * 2:
-        raise OldJobKept
+    airflow.await_task("clean", "failed", try_number=2)
+    [log] = airflow.home.glob("logs/**/task_id=clean/attempt=2.log")
+    until(lambda: f"Job {first.id} of an earlier try is succeeded. Its input has changed" in log.read_text())
+    assert len(jobs_of(cluster, "sales.clean")) == 1
+
+    until(lambda: airflow.query("SELECT state FROM dag_run") == [("failed",)])
+    airflow.send("POST", "/api/v2/dags/sales/clearTaskInstances", clear)
+    airflow.await_task("clean", "success", try_number=3)
+    assert [job.state for job in jobs_of(cluster, "sales.clean")] == [State.SUCCEEDED] * 2
 
 
 @pytest.mark.xfail(strict=True, raises=OldJobKept, reason="Known issue: airflow-failed-after-death-publishes")

@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 from airflow.exceptions import AirflowFailException, AirflowTaskTimeout, TaskDeferralTimeout, TaskDeferred
 
-from daybreak import Client, Job, JobFailed, Refused, State, Table, airflow_plugin
+from daybreak import Client, Job, JobFailed, Refused, State, Table
 from daybreak.airflow import DaybreakOperator
 
 BEGAN = datetime(2026, 1, 2, tzinfo=UTC)
@@ -24,6 +24,7 @@ class Pool:
     by_key: dict[str, Job] = field(default_factory=dict)
     parameters: dict[str, object] = field(default_factory=dict)
     cancelled: list[str] = field(default_factory=list)
+    changed: dict[str, list[str]] = field(default_factory=dict)
 
     def submit(self, _sql: str, *, key: str, parameters: object, output: str, **_: object) -> Job:
         if self.parameters.setdefault(key, parameters) != parameters:
@@ -41,11 +42,25 @@ class Pool:
     def _parameters_of(self, job_id: str) -> object:
         return next(self.parameters[key] for key, job in self.by_key.items() if job.id == job_id)
 
+    def compare(self, job_id: str, _sql: str, *, parameters: object, **_: object) -> list[str]:
+        return ["request"] if self._parameters_of(job_id) != parameters else self.changed.get(job_id, [])
+
+    def hide_jobs_until_a_submission(self) -> None:
+        def submit(sql: str, **options: Any) -> Job:
+            del self.jobs, self.submit
+            return self.submit(sql, **options)
+
+        vars(self).update(jobs=lambda **_: [], submit=submit)
+
     def wait(self, job_id: str) -> Job:
         return next(job for job in self.by_key.values() if job.id == job_id)
 
     def cancel(self, job_id: str) -> Job:
         self.cancelled.append(job_id)
+        for key, job in self.by_key.items():
+            if job.id == job_id and not job.state.ended:
+                too_late = job.state is State.COMMITTING
+                self.by_key[key] = replace(job, state=State.SUCCEEDED if too_late else State.CANCELLED)
         return self.wait(job_id)
 
 
@@ -73,6 +88,11 @@ def run(number: int, **options: Any) -> str:
     return operator.execute(context)
 
 
+def fails_naming(job: str, number: int, **options: Any) -> None:
+    with pytest.raises(AirflowFailException, match=f"Job {job} of an earlier try"):
+        run(number, **options)
+
+
 @pytest.mark.parametrize(
     ("code", "raised", "jobs"), [("OUTCOME_UNKNOWN", AirflowFailException, 1), ("BAD_DATA", JobFailed, 2)]
 )
@@ -86,18 +106,21 @@ def test_only_a_job_that_surely_published_nothing_is_run_again(
     assert len(pool.by_key) == jobs
 
 
-def test_a_retry_with_other_parameters_runs_a_new_job_or_follows_the_old(pool: Pool) -> None:
+def test_a_retry_with_other_parameters_runs_a_new_job_unless_the_old_has_published(pool: Pool) -> None:
     pool.state = State.FAILED
     with pytest.raises(JobFailed):
         run(1, parameters={"try": 1})
     pool.state = State.SUCCEEDED
-    assert [run(number, parameters={"try": number}) for number in (2, 3)] == ["j2", "j2"]
+    assert run(2, parameters={"try": 2}) == "j2"
+    fails_naming("j2", 3, parameters={"try": 3})
+    assert len(pool.by_key) == 2
 
 
 def test_a_submission_that_arrives_after_its_try_died_is_the_only_job(pool: Pool) -> None:
     run(1, parameters={"try": 1})
-    pool.jobs = lambda **_: []  # type: ignore[method-assign]
-    assert run(2, parameters={"try": 2}) == "j1"
+    pool.hide_jobs_until_a_submission()
+    fails_naming("j1", 2, parameters={"try": 2})
+    assert len(pool.by_key) == 1
 
 
 def test_a_run_that_is_made_again_runs_a_new_job(pool: Pool) -> None:
@@ -136,7 +159,7 @@ def test_a_job_is_found_however_its_output_was_spelt(pool: Pool, given: str) -> 
     pool.state = State.RUNNING
     defer(1, output_url="iceberg:/lake/t")
     defer(2, output_url=given, run_began=BEGAN + timedelta(hours=1))
-    assert (len(pool.by_key), pool.cancelled) == (1, [])
+    assert [job.state for job in pool.by_key.values()] == [State.CANCELLED, State.RUNNING]
 
 
 def test_a_job_behind_a_link_is_not_run_again_once_its_parameters_are_dropped(pool: Pool) -> None:
@@ -150,12 +173,15 @@ def test_a_job_behind_a_link_is_not_run_again_once_its_parameters_are_dropped(po
 
 def test_a_late_submission_is_the_only_job_though_the_output_is_rendered_anew(pool: Pool) -> None:
     run(1, output_url="try-1.csv")
-    pool.jobs = lambda **_: []  # type: ignore[method-assign]
-    assert run(2, output_url="try-2.csv") == "j1"
+    pool.hide_jobs_until_a_submission()
+    fails_naming("j1", 2, output_url="try-2.csv")
+    assert len(pool.by_key) == 1
 
 
-def test_a_retry_whose_output_is_rendered_anew_follows_the_old_job(pool: Pool) -> None:
-    assert [run(number, output_url=f"try-{number}.csv") for number in (1, 2)] == ["j1", "j1"]
+def test_a_retry_whose_output_is_rendered_anew_runs_no_second_job(pool: Pool) -> None:
+    run(1, output_url="try-1.csv")
+    fails_naming("j1", 2, output_url="try-2.csv")
+    assert len(pool.by_key) == 1
 
 
 def test_a_cleared_task_cancels_its_old_job_and_no_other(pool: Pool) -> None:
@@ -238,23 +264,26 @@ def test_a_table_is_rendered_as_a_copy() -> None:
     assert shared.path == "s3://lake/sales/{{ ds }}"
 
 
-FEWER_FIELDS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Known issue: airflow-subclass-clear-keeps-job"
-)
+@pytest.mark.parametrize("changed", ["input", "output"])
+def test_an_unseen_clear_names_a_stale_job_and_the_next_clear_runs_a_new_one(pool: Pool, changed: str) -> None:
+    run(1)
+    pool.changed["j1"] = [changed]
+    fails_naming("j1", 2)
+    assert run(3, max_tries=5) == "j2"
 
 
-@pytest.mark.parametrize(
-    "fields", [(*DaybreakOperator.template_fields, "sql"), pytest.param(("output_url", "tables"), marks=FEWER_FIELDS)]
-)
-def test_the_clear_of_a_dead_task_is_finished_for_a_subclass(
-    monkeypatch: pytest.MonkeyPatch, fields: tuple[str, ...]
-) -> None:
-    class Subclass(DaybreakOperator):
-        template_fields = fields
+def test_a_stale_job_that_is_running_is_replaced_once(pool: Pool) -> None:
+    pool.state = State.RUNNING
+    defer(1)
+    pool.changed["j1"] = ["input"]
+    defer(2)
+    defer(3)
+    assert [job.state for job in pool.by_key.values()] == [State.CANCELLED, State.RUNNING]
 
-    was_cleared = SimpleNamespace(state=SimpleNamespace(history=SimpleNamespace(deleted=["restarting"])))
-    monkeypatch.setattr(airflow_plugin, "inspect", lambda *_, **__: SimpleNamespace(attrs=was_cleared))
-    operator = Subclass(task_id="t", sql="SELECT 1", output_url="out.csv", retries=3)
-    task = SimpleNamespace(task=operator, state="up_for_retry", try_number=1, max_tries=3)
-    airflow_plugin.on_task_instance_failed(task)
-    assert task.max_tries == 4
+
+def test_a_stale_job_that_publishes_before_its_cancel_is_not_replaced(pool: Pool) -> None:
+    pool.state = State.COMMITTING
+    defer(1)
+    pool.changed["j1"] = ["input"]
+    fails_naming("j1", 2)
+    assert len(pool.by_key) == 1

@@ -13,7 +13,7 @@ from airflow.sdk.execution_time.task_runner import RuntimeTaskInstance
 from airflow.triggers.base import BaseTrigger, TriggerEvent
 from asgiref.sync import sync_to_async
 
-from .airflow_plugin import JOB_ENDED, TEMPLATE_FIELDS
+from .airflow_plugin import JOB_ENDED
 from .airflow_tries import OUTPUT_AS_WRITTEN, Tries
 from .client import Client, Parameter, WriteMode
 from .model import Job, JobFailed, Refused, Table, Unreachable
@@ -24,14 +24,14 @@ POLL_S = 5
 class DaybreakOperator(BaseOperator):
     """Submits a job, and succeeds or fails as it does. The task's result is the job's id.
 
-    A retry follows the job of the try before, unless that job failed or was cancelled. A job whose
-    output may have been published is never retried. Clearing the task starts a new job. Killing the
-    task through Airflow cancels its job.
+    A retry follows the job of the try before, if that job is still what the task asks for. Otherwise
+    it starts a new one, but never after a job that may have published. Clearing the task starts a
+    new job. Killing the task through Airflow cancels its job.
 
     The SQL is not a template, so that no value is ever pasted into it: use `parameters`.
     """
 
-    template_fields: Sequence[str] = TEMPLATE_FIELDS
+    template_fields: Sequence[str] = ("output_url", "tables", "parameters", "deadline", "after", "team")
 
     def __init__(
         self,
@@ -77,8 +77,7 @@ class DaybreakOperator(BaseOperator):
     def execute(self, context: Context) -> str:
         client = Client.from_file(self.cluster_file)
         self._tries = Tries(client, self.team, context)
-        found = self._tries.job_or_next_key()
-        job = self._job = found if isinstance(found, Job) else self._start(client, found)
+        job = self._job = self._job_of_this_try(client, self._tries)
         self.log.info("Daybreak job %s is %s", job.id, job.state)
         if self._killed:
             self.on_kill()  # The kill came before there was a job.
@@ -104,8 +103,10 @@ class DaybreakOperator(BaseOperator):
         client, job = Client.from_file(self.cluster_file), self._job
         if not job and self._key:
             # The leader may still be at work on the submission. A repeat joins it, and so learns its id.
-            with suppress(Refused):
-                job = self._start(client, self._key)
+            try:
+                job = self._submit(client, self._key)
+            except Refused:
+                job = client.find(self._key, team=self.team)
         elif not job and self._tries:
             job = self._tries.latest()
         if job:
@@ -118,31 +119,39 @@ class DaybreakOperator(BaseOperator):
         began: datetime = context["ti"].start_date
         return max(began + self.execution_timeout - datetime.now(UTC), timedelta(seconds=1))
 
-    def _start(self, client: Client, key: str) -> Job:
-        self._key = key
+    def _job_of_this_try(self, client: Client, tries: Tries) -> Job:
+        found = tries.job_or_next_key(lambda job: client.compare(job.id, self.sql, **self._request()))
+        if isinstance(found, Job):
+            return found
+        self._key = found
         try:
-            return self._submit(client, key)
+            return self._submit(client, found)
         except Refused:
             # An earlier try's submission, with other values in its templates, may have got in first.
-            if job := client.find(key, team=self.team):
-                return job
-            raise
+            if not client.find(found, team=self.team):
+                raise
+        return self._job_of_this_try(client, tries)
 
     def _submit(self, client: Client, key: str) -> Job:
         return client.submit(
             self.sql,
-            output=self.output_url,
-            tables=self.tables,
-            parameters={**(self.parameters or {}), OUTPUT_AS_WRITTEN: str(self.output_url)},
             team=self.team,
             name=f"{self.dag_id}.{self.task_id}",
             key=key,
             deadline=datetime.fromisoformat(self.deadline) if isinstance(self.deadline, str) else self.deadline,
-            after=self.after,
             overwrite=self.overwrite,
-            mode=self.mode,
-            partition_by=self.partition_by,
+            **self._request(),
         )
+
+    def _request(self) -> dict[str, Any]:
+        return {
+            "output": self.output_url,
+            "tables": self.tables,
+            "parameters": {**(self.parameters or {}), OUTPUT_AS_WRITTEN: str(self.output_url)},
+            "after": self.after,
+            "mode": self.mode,
+            "partition_by": self.partition_by,
+        }
 
 
 def _result(job: Job) -> str:

@@ -5,14 +5,14 @@ import posixpath
 import re
 import sys
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from airflow.exceptions import AirflowFailException
 from airflow.sdk import Context
 
 from .client import Client
-from .model import Job, State
+from .model import Job, Refused, State
 
 # A parameter that no query can name. A job's status gives only the path that the pool resolved.
 OUTPUT_AS_WRITTEN = "airflow.output_url"
@@ -43,22 +43,38 @@ class Tries:
     def latest(self) -> Job | None:
         return self._latest()[1] or self._before_new_start()
 
-    def job_or_next_key(self) -> Job | str:
-        """The job that this try must follow, or else the key under which it must submit one."""
+    def job_or_next_key(self, changes: Callable[[Job], list[str]]) -> Job | str:
+        """The job that this try must follow, or else the key under which it must submit one.
+
+        A task that is cleared after its process died looks like one that is retried. So a job is followed
+        only if `changes` finds nothing: then a new job would publish the same.
+        """
         number, job = self._latest()
-        cleared_after = self._cleared_after()
-        if job and _may_publish(job) and (number > cleared_after or not job.state.ended or not self._was_cleared(job)):
+        if earlier := self._of_earlier_try(number, job):
+            if earlier.outcome_unknown or not (why := _why_stale(earlier, changes)):
+                return earlier
+            if not earlier.state.ended:
+                earlier = self._client.wait(self._client.cancel(earlier.id).id)
+            if _may_publish(earlier):
+                raise _in_doubt(earlier, why)
+            number = self._latest()[0]
+        # A deferred task that is cleared or deleted has no process to cancel its job.
+        for abandoned in self._jobs(self._any_try):
+            if not abandoned.state.ended:
+                self._client.wait(self._client.cancel(abandoned.id).id)
+        return self._key(max(number, self._cleared_after()) + 1)
+
+    def _of_earlier_try(self, number: int, job: Job | None) -> Job | None:
+        """The job that may publish, or has, for this task since it was last known to be cleared."""
+        may_be_cleared = number <= self._cleared_after()
+        if job and _may_publish(job) and not (may_be_cleared and job.state.ended and self._was_cleared(job)):
             return job
         if not job and (job := self._before_new_start()) and _may_publish(job):
             # It may be of this start after all, if its submission arrived just now.
             if job.state is State.SUCCEEDED and not self._latest()[1]:
                 raise _in_doubt(job, "Its run has a new start, so it is not known whether the run was made again.")
             return job
-        # A deferred task that is cleared or deleted has no process to cancel its job.
-        for abandoned in self._jobs(self._any_try):
-            if not abandoned.state.ended:
-                self._client.wait(self._client.cancel(abandoned.id).id)
-        return self._key(max(number, cleared_after) + 1)
+        return None
 
     def _key(self, number: int) -> str:
         """No key is the start of another."""
@@ -111,6 +127,13 @@ def _plain(output: str) -> str:
 
 def _may_publish(job: Job) -> bool:
     return job.outcome_unknown or job.state not in (State.FAILED, State.CANCELLED)
+
+
+def _why_stale(job: Job, changes: Callable[[Job], list[str]]) -> str:
+    try:
+        return " ".join(f"Its {part} has changed since." for part in changes(job))
+    except Refused as refusal:
+        return f"The same request would now be refused: {refusal}"
 
 
 def _in_doubt(job: Job, why: str) -> AirflowFailException:

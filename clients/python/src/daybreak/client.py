@@ -69,27 +69,36 @@ class Client:
 
         `mode` and `partition_by` are for an output that is a table: `iceberg:FOLDER` or `NAMESPACE.TABLE`.
         """
-        submission: dict[str, Any] = {
-            "sql": sql,
-            "output": output if _names_table(output) else _absolute(output),
-            "tables": {table: _definition(source) for table, source in (tables or {}).items()},
-            "parameters": {parameter: _text(parameter, value) for parameter, value in (parameters or {}).items()},
+        submission = _request(sql, output, tables, parameters, after, mode, partition_by) | {
             "team": team,
             "name": name,
             # Without a key, a request that is repeated after a lost reply would make a second job.
             "key": str(uuid.uuid4()) if key is None else key,
             "deadline": deadline.astimezone().isoformat() if deadline else None,
-            "after": [after] if isinstance(after, str) else list(after),
             "overwrite": overwrite,
         }
-        if mode or partition_by:
-            columns = [partition_by] if isinstance(partition_by, str) else list(partition_by)
-            submission["write"] = {"mode": mode, "partition_by": columns}
         try:
             return Job.from_json(self._leader.send("POST", "/v1/jobs", submission))
         except Unreachable as error:
             advice = f"To try again without making a second job, submit it with the key {submission['key']}."
             raise Unreachable(f"{error}\n{advice}") from error
+
+    def compare(
+        self,
+        job_id: str,
+        sql: str,
+        *,
+        output: Location,
+        tables: Mapping[str, Location | Table] | None = None,
+        parameters: Mapping[str, Parameter] | None = None,
+        after: Sequence[str] = (),
+        mode: WriteMode | None = None,
+        partition_by: Sequence[str] = (),
+    ) -> list[str]:
+        """Return what keeps a job from standing in for this submission: "request", "input", "output", or nothing."""
+        request = _request(sql, output, tables, parameters, after, mode, partition_by)
+        comparison = self._leader.send("POST", f"{_route(job_id)}/compare", request)
+        return [part for part in ("request", "input", "output") if comparison[f"{part}_changed"]]
 
     def status(self, job_id: str, *, wait_s: float = 0) -> Job:
         """Return the job's status, after up to `wait_s`, and 30 s at most, if it has not ended."""
@@ -130,6 +139,29 @@ class Client:
 
     def _parameters_of(self, job_id: str) -> Mapping[str, str]:
         return self._leader.send("GET", f"{_route(job_id)}/detail")["submission"].get("parameters") or {}
+
+
+def _request(
+    sql: str,
+    output: Location,
+    tables: Mapping[str, Location | Table] | None,
+    parameters: Mapping[str, Parameter] | None,
+    after: Sequence[str],
+    mode: WriteMode | None,
+    partition_by: Sequence[str],
+) -> dict[str, Any]:
+    """The parts of a submission that decide what it publishes."""
+    request: dict[str, Any] = {
+        "sql": sql,
+        "output": output if _names_table(output) else _absolute(output),
+        "tables": {table: _definition(source) for table, source in (tables or {}).items()},
+        "parameters": {parameter: _text(parameter, value) for parameter, value in (parameters or {}).items()},
+        "after": [after] if isinstance(after, str) else list(after),
+    }
+    if mode or partition_by:
+        columns = [partition_by] if isinstance(partition_by, str) else list(partition_by)
+        request["write"] = {"mode": mode, "partition_by": columns}
+    return request
 
 
 def _query(**values: str | None) -> str:

@@ -10,8 +10,13 @@ from daybreak.airflow import DaybreakOperator
 FOLDER = os.environ["SALES_FOLDER"]
 SALES = {"sales": f"{FOLDER}/sales.csv"}
 
+
+class WithFewerTemplates(DaybreakOperator):
+    template_fields = ("output_url", "parameters")
+
+
 with DAG("sales"):
-    clean = DaybreakOperator(
+    clean = WithFewerTemplates(
         task_id="clean",
         sql="SELECT city, amount FROM sales WHERE day >= $since",
         tables=SALES,

@@ -1,0 +1,44 @@
+"""Whether a job can stand in for a submission, on a real cluster."""
+
+from pathlib import Path
+from typing import Any
+
+from conftest import Cluster
+
+ALL = "SELECT * FROM sales"
+
+
+def run(cluster: Cluster, sql: str, **request: Any) -> str:
+    return cluster.client.wait(cluster.client.submit(sql, **request).id).check().id
+
+
+def test_each_change_to_a_job_that_writes_an_object_is_named(cluster: Cluster) -> None:
+    output: Path = cluster.folder / "all.csv"
+    request: dict[str, Any] = {"tables": {"sales": cluster.sales}, "output": output}
+    job = run(cluster, ALL, **request)
+    assert cluster.client.compare(job, ALL, **request) == []
+    assert cluster.client.compare(job, f"{ALL} LIMIT 1", **request) == ["request"]
+    run(cluster, "SELECT 1 AS n", output=output, overwrite=True)
+    assert cluster.client.compare(job, ALL, **request) == ["output"]
+    output.unlink()
+    cluster.sales.write_text("city,day,amount\nOslo,2026-01-01,50\n")
+    assert cluster.client.compare(job, ALL, **request) == ["input", "output"]
+
+
+def test_a_table_has_changed_only_once_the_job_would_find_or_leave_it_otherwise(cluster: Cluster) -> None:
+    def city(name: str) -> dict[str, Any]:
+        write = {"output": "lake.cities", "mode": "overwrite_partitions", "partition_by": ["city"]}
+        return {"tables": {"sales": cluster.sales}, "parameters": {"city": name}, **write}
+
+    one_city = f"{ALL} WHERE city = $city"
+    oslo = run(cluster, one_city, **city("Oslo"))
+    from_itself = "SELECT * FROM lake.cities"
+    append: dict[str, Any] = {"output": "lake.cities", "mode": "append"}
+    doubled = run(cluster, from_itself, **append)
+    assert cluster.client.compare(doubled, from_itself, **append) == []
+
+    run(cluster, one_city, **city("Lima"))
+    assert cluster.client.compare(oslo, one_city, **city("Oslo")) == []
+    assert cluster.client.compare(doubled, from_itself, **append) == ["input"]
+    run(cluster, one_city, **city("Oslo"))
+    assert cluster.client.compare(oslo, one_city, **city("Oslo")) == ["output"]
