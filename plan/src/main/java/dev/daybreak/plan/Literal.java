@@ -16,6 +16,9 @@ public sealed interface Literal extends Expr {
   /** A BINARY value has one character, below 256, for each byte. */
   record Text(Type type, String value) implements Literal {}
 
+  /** An array, a map or a struct, with one character for each byte that a column holds. */
+  record Nested(Type type, String bytes) implements Literal {}
+
   static Literal of(Type type, long value) {
     return new Exact(type, BigInteger.valueOf(value));
   }

@@ -1,13 +1,22 @@
 package dev.daybreak.plan;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A SQL type. Every type admits null.
  *
- * @param precision total digits of a decimal or HUGEINT; for an interval or a timestamp, which of
- *     the four it is; otherwise 0
+ * @param precision the digits of a decimal, a HUGEINT or a timestamp of nanoseconds; otherwise 0
  * @param scale digits after a decimal's point, otherwise 0
+ * @param children a struct's fields, an array's element, or a map's key and value
  */
-public record Type(Kind kind, int precision, int scale) {
+public record Type(Kind kind, int precision, int scale, Variant variant, List<Field> children) {
   /** The family of a type. Each constant says how a value is held. */
   public enum Kind {
     /** A long: 0 or 1. */
@@ -37,8 +46,42 @@ public record Type(Kind kind, int precision, int scale) {
     /**
      * Any bytes: SQL's BLOB, or a value that only its maker reads, such as an aggregate's state.
      */
-    BINARY
+    BINARY,
+    /** Bytes that are equal and ordered as the values are, as are the next two. */
+    ARRAY,
+    /** Held as an array of its entries, whose keys are distinct and not null. */
+    MAP,
+    STRUCT
   }
+
+  /** What tells apart the types of one kind that are held alike. */
+  public enum Variant {
+    PLAIN(0),
+    /** A timestamp that is an instant. */
+    ZONED(1),
+    DAYS_AND_TIME(1),
+    DAYS(2),
+    TIME(3),
+    UNTYPED(1);
+
+    private final int code;
+
+    Variant(int code) {
+      this.code = code;
+    }
+  }
+
+  /** A type in stored plans and messages, where its variant's code is added to its precision. */
+  record Written(
+      Kind kind,
+      int precision,
+      int scale,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Field> children) {}
+
+  /** How many arrays, maps and structs may lie within each other. */
+  public static final int MAX_DEPTH = 64;
+
+  private static final int MAX_PARTS = 10_000;
 
   public static final int MAX_PRECISION = 38;
   public static final int MAX_LONG_PRECISION = 18;
@@ -51,7 +94,8 @@ public record Type(Kind kind, int precision, int scale) {
   public static final Type SMALLINT = of(Kind.SMALLINT);
   public static final Type INTEGER = of(Kind.INTEGER);
   public static final Type BIGINT = of(Kind.BIGINT);
-  public static final Type HUGEINT = new Type(Kind.HUGEINT, MAX_PRECISION, 0);
+  public static final Type HUGEINT =
+      new Type(Kind.HUGEINT, MAX_PRECISION, 0, Variant.PLAIN, List.of());
   public static final Type FLOAT = of(Kind.FLOAT);
   public static final Type DOUBLE = of(Kind.DOUBLE);
   public static final Type DATE = of(Kind.DATE);
@@ -72,27 +116,95 @@ public record Type(Kind kind, int precision, int scale) {
   public static final Type INTERVAL = of(Kind.INTERVAL);
 
   /** Days, and less than one more day of the same sign. */
-  public static final Type DAY_AND_TIME_INTERVAL = new Type(Kind.INTERVAL, 1, 0);
+  public static final Type DAY_AND_TIME_INTERVAL = of(Kind.INTERVAL, Variant.DAYS_AND_TIME);
 
   /** Days alone. */
-  public static final Type DAY_INTERVAL = new Type(Kind.INTERVAL, 2, 0);
+  public static final Type DAY_INTERVAL = of(Kind.INTERVAL, Variant.DAYS);
 
   /** No days, and any number of hours. */
-  public static final Type TIME_INTERVAL = new Type(Kind.INTERVAL, 3, 0);
+  public static final Type TIME_INTERVAL = of(Kind.INTERVAL, Variant.TIME);
 
   public static final Type VARCHAR = of(Kind.VARCHAR);
   public static final Type BINARY = of(Kind.BINARY);
 
+  /** Always null, as an element of {@code []} is. It takes the type of any value that it meets. */
+  public static final Type UNTYPED = of(Kind.INTEGER, Variant.UNTYPED);
+
   public static Type of(Kind kind) {
-    return new Type(kind, 0, 0);
+    return of(kind, Variant.PLAIN);
+  }
+
+  private static Type of(Kind kind, Variant variant) {
+    return new Type(kind, 0, 0, variant, List.of());
   }
 
   public static Type decimal(int precision, int scale) {
-    return new Type(Kind.DECIMAL, precision, scale);
+    return new Type(Kind.DECIMAL, precision, scale, Variant.PLAIN, List.of());
   }
 
   public static Type timestamp(boolean zoned, boolean nanos) {
-    return new Type(Kind.TIMESTAMP, (nanos ? NANOSECOND_DIGITS : 0) + (zoned ? 1 : 0), 0);
+    return new Type(
+        Kind.TIMESTAMP,
+        nanos ? NANOSECOND_DIGITS : 0,
+        0,
+        zoned ? Variant.ZONED : Variant.PLAIN,
+        List.of());
+  }
+
+  public static Type array(Type element) {
+    return withChildren(Kind.ARRAY, List.of(new Field("element", element)));
+  }
+
+  public static Type map(Type key, Type value) {
+    return withChildren(Kind.MAP, List.of(new Field("key", key), new Field("value", value)));
+  }
+
+  public static Type struct(List<Field> fields) {
+    return withChildren(Kind.STRUCT, List.copyOf(fields));
+  }
+
+  private static Type withChildren(Kind kind, List<Field> children) {
+    Type type = new Type(kind, 0, 0, Variant.PLAIN, children);
+    if (type.parts(MAX_DEPTH) > MAX_PARTS) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A nested type may be %d levels deep, and have %d fields in all."
+              .formatted(MAX_DEPTH, MAX_PARTS));
+    }
+    return type;
+  }
+
+  /** How many types lie within this one, or more than the limit if it is deeper than this. */
+  private long parts(int depth) {
+    long parts = nested() && depth == 0 ? MAX_PARTS + 1 : 0;
+    for (int i = 0; i < children.size() && parts <= MAX_PARTS; i++) {
+      parts += 1 + children.get(i).type().parts(depth - 1);
+    }
+    return parts;
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Type read(Written type) {
+    Variant variant =
+        switch (type.kind) {
+          case TIMESTAMP -> type.precision % 2 == 1 ? Variant.ZONED : Variant.PLAIN;
+          case INTEGER -> type.precision == 1 ? Variant.UNTYPED : Variant.PLAIN;
+          case INTERVAL ->
+              List.of(Variant.PLAIN, Variant.DAYS_AND_TIME, Variant.DAYS, Variant.TIME)
+                  .get(type.precision);
+          default -> Variant.PLAIN;
+        };
+    return new Type(
+        type.kind,
+        type.precision - variant.code,
+        type.scale,
+        variant,
+        Objects.requireNonNullElse(type.children, List.of()));
+  }
+
+  @JsonValue
+  Written written() {
+    return new Written(kind, precision + variant.code, scale, children);
   }
 
   /** The timestamp that holds the values of both dates or timestamps. */
@@ -107,7 +219,7 @@ public record Type(Kind kind, int precision, int scale) {
 
   /** Whether it is a timestamp that is an instant. */
   public boolean zoned() {
-    return kind == Kind.TIMESTAMP && precision % 2 == 1;
+    return variant == Variant.ZONED;
   }
 
   /** Whether it is a timestamp of nanoseconds. */
@@ -167,9 +279,46 @@ public record Type(Kind kind, int precision, int scale) {
     return kind == Kind.FLOAT || kind == Kind.DOUBLE;
   }
 
-  /** Whether values are strings of bytes, not numbers. */
+  /** Whether values are held as strings of bytes, and not as numbers. */
   public boolean bytes() {
+    return string() || nested();
+  }
+
+  /** Whether it is VARCHAR or BINARY. */
+  public boolean string() {
     return kind == Kind.VARCHAR || kind == Kind.BINARY;
+  }
+
+  public boolean nested() {
+    return kind == Kind.ARRAY || kind == Kind.MAP || kind == Kind.STRUCT;
+  }
+
+  /** The type of an array's elements, or of a map's entries. */
+  public Type element() {
+    return kind == Kind.MAP ? new Type(Kind.STRUCT, 0, 0, variant, children) : child(0);
+  }
+
+  /** The type of a map's keys. */
+  public Type key() {
+    return child(0);
+  }
+
+  /** The type of a map's values. */
+  public Type value() {
+    return child(1);
+  }
+
+  public Type child(int position) {
+    return children.get(position).type();
+  }
+
+  /** The same nested type, with other types for its children. */
+  public Type holding(List<Type> types) {
+    return withChildren(
+        kind,
+        IntStream.range(0, types.size())
+            .mapToObj(i -> new Field(children.get(i).name(), types.get(i)))
+            .toList());
   }
 
   /** Whether a value may need more than 64 bits. */
@@ -179,12 +328,17 @@ public record Type(Kind kind, int precision, int scale) {
 
   @Override
   public String toString() {
-    if (kind == Kind.TIMESTAMP) {
-      return kind.name() + (zoned() ? "TZ" : "") + (nanos() ? "_NS" : "");
-    }
-    if (kind == Kind.BINARY) {
-      return "BLOB";
-    }
-    return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
+    return switch (kind) {
+      case TIMESTAMP -> kind.name() + (zoned() ? "TZ" : "") + (nanos() ? "_NS" : "");
+      case BINARY -> "BLOB";
+      case DECIMAL -> "DECIMAL(" + precision + "," + scale + ")";
+      case ARRAY -> element() + "[]";
+      case MAP -> "MAP(" + key() + ", " + value() + ")";
+      case STRUCT ->
+          children.stream()
+              .map(field -> (field.name() + " " + field.type()).stripLeading())
+              .collect(Collectors.joining(", ", "STRUCT(", ")"));
+      default -> kind.name();
+    };
   }
 }

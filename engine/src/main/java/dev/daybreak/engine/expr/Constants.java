@@ -51,10 +51,11 @@ public final class Constants {
     if (column.isNull(row)) {
       return new Literal.Null(type);
     }
-    if (type.equals(Type.BINARY)) {
+    if (type.equals(Type.BINARY) || type.nested()) {
       TextWriter raw = new TextWriter();
       raw.write(type, column, row);
-      return new Literal.Text(type, new String(raw.bytes(), 0, raw.size(), ISO_8859_1));
+      String bytes = new String(raw.bytes(), 0, raw.size(), ISO_8859_1);
+      return type.nested() ? new Literal.Nested(type, bytes) : new Literal.Text(type, bytes);
     }
     if (type.bytes()) {
       return new Literal.Text(type, TextWriter.show(type, column, row));
@@ -74,11 +75,9 @@ public final class Constants {
         case Literal.Null _ -> result.setNull();
         case Literal.Exact exact -> result.set(new Int128().set(exact.value()));
         case Literal.Real real -> result.setReal(real.value());
-        case Literal.Text text -> {
-          byte[] bytes = text.value().getBytes(type.equals(Type.BINARY) ? ISO_8859_1 : UTF_8);
-          result.beginText().append(bytes, 0, bytes.length);
-          result.endText();
-        }
+        case Literal.Text text ->
+            result.set(text.value().getBytes(type.equals(Type.BINARY) ? ISO_8859_1 : UTF_8));
+        case Literal.Nested nested -> result.set(nested.bytes().getBytes(ISO_8859_1));
       }
     }
     return result.finish();
@@ -92,6 +91,8 @@ public final class Constants {
           Double.compare(a.value() + 0.0, b.value() + 0.0);
       case Literal.Text a when right instanceof Literal.Text b ->
           Arrays.compareUnsigned(a.value().getBytes(UTF_8), b.value().getBytes(UTF_8));
+      case Literal.Nested a when right instanceof Literal.Nested b ->
+          a.bytes().compareTo(b.bytes());
       default -> Boolean.compare(left instanceof Literal.Null, right instanceof Literal.Null);
     };
   }

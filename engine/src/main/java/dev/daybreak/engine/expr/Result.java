@@ -105,6 +105,11 @@ public final class Result {
     set(value.high(), value.low());
   }
 
+  void set(byte[] value) {
+    beginText().append(value, 0, value.length);
+    endText();
+  }
+
   void setReal(double value) {
     low[row] = Reals.bits(single ? (float) value : value);
   }

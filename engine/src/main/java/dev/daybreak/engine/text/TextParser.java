@@ -72,7 +72,8 @@ public final class TextParser {
         exact = times.exact();
         yield valid;
       }
-      case VARCHAR, BINARY -> throw new IllegalStateException(type + " needs no parsing");
+      case VARCHAR, BINARY, ARRAY, MAP, STRUCT ->
+          throw new IllegalStateException(type + " needs no parsing");
     };
   }
 
@@ -115,7 +116,7 @@ public final class TextParser {
     return times.writtenTimestamp();
   }
 
-  static boolean isSpace(int character) {
+  public static boolean isSpace(int character) {
     return character <= ' ' && (character == ' ' || (character >= '\t' && character <= '\r'));
   }
 

@@ -2,6 +2,7 @@ package dev.daybreak.engine.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.engine.column.Bytes;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.DictionaryColumn;
 import dev.daybreak.engine.column.Int128;
@@ -57,12 +58,16 @@ public final class TextWriter {
     size = 0;
   }
 
-  /** Appends a value that is not null. */
+  /** Drops all but the first bytes. */
+  public void truncate(int kept) {
+    size = kept;
+  }
+
+  /** Appends a value that is not null. One that is held as bytes is copied. */
   public void write(Type type, Column column, int row) {
     switch (column) {
       case LongColumn longs -> write(type, longs.values()[row]);
-      case WideColumn _ when type.nanos() -> writeNanos(wide.set(column, row), type);
-      case WideColumn _ -> writeWide(wide.set(column, row), type);
+      case WideColumn _ -> write(type, wide.set(column, row));
       case StringColumn text -> append(text.bytes(), text.starts()[row], text.lengths()[row]);
       case DictionaryColumn coded -> write(type, coded.dictionary().values(), coded.codes()[row]);
     }
@@ -74,6 +79,17 @@ public final class TextWriter {
       writeNanos(wide.set(value), type);
     } else {
       write(type, value, 0);
+    }
+  }
+
+  /** Appends a value that is held as a number of any width, which it uses up. */
+  public void write(Type type, Int128 value) {
+    if (type.nanos()) {
+      writeNanos(value, type);
+    } else if (value.fitsLong()) {
+      write(type, value.low(), 0);
+    } else {
+      writeWide(value, type);
     }
   }
 
@@ -107,7 +123,8 @@ public final class TextWriter {
         }
       }
       case INTERVAL -> writeInterval(value, !type.equals(Type.TIME_INTERVAL));
-      case VARCHAR, BINARY -> throw new IllegalArgumentException(type + " is not held as a long");
+      case VARCHAR, BINARY, ARRAY, MAP, STRUCT ->
+          throw new IllegalArgumentException(type + " is not held as a long");
     }
   }
 
@@ -143,6 +160,14 @@ public final class TextWriter {
     size += length;
   }
 
+  /** Appends a byte, and then the last bytes of a number, the highest first. */
+  public void appendTagged(int tag, long number, int length) {
+    reserve(1 + Long.BYTES);
+    bytes[size] = (byte) tag;
+    Bytes.putLong(bytes, size + 1, Long.reverseBytes(number << (Long.SIZE - Byte.SIZE * length)));
+    size += 1 + length;
+  }
+
   public void append(String text) {
     byte[] encoded = text.getBytes(UTF_8);
     append(encoded, 0, encoded.length);
@@ -176,7 +201,7 @@ public final class TextWriter {
     if (more > maxBytes - size) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
-          "The strings made for a row pass the limit of %d MiB. Make them shorter."
+          "The strings or nested values made for a row pass the limit of %d MiB. Make them shorter."
               .formatted(maxBytes >> 20));
     }
     int length = Math.clamp(2L * bytes.length, (int) (size + more), maxBytes);

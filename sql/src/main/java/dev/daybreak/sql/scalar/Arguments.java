@@ -83,11 +83,11 @@ public record Arguments(String function, List<Expr> all) {
   /** A timestamp rounded down to microseconds, for a result that cannot depend on nanoseconds. */
   Expr coarseTimestamp(int index) {
     return Timestamps.floor(
-        get(index).type().bytes() ? asTimestamp(index, Type.TIMESTAMP_NS) : anyTimestamp(index));
+        get(index).type().string() ? asTimestamp(index, Type.TIMESTAMP_NS) : anyTimestamp(index));
   }
 
   private Expr asTimestamp(int index, Type type) {
-    return as(index, type, from -> from.bytes() || from.moment(), "a date or a timestamp");
+    return as(index, type, from -> from.string() || from.moment(), "a date or a timestamp");
   }
 
   Expr interval(int index) {

@@ -123,7 +123,7 @@ public final class Coercion {
     if (value.type().interval() && (type.interval() || Intervals.hasMonths(value))) {
       return type.interval()
           ? value
-          : type.bytes()
+          : type.string()
               ? Intervals.text(value)
               : cast(function, Intervals.comparable(value), type);
     }

@@ -141,7 +141,7 @@ public final class Comparisons {
   public static List<Expr> typedAlike(Function comparison, Expr value, List<Expr> items) {
     List<Expr> typed =
         items.stream()
-            .filter(item -> !item.type().bytes() && !Literals.isUntypedNull(item))
+            .filter(item -> !item.type().string() && !Literals.isUntypedNull(item))
             .map(Intervals::comparable)
             .toList();
     if (!(value instanceof Literal.Text) || typed.isEmpty()) {

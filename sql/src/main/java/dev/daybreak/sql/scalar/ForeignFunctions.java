@@ -112,7 +112,7 @@ final class ForeignFunctions {
   private static Expr toWhole(Arguments args) {
     Expr value = args.get(0);
     Type type = Coercion.named(args.function());
-    return value.type().bytes()
+    return value.type().string()
         ? Build.unless(
             call("regexp_matches", value, Literal.of("[.eExXbB_]")),
             "int and bigint take text only if it is a whole number. Cast it to DOUBLE first.",

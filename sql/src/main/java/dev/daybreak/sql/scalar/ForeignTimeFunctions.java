@@ -173,7 +173,7 @@ final class ForeignTimeFunctions {
         args ->
             args.size() == 2
                 ? parse(Function.TRY_STRPTIME, args)
-                : args.get(0).type().bytes()
+                : args.get(0).type().string()
                     ? tryAsSpark(args.get(0))
                     : call(
                         "try",

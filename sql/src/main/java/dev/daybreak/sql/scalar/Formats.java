@@ -77,7 +77,7 @@ final class Formats {
   }
 
   private static Expr whole(Arguments args) {
-    if (args.get(0).type().bytes()) {
+    if (args.get(0).type().string()) {
       throw new JobException(ErrorCode.TYPE_MISMATCH, args.describe(0) + " must be an integer.");
     }
     return args.integer(0);

@@ -206,7 +206,7 @@ public final class TimeFunctions {
           return Call.of(
               Function.STRFTIME,
               Type.VARCHAR,
-              args.get(1 - format).type().bytes()
+              args.get(1 - format).type().string()
                   ? Coercion.to(Type.TIMESTAMP_NS, args.get(1 - format))
                   : args.anyTimestamp(1 - format),
               Literal.of(args.constantText(format)));
@@ -236,7 +236,7 @@ public final class TimeFunctions {
   /** What a function gives in microseconds, in nanoseconds. */
   private static Expr inNanos(String function, Arguments args) {
     Expr time =
-        args.get(0).type().bytes() ? Coercion.to(Type.TIMESTAMP_NS, args.get(0)) : args.get(0);
+        args.get(0).type().string() ? Coercion.to(Type.TIMESTAMP_NS, args.get(0)) : args.get(0);
     return Arithmetic.add(
         Intervals.scaled(Functions.call(function, time), Nanos.PER_MICRO),
         Timestamps.extraNanos(time));
@@ -250,7 +250,7 @@ public final class TimeFunctions {
   }
 
   private static Expr atZone(Arguments args) {
-    if (args.get(1).type().bytes()) {
+    if (args.get(1).type().string()) {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH,
           """

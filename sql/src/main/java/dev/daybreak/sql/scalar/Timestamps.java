@@ -149,7 +149,7 @@ public final class Timestamps {
           value,
           value instanceof Literal.Text ? Type.timestampOf(type, typeOf(value)) : type);
     }
-    Expr source = value.type().bytes() ? Coercion.cast(function, value, type.inNanos()) : value;
+    Expr source = value.type().string() ? Coercion.cast(function, value, type.inNanos()) : value;
     Expr cast = Coercion.cast(function, source, type);
     // DuckDB's timestamps have seconds, milliseconds or finer parts.
     return digits > 3

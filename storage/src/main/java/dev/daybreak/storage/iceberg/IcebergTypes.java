@@ -50,7 +50,7 @@ final class IcebergTypes {
           type.zoned() ? Types.TimestampType.withZone() : Types.TimestampType.withoutZone();
       case VARCHAR -> Types.StringType.get();
       case BINARY -> Types.BinaryType.get();
-      case TINYINT, SMALLINT, HUGEINT, INTERVAL ->
+      case TINYINT, SMALLINT, HUGEINT, INTERVAL, ARRAY, MAP, STRUCT ->
           throw new IllegalArgumentException("No table holds " + type);
     };
   }
@@ -66,8 +66,8 @@ final class IcebergTypes {
     return switch (literal) {
       case Literal.Null _ -> null;
       case Literal.Text text -> text.value();
-      case Literal.Real _ ->
-          throw new IllegalArgumentException("Reals have no bounds or partitions");
+      case Literal.Real _, Literal.Nested _ ->
+          throw new IllegalArgumentException(literal.type() + " has no bounds or partitions");
       case Literal.Exact(Type type, BigInteger value) ->
           switch (type.kind()) {
             case BOOLEAN -> Boolean.valueOf(value.signum() != 0);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.memory.Heap;
+import dev.daybreak.engine.nested.NestedText;
 import dev.daybreak.engine.text.BlobText;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Field;
@@ -79,6 +80,7 @@ final class CsvEncoder implements OutputEncoder {
     private final Type[] types = fields.stream().map(Field::type).toArray(Type[]::new);
     private final TextWriter text = new TextWriter();
     private final TextWriter blob = new TextWriter();
+    private final NestedText nested = new NestedText();
 
     @Override
     public void append(Column[] columns, int from, int to) {
@@ -98,6 +100,10 @@ final class CsvEncoder implements OutputEncoder {
       if (column instanceof StringColumn bytes && type.kind() == Type.Kind.BINARY) {
         blob.clear();
         BlobText.print(bytes.bytes(), bytes.starts()[row], bytes.lengths()[row], blob);
+        writeString(text, blob.bytes(), 0, blob.size());
+      } else if (type.nested()) {
+        blob.clear();
+        nested.print(type, column, row, blob);
         writeString(text, blob.bytes(), 0, blob.size());
       } else if (column instanceof StringColumn strings) {
         writeString(text, strings.bytes(), strings.starts()[row], strings.lengths()[row]);

@@ -8,7 +8,9 @@ import static org.apache.parquet.format.Type.FLOAT;
 import static org.apache.parquet.format.Type.INT32;
 import static org.apache.parquet.format.Type.INT64;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DecimalType;
@@ -55,6 +57,11 @@ final class ParquetSchema {
               .setConverted_type(ConvertedType.INTERVAL);
       case VARCHAR -> element.setType(BYTE_ARRAY).setConverted_type(ConvertedType.UTF8);
       case BINARY -> element.setType(BYTE_ARRAY);
+      case ARRAY, MAP, STRUCT ->
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED,
+              "A column of %s cannot be written to Parquet. Cast it to VARCHAR."
+                  .formatted(field.type()));
     };
   }
 

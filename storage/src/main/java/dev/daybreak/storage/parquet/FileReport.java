@@ -171,7 +171,8 @@ public record FileReport(
       case Literal.Null _ -> {}
       case Literal.Exact exact -> out.writeUTF(exact.value().toString());
       case Literal.Text text -> out.writeUTF(text.value());
-      case Literal.Real _ -> throw new IllegalArgumentException("Reals have no upper bounds");
+      case Literal.Real _, Literal.Nested _ ->
+          throw new IllegalArgumentException(value.type() + " has no upper bounds");
     }
   }
 

@@ -28,7 +28,7 @@ public final class Widening {
     if (a.equals(b)) {
       return a;
     }
-    if (a.bytes() && b.bytes()) {
+    if (a.string() && b.string()) {
       return Type.BINARY;
     }
     if (a.moment() && b.moment()) {

@@ -164,7 +164,7 @@ public record TypeGuess(int candidates, int digits, int scale, Type timestamp) {
           case DATE -> DATE;
           case TIMESTAMP -> TIMESTAMP;
           case TIME -> TIME;
-          case INTERVAL, VARCHAR, BINARY -> 0;
+          case INTERVAL, VARCHAR, BINARY, ARRAY, MAP, STRUCT -> 0;
         };
     return (candidates & flag) == flag;
   }

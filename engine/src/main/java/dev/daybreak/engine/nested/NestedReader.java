@@ -1,0 +1,172 @@
+package dev.daybreak.engine.nested;
+
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.DictionaryColumn;
+import dev.daybreak.engine.column.Int128;
+import dev.daybreak.engine.column.Reals;
+import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.text.TextWriter;
+
+/**
+ * A movable cursor over the parts of a nested value. This sums an array:
+ *
+ * <pre>{@code
+ * for (reader.at(column, row).enter(); reader.hasNext(); ) {
+ *   sum += reader.skipNull() ? 0 : reader.readLong();
+ * }
+ * }</pre>
+ */
+public final class NestedReader {
+  private byte[] bytes = {};
+  private int at;
+
+  /** Moves to just before a value that is not null. */
+  public NestedReader at(Column column, int row) {
+    if (column instanceof DictionaryColumn coded) {
+      return at(coded.dictionary().values(), coded.codes()[row]);
+    }
+    StringColumn values = (StringColumn) column;
+    return at(values.bytes(), values.starts()[row]);
+  }
+
+  public NestedReader at(byte[] encoded, int position) {
+    bytes = encoded;
+    at = position;
+    return this;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int position() {
+    return at;
+  }
+
+  /** Steps into the array, map, entry or struct that comes next. */
+  public NestedReader enter() {
+    at++;
+    return this;
+  }
+
+  /** Whether what was last entered has another part. */
+  public boolean hasNext() {
+    return bytes[at] != Tags.END;
+  }
+
+  /** Steps out of what was last entered, past any parts that are left. */
+  public void leave() {
+    while (hasNext()) {
+      skip();
+    }
+    at++;
+  }
+
+  public boolean isNull() {
+    return bytes[at] == Tags.NULL;
+  }
+
+  /** Steps past the next part if it is null, and says whether it was. */
+  public boolean skipNull() {
+    boolean isNull = isNull();
+    at += isNull ? 1 : 0;
+    return isNull;
+  }
+
+  public long readLong() {
+    int tag = bytes[at++];
+    return readDigits(tag < Tags.ZERO ? -1 : 0, Tags.length(tag));
+  }
+
+  public Int128 readWide(Int128 into) {
+    int tag = bytes[at++];
+    long sign = tag < Tags.ZERO ? -1 : 0;
+    int length = Tags.length(tag);
+    long high = readDigits(sign, Math.max(0, length - Long.BYTES));
+    return into.set(high, readDigits(sign, Math.min(length, Long.BYTES)));
+  }
+
+  public double readReal() {
+    at++;
+    return Reals.value(Reals.ordered(readDigits(0, Long.BYTES) ^ Long.MIN_VALUE));
+  }
+
+  /** Appends a VARCHAR or a BINARY. */
+  public void readBytes(TextWriter out) {
+    for (at++; ; at++) {
+      int zero = Tags.findZero(bytes, at, bytes.length);
+      out.append(bytes, at, zero - at);
+      at = zero + 1;
+      if (!isEscape()) {
+        return;
+      }
+      out.append((byte) 0);
+    }
+  }
+
+  /** Steps past the next part, whatever it is. */
+  public void skip() {
+    int depth = 0;
+    do {
+      int tag = bytes[at++];
+      if (tag > Tags.REAL) {
+        at += Tags.length(tag);
+      } else if (tag == Tags.STRING) {
+        skipString();
+      } else {
+        at += tag == Tags.REAL ? Long.BYTES : 0;
+        depth += tag == Tags.OPEN ? 1 : tag == Tags.END ? -1 : 0;
+      }
+    } while (depth > 0);
+  }
+
+  /** Steps past so many parts, or all that are left, and says how many those were. */
+  public int skip(long count) {
+    int skipped = 0;
+    for (; skipped < count && hasNext(); skipped++) {
+      skip();
+    }
+    return skipped;
+  }
+
+  /** Turns the parts from here to a position into bytes that sort in another order, in place. */
+  public void makeSortKey(int end, boolean descending, boolean innerNullsLast) {
+    int start = at;
+    while (innerNullsLast && at < end) {
+      switch (bytes[at]) {
+        case Tags.NULL -> bytes[at++] = Tags.LAST_NULL;
+        case Tags.OPEN, Tags.END -> at++;
+        default -> skip();
+      }
+    }
+    for (int i = start; descending && i < end; i++) {
+      bytes[i] = (byte) ~bytes[i];
+    }
+  }
+
+  private void skipString() {
+    do {
+      at = Tags.findZero(bytes, at, bytes.length) + 1;
+    } while (isEscape());
+  }
+
+  /** A string lies within an array or a struct, so some tag follows its end. */
+  private boolean isEscape() {
+    return bytes[at] == Tags.ESCAPE;
+  }
+
+  private long readDigits(long sign, int length) {
+    long value = sign;
+    if (length > 0 && at + Long.BYTES <= bytes.length) {
+      value ^=
+          (Long.reverseBytes(Bytes.getLong(bytes, at)) ^ sign) >>> (Long.SIZE - Byte.SIZE * length);
+    } else {
+      for (int i = 0; i < length; i++) {
+        value = value << Byte.SIZE | (bytes[at + i] & 0xFF);
+      }
+    }
+    at += length;
+    return value;
+  }
+}
