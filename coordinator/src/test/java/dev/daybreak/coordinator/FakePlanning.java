@@ -18,6 +18,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.SnapshotEntry;
+import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Versions;
@@ -42,7 +43,7 @@ public final class FakePlanning extends StandInPlanning implements Planning {
           IntStream.range(0, Integer.parseInt(files))
               .mapToObj(i -> new PinnedFile("s3://b/" + i, i, Long.toHexString(random.nextLong())))
               .toList();
-      tables.put("t", new PinnedTable(null, pinned, 1, Map.of()));
+      tables.put("t", new PinnedTable(new TableSchema(List.of(), 0), pinned, 1, Map.of()));
     }
     if (submission.parameters().get("local") instanceof String file) {
       ObjectInfo found = Versions.pin(ObjectStores.fromEnvironment(), file).orElseThrow();
@@ -52,7 +53,7 @@ public final class FakePlanning extends StandInPlanning implements Planning {
             new SnapshotEntry("", Map.of(), List.of(new SnapshotEntry.Deletes(pinned, null)));
         pinned = new PinnedFile("s3://b/data", 1, "", entry);
       }
-      tables.put("t", new PinnedTable(null, List.of(pinned), 1, Map.of()));
+      tables.put("t", new PinnedTable(new TableSchema(List.of(), 0), List.of(pinned), 1, Map.of()));
     }
     if (IcebergUrl.is(submission.output())) {
       return new Query(select, tables, OutputFormat.PARQUET, FakeTable.outputOf(submission));
