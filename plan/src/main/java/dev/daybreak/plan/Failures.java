@@ -103,10 +103,25 @@ public final class Failures {
       case CAST -> !alwaysConverts(args.getFirst().type(), call.type());
       case TRY_CAST -> objects(call);
       case JSON_TEXT -> args.get(1).equals(Exprs.TRUE);
-      case ERROR, WHOLE_MICROS, STRPTIME, MAKE_DATE, MAKE_TIME, CHR, LEVENSHTEIN, SHIFT_LEFT ->
+      case ERROR,
+          MAKE_MAP,
+          WHOLE_MICROS,
+          STRPTIME,
+          MAKE_DATE,
+          MAKE_TIME,
+          CHR,
+          LEVENSHTEIN,
+          SHIFT_LEFT ->
           true;
       case SQRT, LN, LOG2, LOG10, SIN, COS, TAN, ASIN, ACOS -> true;
-      case REGEXP_MATCHES, REGEXP_FULL_MATCH, REGEXP_EXTRACT, REGEXP_REPLACE, TO_BASE, TO_FIXED ->
+      case REGEXP_MATCHES,
+          REGEXP_FULL_MATCH,
+          REGEXP_EXTRACT,
+          REGEXP_REPLACE,
+          REGEXP_SPLIT,
+          REGEXP_EXTRACT_ALL,
+          TO_BASE,
+          TO_FIXED ->
           !Exprs.symbols(args.subList(1, args.size())).isEmpty();
       default -> false;
     };
@@ -114,7 +129,7 @@ public final class Failures {
 
   private static boolean alwaysConverts(Type from, Type to) {
     if (to.bytes() || from.bytes()) {
-      return to.bytes();
+      return to.string();
     }
     if (!to.exact()) {
       return !(from.equals(Type.DOUBLE) && to.equals(Type.FLOAT));

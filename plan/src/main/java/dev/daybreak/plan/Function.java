@@ -65,7 +65,7 @@ public enum Function {
   /**
    * (any held as a long) any held as a long: the same long under another type, so a TIMESTAMP,
    * INTERVAL or TIME to and from BIGINT microseconds, or a DATE to and from days. Also a timestamp
-   * of nanoseconds to and from a wide number.
+   * of nanoseconds to and from a wide number, and bytes as other bytes.
    */
   REINTERPRET,
 
@@ -281,5 +281,78 @@ public enum Function {
    */
   STRPTIME,
   /** As {@link #STRPTIME}, with null for text that does not match. */
-  TRY_STRPTIME
+  TRY_STRPTIME,
+
+  // Nested values. A map may stand for the array of its entries. Within a value, null equals null
+  // and sorts first.
+
+  /** (any...) an array or a struct of them. Never null. */
+  MAKE_NESTED,
+  /**
+   * (STRUCT(K, V)[], BOOLEAN) MAP(K, V). A null key fails, as does a repeated one unless the flag
+   * lets its last value win.
+   */
+  MAKE_MAP,
+  /** (STRUCT, literal Int position from 0) the field. */
+  FIELD,
+  /** (T[], Int) T: the element at a position from 0, or back from -1. Null past either end. */
+  ELEMENT,
+  /** (MAP(K, V), K) V, or null if the key is absent. */
+  MAP_VALUE,
+  /** (T[]) BIGINT. */
+  ARRAY_LENGTH,
+  /** (T[], T) BIGINT: where the value, even a null, first is, from 1; or 0. */
+  ARRAY_POSITION,
+  /** (T[], Int from, Int to) T[]: positions count from 0, and exclude the end. */
+  ARRAY_SLICE,
+  /** (T[][]) T[], skipping null arrays. */
+  ARRAY_FLATTEN,
+  /** (any[]...) STRUCT[]: as long as the longest, with nulls for what the others lack. */
+  ARRAY_ZIP,
+  /** (Int) BIGINT[]: so many numbers, from 0. */
+  ARRAY_RANGE,
+  /** (VARCHAR[], VARCHAR separator) VARCHAR, skipping null elements. */
+  ARRAY_JOIN,
+  /** (T[], BOOLEAN descending, BOOLEAN nulls first) T[]. */
+  ARRAY_SORT,
+  /** (T[]) T[]. */
+  ARRAY_REVERSE,
+  /** (T[]) T[]: the first of each set of equal elements. */
+  ARRAY_DISTINCT,
+  /** (T[], T[]) T[]: the distinct elements of the first that the second has. */
+  ARRAY_INTERSECT,
+  /** (T[], T[]) T[]: the distinct elements of the first that the second lacks. */
+  ARRAY_EXCEPT,
+  /** (VARCHAR, VARCHAR separator) VARCHAR[]. An empty separator gives the code points. */
+  SPLIT,
+  /** (VARCHAR, VARCHAR pattern, VARCHAR options) VARCHAR[]. */
+  REGEXP_SPLIT,
+  /** As {@link #REGEXP_EXTRACT}, for every match: VARCHAR[]. */
+  REGEXP_EXTRACT_ALL,
+  /**
+   * (any) BINARY: the value, even a null, as an array holds it. STRING_AGG of these collects an
+   * array.
+   */
+  ENCODED,
+  /** (BINARY) T[]: the array of values that were {@link #ENCODED} and joined. */
+  ARRAY_OF_ENCODED,
+  /** (nested) BINARY: a key that sorts as the value would if the nulls within it came last. */
+  NULLS_LAST_KEY,
+
+  // Lambdas, which {@link Lambdas} builds.
+
+  /** (VARIABLE..., T body) T. It is only ever the last argument of one of those below. */
+  LAMBDA,
+  /** (literal Int) any: the parameter of an enclosing lambda that has this number. */
+  VARIABLE,
+  /** (T, lambda of T) the lambda's value, even for a null. */
+  LET,
+  /** (T[], lambda of T and its BIGINT position from 0) the array of the lambda's values. */
+  TRANSFORM,
+  /** As {@link #TRANSFORM}: the elements for which the lambda is true. */
+  FILTER,
+  /** (T[], U initial, lambda of U and T) U. Only a null array gives null by itself. */
+  REDUCE,
+  /** (T[], lambda of two T that gives an Int) T[]: a stable sort. */
+  SORT_WITH
 }

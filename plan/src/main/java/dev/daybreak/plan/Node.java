@@ -61,9 +61,11 @@ public sealed interface Node {
   record Expand(Node input, List<Symbol> outputs, List<List<Expr>> projections) implements Unary {}
 
   /**
-   * Each row once for every part of its text, and not at all if that is null.
+   * Each row once for every element of an array, entry of a map or part of a text, and not at all
+   * if that is null.
    *
-   * @param separator not empty
+   * @param text the array, map or text
+   * @param separator that of a text, and otherwise empty
    * @param position the part's, from 0
    * @param outputs any of the input's columns, the part and the position
    */

@@ -4,7 +4,9 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import java.util.List;
@@ -40,10 +42,24 @@ record Compiler(List<Symbol> layout, boolean perEntry, Workspace workspace) {
       Evaluator direct = new Compiler(used, false, workspace).compile(call);
       return new PerEntry(position(used.getFirst()), direct, call.type(), workspace);
     }
+    if (call.function() == Function.CAST && call.type().nested()) {
+      return compile(
+          NestedExprs.convert(
+              call.args().getFirst(),
+              call.type(),
+              (child, type) ->
+                  child.type().equals(Type.UNTYPED)
+                      ? new Literal.Null(type)
+                      : Call.of(Function.CAST, type, child)));
+    }
     return switch (call.function()) {
       case AND, OR -> new Connective(call, this);
       case CASE, COALESCE -> new Choice(call, this);
       case TRY -> new Attempt(call, this);
+      case LET -> Closure.let(call, this);
+      case TRANSFORM, FILTER -> new EachElement(call, this);
+      case REDUCE -> new Reduction(call, this);
+      case SORT_WITH -> new ComparatorSort(call, this);
       case IN -> applied(InList.kernel(call), call.args().subList(0, 1));
       default -> {
         Kernel kernel = Kernels.of(call);

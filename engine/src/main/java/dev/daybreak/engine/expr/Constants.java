@@ -11,6 +11,7 @@ import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
@@ -31,7 +32,7 @@ public final class Constants {
     List<Expr> args = call.args().stream().map(Constants::fold).toList();
     Call folded = new Call(call.function(), args, call.type());
     try {
-      return args.stream().allMatch(Constants::isConstant) ? evaluate(folded) : folded;
+      return Lambdas.isConstant(folded) ? evaluate(folded) : folded;
     } catch (JobException _) {
       return folded;
     }
@@ -106,10 +107,5 @@ public final class Constants {
 
   static String textArgument(Call call, int index) {
     return ((Literal.Text) argument(call, index)).value();
-  }
-
-  private static boolean isConstant(Expr expr) {
-    return expr instanceof Literal
-        || (expr instanceof Call call && call.args().stream().allMatch(Constants::isConstant));
   }
 }

@@ -14,7 +14,19 @@ final class Kernels {
 
   static Kernel of(Call call) {
     return switch (call.function()) {
-      case AND, OR, CASE, COALESCE, IN, TRY ->
+      case AND,
+          OR,
+          CASE,
+          COALESCE,
+          IN,
+          TRY,
+          LET,
+          TRANSFORM,
+          FILTER,
+          REDUCE,
+          SORT_WITH,
+          LAMBDA,
+          VARIABLE ->
           throw new IllegalArgumentException(call.function() + " chooses what it evaluates");
       case NOT -> new LongResult().unary(value -> value ^ 1);
       case IS_NULL -> nullTest(1);
@@ -94,10 +106,33 @@ final class Kernels {
           StringFunctions.kernel(call);
       case INITCAP, STRIP_ACCENTS, TO_BASE, TO_FIXED -> Spellings.kernel(call);
       case JAVA_FORMAT, JAVA_GROUPED, ROUND_EVEN -> JavaNumbers.kernel(call);
+      case MAKE_NESTED,
+          FIELD,
+          ELEMENT,
+          MAP_VALUE,
+          ARRAY_LENGTH,
+          ARRAY_POSITION,
+          ARRAY_SLICE,
+          ARRAY_FLATTEN,
+          ARRAY_ZIP,
+          ARRAY_RANGE,
+          ARRAY_JOIN,
+          SPLIT,
+          ENCODED,
+          ARRAY_OF_ENCODED,
+          NULLS_LAST_KEY ->
+          NestedFunctions.kernel(call);
+      case MAKE_MAP, ARRAY_SORT, ARRAY_REVERSE, ARRAY_DISTINCT, ARRAY_INTERSECT, ARRAY_EXCEPT ->
+          SortingFunctions.kernel(call);
       case JSON_TEXT -> JsonText.kernel(call);
       case STEP -> step(Constants.textArgument(call, 1));
       case LIKE -> LikePattern.kernel(call);
-      case REGEXP_MATCHES, REGEXP_FULL_MATCH, REGEXP_EXTRACT, REGEXP_REPLACE ->
+      case REGEXP_MATCHES,
+          REGEXP_FULL_MATCH,
+          REGEXP_EXTRACT,
+          REGEXP_REPLACE,
+          REGEXP_SPLIT,
+          REGEXP_EXTRACT_ALL ->
           Regexes.kernel(call);
       case DATE_PART, DATE_TRUNC, DATE_DIFF, DATE_SUB, ADD_MONTHS, LAST_DAY, MAKE_DATE, MAKE_TIME ->
           FiniteTimes.only(call, DateFunctions.kernel(call));

@@ -1,6 +1,7 @@
 package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.memory.Effort;
+import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
@@ -94,6 +95,10 @@ final class Regexes {
           case REGEXP_MATCHES -> (row, out) -> out.set(regex.of(row).occursIn(row));
           case REGEXP_FULL_MATCH -> (row, out) -> out.set(regex.of(row).matchesWhole(row));
           case REGEXP_EXTRACT -> (row, out) -> regex.of(row).extract(row, out);
+          case REGEXP_SPLIT ->
+              NestedFunctions.enclosing((row, out) -> regex.of(row).split(row, out));
+          case REGEXP_EXTRACT_ALL ->
+              NestedFunctions.enclosing((row, out) -> regex.of(row).extractAll(row, out));
           default -> RowWise.writing((row, out) -> regex.of(row).replace(row, out));
         });
   }
@@ -172,6 +177,39 @@ final class Regexes {
     } else {
       out.setView(base, base);
     }
+  }
+
+  private void extractAll(Row row, NestedWriter out) {
+    Text text = row.text(0);
+    Utf8Matcher matcher = over(row);
+    if (row.number(3) < 0 || row.number(3) > matcher.groupCount()) {
+      throw row.invalid("the pattern has no such group.");
+    }
+    int group = (int) row.number(3);
+    requireCertain(0);
+    requireCertain(group);
+    while (findNext(row, matcher)) {
+      int start = matcher.start(group);
+      if (start < 0) {
+        out.addNull();
+      } else {
+        out.addBytes(text.bytes(), text.start() + start, matcher.end(group) - start);
+      }
+    }
+  }
+
+  /** An empty match at either end of a part divides nothing. */
+  private void split(Row row, NestedWriter out) {
+    Text text = row.text(0);
+    requireCertain(0);
+    int from = 0;
+    for (Utf8Matcher matcher = over(row); findNext(row, matcher); ) {
+      if (matcher.end() > from && matcher.start() < text.size()) {
+        out.addBytes(text.bytes(), text.start() + from, matcher.start() - from);
+        from = matcher.end();
+      }
+    }
+    out.addBytes(text.bytes(), text.start() + from, text.size() - from);
   }
 
   private void replace(Row row, TextWriter out) {

@@ -8,6 +8,7 @@ import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Type;
 import java.util.Arrays;
@@ -19,11 +20,12 @@ import java.util.function.LongConsumer;
  */
 public final class Result {
   /** The operators that take such a value copy it before they ask for memory. */
-  private static final int MAX_TEXT_BYTES =
+  static final int MAX_TEXT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 40, 4 << 20, 64 << 20);
 
   private final Type type;
   private final boolean single;
+  private final Int128 wide = new Int128();
   private TextWriter text = new TextWriter(MAX_TEXT_BYTES, _ -> {});
   private long[] low = {};
   private long[] high = {};
@@ -108,6 +110,26 @@ public final class Result {
   void set(byte[] value) {
     beginText().append(value, 0, value.length);
     endText();
+  }
+
+  /** Takes the reader's next part. One that is nested becomes a {@linkplain #setView view}. */
+  void set(NestedReader reader) {
+    if (reader.skipNull()) {
+      setNull();
+    } else if (type.nested()) {
+      int from = reader.position();
+      reader.skip();
+      setView(from, reader.position());
+    } else if (type.string()) {
+      reader.readBytes(beginText());
+      endText();
+    } else if (type.floating()) {
+      setReal(reader.readReal());
+    } else if (type.wide()) {
+      set(reader.readWide(wide));
+    } else {
+      set(reader.readLong());
+    }
   }
 
   void setReal(double value) {

@@ -8,13 +8,18 @@ import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.nested.NestedReader;
+import dev.daybreak.engine.nested.NestedText;
+import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.engine.text.TextWriter;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
 import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The arguments of a call in one row. The objects that it returns are reused for the next row. */
 final class Row {
@@ -25,7 +30,10 @@ final class Row {
   private final Text[] texts;
   private final Int128[] exacts;
   private final Gatherer[] flatteners;
+  private final NestedReader[] readers;
   private Column[] columns = {};
+  private @Nullable NestedText printer;
+  private long batches;
   private int row;
 
   Row(Call call) {
@@ -35,6 +43,8 @@ final class Row {
     texts = new Text[count];
     exacts = new Int128[count];
     flatteners = new Gatherer[count];
+    readers = new NestedReader[count];
+    Arrays.setAll(readers, _ -> new NestedReader());
     Arrays.setAll(texts, _ -> new Text());
     Arrays.setAll(exacts, _ -> new Int128());
     Arrays.setAll(flatteners, _ -> new Gatherer());
@@ -42,6 +52,7 @@ final class Row {
 
   void bind(Column[] args, int rows) {
     columns = args;
+    batches++;
     for (int arg = 0; arg < args.length; arg++) {
       switch (args[arg]) {
         case LongColumn column -> numbers[arg] = column.values();
@@ -90,22 +101,47 @@ final class Row {
     return texts[arg].at(row);
   }
 
+  /** A reader that is just before a nested argument. */
+  NestedReader nested(int arg) {
+    return readers[arg].at(texts[arg].bytes(), text(arg).start());
+  }
+
+  /** The same for two rows only if their argument is the same bytes of the same batch. */
+  long identity(int arg) {
+    return batches << Integer.SIZE | text(arg).start();
+  }
+
+  void encode(int arg, NestedWriter out) {
+    out.add(call.args().get(arg).type(), columns[arg], row);
+  }
+
   /** The array that holds the first argument's strings. */
   byte[] firstBytes() {
-    return texts[0].bytes();
+    return texts.length == 0 ? new byte[0] : texts[0].bytes();
   }
 
   void print(int arg, TextWriter writer) {
-    writer.write(call.args().get(arg).type(), columns[arg], row);
+    Type type = call.args().get(arg).type();
+    if (type.nested()) {
+      printer = printer == null ? new NestedText() : printer;
+      printer.print(type, columns[arg], row, writer);
+    } else {
+      writer.write(type, columns[arg], row);
+    }
   }
 
   /** An argument as a message shows it. */
   String show(int arg) {
-    String text = TextWriter.show(call.args().get(arg).type(), columns[arg], row);
+    if (isNull(arg)) {
+      return "NULL";
+    }
+    TextWriter printed = new TextWriter();
+    print(arg, printed);
+    String text = printed.toString();
     if (text.codePointCount(0, text.length()) > MAX_SHOWN_CHARS) {
       text = text.substring(0, text.offsetByCodePoints(0, MAX_SHOWN_CHARS)) + "...";
     }
-    return call.args().get(arg).type().bytes() ? "'" + text + "'" : text;
+    return call.args().get(arg).type().string() ? "'" + text + "'" : text;
   }
 
   JobException overflow() {

@@ -27,7 +27,10 @@ final class RowWise implements Kernel {
 
   private final Effort effort = new Effort();
   private final Body body;
-  private final boolean firstOnly;
+
+  /** How many of the first arguments give null if they are null. */
+  private final int strictArgs;
+
   private final Row row;
   private final Result result;
   private final LongResult nullFinder = new LongResult();
@@ -38,10 +41,19 @@ final class RowWise implements Kernel {
 
   /** With {@code firstOnly}, nulls in arguments after the first are left to the body. */
   RowWise(Call call, boolean firstOnly, Body body) {
+    this(call, firstOnly ? 1 : Integer.MAX_VALUE, body);
+  }
+
+  private RowWise(Call call, int strictArgs, Body body) {
     this.body = body;
-    this.firstOnly = firstOnly;
+    this.strictArgs = strictArgs;
     this.row = new Row(call);
     this.result = new Result(call.type());
+  }
+
+  /** Leaves all nulls to the body. */
+  static RowWise ofNullsToo(Call call, Body body) {
+    return new RowWise(call, 0, body);
   }
 
   static Body writing(TextBody body) {
@@ -58,7 +70,12 @@ final class RowWise implements Kernel {
 
   @Override
   public Column apply(Column[] args, int rows) {
-    boolean[] nulls = nullFinder.anyNull(firstOnly ? new Column[] {args[0]} : args, rows);
+    boolean[] nulls =
+        nullFinder.anyNull(
+            strictArgs >= args.length
+                ? args
+                : strictArgs == 0 ? new Column[0] : new Column[] {args[0]},
+            rows);
     row.bind(args, rows);
     result.start(rows);
     long steps = row.textBytes(rows);

@@ -6,13 +6,14 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.column.LongColumn;
 import dev.daybreak.engine.column.StringColumn;
+import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Symbol;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Walks each text once, and gives its parts as views of it. */
+/** Walks each array, map or text once, and gives its parts a batch at a time. */
 public final class UnnestOperator implements BatchStream {
   private final Node.Unnest node;
   private final BatchStream input;
@@ -30,6 +31,8 @@ public final class UnnestOperator implements BatchStream {
   private final int[] lengths;
   private final long[] positions;
 
+  private final NestedReader reader = new NestedReader();
+  private final Result elements;
   private @Nullable Batch batch;
 
   // The next part: its row, its offset in that row's text, and its position.
@@ -50,6 +53,7 @@ public final class UnnestOperator implements BatchStream {
     starts = new int[rows.length];
     lengths = new int[rows.length];
     positions = new long[rows.length];
+    elements = new Result(node.part().type());
   }
 
   @Override
@@ -63,7 +67,7 @@ public final class UnnestOperator implements BatchStream {
         }
         text.bind(flattener.flatten(batch.column(textColumn), batch.rows()));
       }
-      int count = findParts(batch);
+      int count = node.text().type().nested() ? findElements(batch) : findParts(batch);
       if (count > 0) {
         return gather(batch, count);
       }
@@ -106,11 +110,49 @@ public final class UnnestOperator implements BatchStream {
       if (sources[i] >= 0) {
         columns[i] = gatherers[i].gather(from.column(sources[i]), rows, count);
       } else if (node.outputs().get(i).equals(node.part())) {
-        columns[i] = new StringColumn(text.bytes(), starts, lengths, null);
+        columns[i] = parts(count);
       } else {
         columns[i] = new LongColumn(positions, null);
       }
     }
     return new Batch(count, columns);
+  }
+
+  private int findElements(Batch from) {
+    Column arrays = from.column(textColumn);
+    int count = 0;
+    for (; row < from.rows(); row++, position = 0) {
+      if (arrays.isNull(row)) {
+        continue;
+      }
+      if (position == 0) {
+        reader.at(arrays, row).enter();
+      }
+      while (reader.hasNext()) {
+        if (count == rows.length) {
+          return count;
+        }
+        rows[count] = row;
+        starts[count] = reader.position();
+        reader.skip();
+
+        positions[count++] = position++;
+        text.spend(1);
+      }
+    }
+    return count;
+  }
+
+  private Column parts(int count) {
+    if (!node.text().type().nested()) {
+      return new StringColumn(text.bytes(), starts, lengths, null);
+    }
+    int next = reader.position();
+    elements.start(count);
+    for (int i = 0; i < count; i++) {
+      elements.at(i).set(reader.at(text.bytes(), starts[i]));
+    }
+    reader.at(text.bytes(), next);
+    return elements.finish(text.bytes());
   }
 }

@@ -6,6 +6,7 @@ import dev.daybreak.engine.memory.TaskScratch;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,13 @@ final class Workspace implements AutoCloseable {
 
   int batchRows() {
     return scratch == null ? Batch.MAX_ROWS : scratch.batchRows();
+  }
+
+  /** A new result, whose text is counted. */
+  Result result(Type type) {
+    Result result = new Result(type);
+    watch(result);
+    return result;
   }
 
   /** Counts the text that a result will hold. */

@@ -130,18 +130,16 @@ public final class NestedReader {
     return skipped;
   }
 
-  /** Turns the parts from here to a position into bytes that sort in another order, in place. */
-  public void makeSortKey(int end, boolean descending, boolean innerNullsLast) {
-    int start = at;
-    while (innerNullsLast && at < end) {
+  /**
+   * Rewrites the nulls from here to a position so that they sort last. That can no longer be read.
+   */
+  public void sortNullsLast(int end) {
+    while (at < end) {
       switch (bytes[at]) {
         case Tags.NULL -> bytes[at++] = Tags.LAST_NULL;
         case Tags.OPEN, Tags.END -> at++;
         default -> skip();
       }
-    }
-    for (int i = start; descending && i < end; i++) {
-      bytes[i] = (byte) ~bytes[i];
     }
   }
 

@@ -7,7 +7,9 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import java.util.ArrayList;
@@ -35,7 +37,8 @@ final class Simplifier {
       return expr;
     }
     Call call = new Call(original.function(), simplify(original.args()), original.type());
-    if (call.args().stream().allMatch(Literal.class::isInstance)) {
+    if (call.args().stream().allMatch(arg -> arg instanceof Literal || Lambdas.isLambda(arg))
+        && Lambdas.isConstant(call)) {
       return fold(call);
     }
     return switch (call.function()) {
@@ -44,6 +47,10 @@ final class Simplifier {
       case CASE -> call.args().getFirst().equals(Exprs.TRUE) ? call.args().get(1) : call;
       case CAST ->
           call.args().getFirst().type().equals(call.type()) ? call.args().getFirst() : call;
+      case FIELD ->
+          call.args().getFirst() instanceof Call struct && struct.function() == Function.MAKE_NESTED
+              ? struct.args().get(NestedExprs.fieldPosition(call))
+              : call;
       default -> comparison(call);
     };
   }

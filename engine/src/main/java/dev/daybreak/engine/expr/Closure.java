@@ -1,0 +1,54 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Batch;
+import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Gatherer;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Lambdas;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.Symbol;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A lambda that is ready to run on batches of its arguments, beside the columns that it uses. */
+final class Closure {
+  private final Evaluator body;
+  private final int[] captured;
+  private final Gatherer[] gatherers;
+  private final Column[] columns;
+
+  Closure(Expr lambda, Compiler compiler) {
+    List<Symbol> used = List.copyOf(Exprs.symbols(lambda));
+    List<Symbol> parameters = Lambdas.parametersOf(lambda);
+    body =
+        new Compiler(Nodes.concat(used, parameters), compiler.perEntry(), compiler.workspace())
+            .compile(Lambdas.apply(lambda, parameters));
+    captured = used.stream().mapToInt(compiler::position).toArray();
+    gatherers = new Gatherer[captured.length];
+    Arrays.setAll(gatherers, _ -> new Gatherer());
+    columns = new Column[captured.length + parameters.size()];
+  }
+
+  static Evaluator let(Call call, Compiler compiler) {
+    Evaluator value = compiler.compile(call.args().getFirst());
+    Closure closure = new Closure(call.args().getLast(), compiler);
+    return batch -> closure.apply(batch, null, batch.rows(), value.evaluate(batch));
+  }
+
+  /**
+   * The body's value for each of so many calls.
+   *
+   * @param rows the row of the batch that each call belongs to, or null if each row has one call
+   */
+  Column apply(Batch batch, int @Nullable [] rows, int count, Column... arguments) {
+    for (int i = 0; i < captured.length; i++) {
+      Column column = batch.column(captured[i]);
+      columns[i] = rows == null ? column : gatherers[i].gather(column, rows, count);
+    }
+    System.arraycopy(arguments, 0, columns, captured.length, arguments.length);
+    return body.evaluate(new Batch(count, columns));
+  }
+}
