@@ -61,6 +61,13 @@ def tail_s(details: list[Json]) -> float | None:
     return (max(map(datetime.fromisoformat, ended)) - max(map(datetime.fromisoformat, computed))).total_seconds()
 
 
+class BearerConnection(LeaderConnection):
+    """Asks for no proof, which versions before 0.4.0 cannot give. The token is that of a pool made for one run."""
+
+    def _is_known(self, url: str) -> bool:
+        return url in self._coordinators
+
+
 class Daybreak(Engine):
     """A pool with TLS, of which each machine starts its own node. The installation is a `daybreak` command."""
 
@@ -70,7 +77,7 @@ class Daybreak(Engine):
 
     @cached_property
     def api(self) -> LeaderConnection:
-        return LeaderConnection(*read_cluster_file(self.cluster_file), patience_s=PATIENCE_S)
+        return BearerConnection(*read_cluster_file(self.cluster_file), patience_s=PATIENCE_S)
 
     def ask(self, path: str) -> Any:
         return self.api.send("GET", path)

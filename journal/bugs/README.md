@@ -288,6 +288,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Queued jobs filled the coordinators' heaps](backlog-kills-coordinators.md)
 - [Coordinators exited with 2 at every start after a backup was unpacked over their folders](backup-over-folder-stops-coordinators.md)
 - [A reader of standard error that stopped also stopped the leader](blocked-log-stalls-leader.md)
+- [Without TLS, clients sent their token to whatever held the port](client-sends-token-to-stranger.md)
 - [A job could publish just after its grant was revoked](commit-after-revoke.md)
 - [Metadata that was added after planning killed leaders at the commit](commit-reads-unbounded-metadata.md)
 - [A backup that ends with a contested generation is refused without its metadata](contested-backup-needs-metadata.md) (open)

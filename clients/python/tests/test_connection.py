@@ -1,5 +1,6 @@
 """A client's patience, against a coordinator that takes longer than it."""
 
+import hashlib
 import json
 import re
 import time
@@ -8,15 +9,63 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
+from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
 from daybreak import Client, Refused, Unreachable, connection
 
 
+class Proving(BaseHTTPRequestHandler):
+    """Proves that it knows the token "token", and leaves other requests to a subclass."""
+
+    def parse_request(self) -> bool:
+        if not super().parse_request():
+            return False
+        if not self.path.startswith("/v1/proof"):
+            return True
+        asked = dict(parse_qsl(urlsplit(self.path).query))
+        key = hashlib.sha256(b"token").hexdigest().encode()
+        proof = hashlib.pbkdf2_hmac("sha256", key, f"proof\np\n{asked['port']}\n{asked['nonce']}".encode(), 1)
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps({"process": "p", "proof": proof.hex()}).encode())
+        return False
+
+
+@pytest.mark.parametrize("status", [200, 400, 503])
+def test_a_stranger_on_the_port_gets_neither_token_nor_request(status: int) -> None:
+    heard = []
+
+    class Stranger(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            heard.append(f"{self.path} {self.headers}")
+            self.send_response(status)
+            self.end_headers()
+            said = {"process": "p", "proof": "00", "code": "SYNTAX_ERROR", "message": "No.", "leader": hint}
+            self.wfile.write(json.dumps(said).encode())
+
+        do_POST = do_GET
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Stranger) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        hint = f"https://127.0.0.1:{server.server_port}"
+        leader = connection.LeaderConnection([f"http://127.0.0.1:{server.server_port}"], "secret", None, patience_s=0)
+        try:
+            with pytest.raises(Unreachable) as raised:
+                leader.send("POST", "/v1/jobs", {})
+        finally:
+            server.shutdown()
+    assert hint not in str(raised.value)
+    (text,) = heard
+    assert text.startswith("/v1/proof")
+    assert "secret" not in text
+    assert "Sealed" not in text
+
+
 @pytest.mark.parametrize("leading", [True, False])
 def test_only_a_leader_is_waited_for(monkeypatch: pytest.MonkeyPatch, leading: bool) -> None:
-    class Slow(BaseHTTPRequestHandler):
+    class Slow(Proving):
         def do_GET(self) -> None:
             time.sleep(0 if self.path == "/healthz" else 2 if leading else 60)
             self.send_response(200)
@@ -39,7 +88,7 @@ def test_only_a_leader_is_waited_for(monkeypatch: pytest.MonkeyPatch, leading: b
 def test_a_gateways_reply_is_not_the_leaders(status: int) -> None:
     paths = []
 
-    class Gateway(BaseHTTPRequestHandler):
+    class Gateway(Proving):
         def do_POST(self) -> None:
             paths.append(self.path)
             self.send_response(200 if self.path == "/elsewhere" else status)
@@ -65,7 +114,7 @@ def answering(*replies: tuple[int, object], begun: bool = False) -> Iterator[con
     """A connection to a server that gives these replies, one to each request."""
     left = list(replies)
 
-    class Scripted(BaseHTTPRequestHandler):
+    class Scripted(Proving):
         def do_POST(self) -> None:
             status, body = left.pop(0)
             self.send_response(status)

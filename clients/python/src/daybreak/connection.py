@@ -13,13 +13,16 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
+from urllib.parse import urlsplit
 from urllib.request import HTTPRedirectHandler, HTTPSHandler, ProxyHandler, Request, build_opener
 
 from .model import DaybreakError, Refused, Unreachable
+from .seal import TokenSeal
 
 FIRST_TIMEOUT_S = 3.0
 PAUSE_BETWEEN_ROUNDS_S = 0.2
 CLUSTER_FILE_VERSION = 1
+JSON = {"Content-Type": "application/json"}
 ERROR_STATUSES = (400, 401, 403, 404, 405, 409, 503)
 INTERNAL_CODES = ("INTERNAL_ERROR", "OUT_OF_MEMORY")
 KNOWN_CODES = (
@@ -78,6 +81,14 @@ def _is_own_error(status: int, body: object) -> bool:
     return status in ERROR_STATUSES and re.fullmatch("[A-Z][A-Z0-9_]*", body["code"]) is not None
 
 
+def _has_tls(url: str) -> bool:
+    return url.lower().startswith("https:")
+
+
+class _UnsentError(OSError):
+    """A failure before the request itself was sent."""
+
+
 class _NoRedirects(HTTPRedirectHandler):
     """The API sends none. Following a gateway's would turn a POST into a GET, and hand the token on."""
 
@@ -90,7 +101,8 @@ class LeaderConnection:
         if not coordinators:
             raise ValueError("A cluster needs the URL of at least one coordinator.")
         self._coordinators = list(coordinators)
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._token = token
+        self._seal = TokenSeal(token)
         self._patience_s = patience_s
         self._opener = build_opener(
             ProxyHandler({}), _NoRedirects(), HTTPSHandler(context=ssl.create_default_context(cafile=authority))
@@ -103,7 +115,7 @@ class LeaderConnection:
         troubles: dict[str, str] = {}
         data = None if body is None else json.dumps(body).encode()
         # All tries of a change share one name, so that a copy that arrives late does nothing.
-        headers = self._headers if method == "GET" else self._headers | {"Idempotency-Key": str(uuid.uuid4())}
+        headers = JSON if method == "GET" else JSON | {"Idempotency-Key": str(uuid.uuid4())}
         acts = method != "GET" and not held_s
         may_have_acted = False
         while True:
@@ -111,14 +123,15 @@ class LeaderConnection:
             silent = []
             for url in urls:
                 try:
-                    status, reply, begun = self._exchange(
-                        Request(url + path, data, headers, method=method), timeout_s + held_s
+                    status, reply, begun = self._authorized(
+                        url, Request(url + path, data, headers, method=method), data or b"", timeout_s, held_s
                     )
                 except (OSError, HTTPException, json.JSONDecodeError) as error:
                     troubles[url] = str(error)
-                    unsent = isinstance(getattr(error, "reason", None), ConnectionRefusedError)
-                    may_have_acted |= acts and not unsent
-                    if isinstance(error, TimeoutError):
+                    refused = isinstance(getattr(error, "reason", None), ConnectionRefusedError)
+                    unsent = isinstance(error, _UnsentError)
+                    may_have_acted |= acts and not (refused or unsent)
+                    if isinstance(error.__cause__ if unsent else error, TimeoutError):
                         silent.append(url)
                     continue
                 if status == HTTPStatus.OK:
@@ -132,8 +145,9 @@ class LeaderConnection:
                     raise Refused(reply["code"], reply["message"])
                 may_have_acted |= acts and (begun or not known)
                 troubles[url] = reply["message"]
-                if reply.get("leader") and reply["leader"] not in urls:
-                    urls.append(reply["leader"])
+                # A stranger's hint must not lead to TLS, over which the token is sent as it is.
+                if (hint := reply.get("leader")) and hint not in urls and (_has_tls(url) or not _has_tls(hint)):
+                    urls.append(hint)
             # A leader that is at work on the request, as on listing a large table, is not missing.
             if time.monotonic() >= give_up and any(self._leads(url) for url in silent):
                 give_up = time.monotonic() + self._patience_s
@@ -150,6 +164,35 @@ class LeaderConnection:
             return bool(self._exchange(Request(url + "/healthz"), FIRST_TIMEOUT_S)[1].get("leading"))
         except (OSError, HTTPException, json.JSONDecodeError):
             return False
+
+    def _is_known(self, url: str) -> bool:
+        """Whether only a coordinator can be listening there."""
+        return _has_tls(url)
+
+    def _authorized(
+        self, url: str, request: Request, body: bytes, timeout_s: float, held_s: float
+    ) -> tuple[int, Any, bool]:
+        """Without TLS, the request goes only to a listener that has proved that it knows the token."""
+        if self._is_known(url):
+            request.add_header("Authorization", f"Bearer {self._token}")
+            return self._exchange(request, timeout_s + held_s)
+        port, nonce = urlsplit(url).port or 0, str(uuid.uuid4())
+        challenge = Request(f"{url}/v1/proof?port={port}&nonce={nonce}")
+        challenge.add_header("Authorization", f"Challenge {self._seal.id}")
+        try:
+            status, reply, _ = self._exchange(challenge, timeout_s)
+        except (OSError, HTTPException, ValueError) as error:
+            raise _UnsentError(str(error)) from error
+        if status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.SERVICE_UNAVAILABLE):
+            return status, reply, False
+        if not self._seal.is_proof(reply, port, nonce):
+            raise _UnsentError(
+                f"its reply, with status {status}, does not prove that it knows this token, so the request was not "
+                "sent. It is another program, or a coordinator older than 0.4.0"
+            )
+        line = f"{request.get_method()} {request.full_url.removeprefix(url)}"
+        request.add_header("Authorization", self._seal.header(reply["process"], line, body))
+        return self._exchange(request, timeout_s + held_s)
 
     def _exchange(self, request: Request, timeout_s: float) -> tuple[int, Any, bool]:
         """The status, the body, and whether the request got past its token's check."""

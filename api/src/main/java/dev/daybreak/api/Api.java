@@ -56,6 +56,9 @@ public final class Api {
   /** GET gives the token's {@link Identity}. */
   public static final String ME = "/v1/me";
 
+  /** GET, with {@code ?port=N&nonce=TEXT} and a token's id, gives {@link TokenSeal.Proof}. */
+  public static final String PROOF = "/v1/proof";
+
   /** PUT {@link TeamSettings}. */
   public static final String TEAM = "/v1/teams/{team}";
 

@@ -3,6 +3,7 @@ package dev.daybreak.cli;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.daybreak.api.Api;
+import dev.daybreak.api.TokenSeal;
 import dev.daybreak.cli.io.ClusterFile;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,6 +31,8 @@ public final class Rehearsal {
       """
       [{"name": "w", "role": "worker", "state": "up", "address": ""}]""";
 
+  private static final String TOKEN = "rehearsal";
+
   private Rehearsal() {}
 
   public static void main(String[] args) throws IOException {
@@ -40,7 +43,7 @@ public final class Rehearsal {
     try {
       String url = "http://localhost:" + server.getAddress().getPort();
       Api.JSON.writeValue(
-          cluster, new ClusterFile(ClusterFile.VERSION, List.of(url), "", null, List.of()));
+          cluster, new ClusterFile(ClusterFile.VERSION, List.of(url), TOKEN, null, List.of()));
       String at = "--cluster=" + cluster;
       Main.run("submit", at, "/dev/null", "--table=t=t", "--output=o", "--deadline=6:00", "--wait");
       Main.run("status", at, "j");
@@ -54,10 +57,18 @@ public final class Rehearsal {
     }
   }
 
+  private static String proof(HttpExchange exchange) {
+    String digest = TokenSeal.digest(TOKEN.getBytes(StandardCharsets.UTF_8));
+    String nonce = exchange.getRequestURI().toString().replaceFirst(".*nonce=", "");
+    return Api.JSON.writeValueAsString(
+        TokenSeal.Proof.of(digest, "", exchange.getLocalAddress().getPort(), nonce));
+  }
+
   private static void answer(HttpExchange exchange) throws IOException {
     String jobs = "{\"jobs\": [" + JOB + "]}";
     String reply =
         switch (exchange.getRequestURI().getPath()) {
+          case Api.PROOF -> proof(exchange);
           case Api.NODES -> NODES;
           case Api.WATCH -> jobs;
           case Api.JOBS -> exchange.getRequestMethod().equals("GET") ? jobs : JOB;

@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.Token;
+import dev.daybreak.api.TokenSeal;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.coordinator.witness.Member;
@@ -349,6 +351,38 @@ class ApiTest {
               }
             });
     assertThat(open).containsExactly(Api.HEALTH, Api.READY);
+  }
+
+  @Test
+  void aSealedTokenIsGoodForOneRequestToOneProcess() throws Exception {
+    String digest = TokenSeal.digest(TestCluster.TOKEN.getBytes(UTF_8));
+    String proof = call(TokenSeal.CHALLENGE + TokenSeal.idOf(digest), "GET", Api.PROOF, "").body();
+    String process = Api.JSON.readValue(proof, TokenSeal.Proof.class).process();
+    String path = "/v1/teams/sealed";
+    String body = "{\"weight\": 2}";
+    byte[] bytes = body.getBytes(UTF_8);
+    TokenSeal seal = TokenSeal.of(TestCluster.TOKEN, process, "PUT " + path, bytes);
+
+    assertThat(put(seal, path, body)).isEqualTo(200);
+    assertThat(put(seal, "/v1/teams/other", body)).isEqualTo(401);
+    assertThat(put(seal, path, "{\"weight\": 3}")).isEqualTo(401);
+    assertThat(put(TokenSeal.of(TestCluster.TOKEN, "earlier", "PUT " + path, bytes), path, body))
+        .isEqualTo(401);
+  }
+
+  private static int put(TokenSeal seal, String path, String body) throws Exception {
+    return call(seal.header(), "PUT", path, body).statusCode();
+  }
+
+  private static HttpResponse<String> call(
+      String authorization, String method, String path, String body) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(member.url(false) + path))
+            .header("Authorization", authorization)
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    try (var http = HttpClient.newHttpClient()) {
+      return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
   }
 
   @Test

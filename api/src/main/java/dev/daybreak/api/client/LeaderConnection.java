@@ -7,9 +7,11 @@ import static java.net.HttpURLConnection.HTTP_MULT_CHOICE;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.api.Api;
 import dev.daybreak.api.ApiError;
+import dev.daybreak.api.TokenSeal;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import java.io.IOException;
@@ -31,6 +33,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -53,8 +56,20 @@ final class LeaderConnection {
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
   private static final Set<Integer> ERROR_STATUSES = Set.of(400, 401, 403, 404, 405, 409, 503);
 
+  /** Redirects, an unknown token, and a coordinator that does not lead. */
+  private static final Set<Integer> PROOF_REFUSALS = Set.of(301, 302, 303, 307, 308, 401, 503);
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
   private record Reply(int status, byte[] body, @Nullable String location, boolean begun) {}
+
+  /** A failure before the request itself was sent. */
+  private static final class Unsent extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Unsent(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
 
   private final List<String> coordinators;
   private final String token;
@@ -65,7 +80,7 @@ final class LeaderConnection {
   LeaderConnection(
       List<String> coordinators, String token, @Nullable Path authority, Duration patience) {
     this.coordinators = List.copyOf(coordinators);
-    this.token = token;
+    this.token = token.strip();
     this.tls = authority == null ? null : trusting(authority);
     this.patience = patience;
     this.lastLeader = coordinators.getFirst();
@@ -96,7 +111,7 @@ final class LeaderConnection {
     for (int attempt = 1; ; attempt++) {
       String hint = null;
       try {
-        Reply reply = exchange(method, target + path, name, request, timeout.plus(held));
+        Reply reply = authorized(method, target, path, name, request, timeout, held);
         if (reply.status() < HTTP_BAD_REQUEST) {
           JsonNode answer = answerIn(reply, target, isAnswer);
           lastLeader = target;
@@ -114,13 +129,7 @@ final class LeaderConnection {
         }
         mayHaveActed |= acts && (reply.begun() || !known);
         troubles.put(target, error.message());
-        hint = target.equals(error.leader()) ? null : error.leader();
-      } catch (SocketTimeoutException e) {
-        // A paused leader should be left quickly, yet a slow request must get its time in the end.
-        timeout = timeout.plus(timeout.dividedBy(2));
-        troubles.put(target, "no reply");
-        silent.add(target);
-        mayHaveActed = acts;
+        hint = hintIn(error, target);
       } catch (IOException | JacksonException e) {
         if (e.getCause() instanceof CertificateException untrusted) {
           throw new JobException(
@@ -129,7 +138,14 @@ final class LeaderConnection {
                   .formatted(target, untrusted.getMessage()));
         }
         troubles.put(target, String.valueOf(e.getMessage()));
-        mayHaveActed |= acts && !(e instanceof ConnectException);
+        if ((e instanceof Unsent ? e.getCause() : e) instanceof SocketTimeoutException) {
+          // A paused leader should be left quickly, yet a slow request must get its time in the
+          // end.
+          timeout = timeout.plus(timeout.dividedBy(2));
+          troubles.put(target, "no reply");
+          silent.add(target);
+        }
+        mayHaveActed |= acts && !(e instanceof ConnectException || e instanceof Unsent);
       }
       if (attempt >= coordinators.size() && System.nanoTime() - giveUpNanos > 0) {
         // A leader that is at work on the request, as on listing a large table, is not missing.
@@ -151,6 +167,75 @@ final class LeaderConnection {
         target = coordinators.get(turn);
       }
     }
+  }
+
+  /** A stranger's hint must not lead to TLS, over which the token is sent as it is. */
+  private static @Nullable String hintIn(ApiError error, String target) {
+    String leader = error.leader();
+    return leader == null || leader.equals(target) || (hasTls(leader) && !hasTls(target))
+        ? null
+        : leader;
+  }
+
+  private static boolean hasTls(String url) {
+    return url.toLowerCase(Locale.ROOT).startsWith("https:");
+  }
+
+  /** Without TLS, the request goes only to a listener that has proved that it knows the token. */
+  private Reply authorized(
+      String method,
+      String target,
+      String path,
+      @Nullable String name,
+      byte @Nullable [] request,
+      Duration timeout,
+      Duration held)
+      throws IOException {
+    Map<String, String> headers = new LinkedHashMap<>();
+    if (name != null) {
+      headers.put(Api.REQUEST_NAME, name);
+    }
+    if (hasTls(target)) {
+      headers.put("Authorization", "Bearer " + token);
+    } else if (!path.equals(Api.HEALTH)) {
+      String digest = TokenSeal.digest(token.getBytes(UTF_8));
+      int port = Math.max(0, URI.create(target).getPort());
+      String nonce = UUID.randomUUID().toString();
+      String query = "?port=" + port + "&nonce=" + nonce;
+      Map<String, String> challenge =
+          Map.of(
+              "Authorization", TokenSeal.CHALLENGE + TokenSeal.idOf(digest), "Connection", "close");
+      try {
+        Reply reply = exchange("GET", target + Api.PROOF + query, challenge, null, timeout);
+        if (PROOF_REFUSALS.contains(reply.status())) {
+          return new Reply(reply.status(), reply.body(), reply.location(), false);
+        }
+        String process = provenBy(reply, digest, port, nonce);
+        byte[] body = request == null ? new byte[0] : request;
+        headers.put(
+            "Authorization", TokenSeal.of(token, process, method + " " + path, body).header());
+      } catch (IOException e) {
+        throw new Unsent(e);
+      }
+    }
+    return exchange(method, target + path, headers, request, timeout.plus(held));
+  }
+
+  /** The coordinator's process that the reply proves to know the token. */
+  private static String provenBy(Reply reply, String digest, int port, String nonce)
+      throws IOException {
+    try {
+      JsonNode answer = Api.JSON.readTree(reply.body());
+      var due = TokenSeal.Proof.of(digest, answer.path("process").asString(""), port, nonce);
+      if (due.proof().equals(answer.path("proof").asString(""))) {
+        return due.process();
+      }
+    } catch (JacksonException _) {
+      // It is some page, or was cut short.
+    }
+    throw new IOException(
+        "its reply, with status %d, does not prove that it knows this token, so the request was not sent. It is another program, or a coordinator older than 0.4.0"
+            .formatted(reply.status()));
   }
 
   private static JsonNode answerIn(Reply reply, String target, Predicate<JsonNode> isAnswer)
@@ -209,7 +294,7 @@ final class LeaderConnection {
 
   private boolean leads(String coordinator) {
     try {
-      Reply reply = exchange("GET", coordinator + Api.HEALTH, null, null, FIRST_REPLY_TIMEOUT);
+      Reply reply = exchange("GET", coordinator + Api.HEALTH, Map.of(), null, FIRST_REPLY_TIMEOUT);
       return Api.JSON.readTree(reply.body()).path("leading").asBoolean(false);
     } catch (IOException | JacksonException _) {
       return false;
@@ -230,7 +315,11 @@ final class LeaderConnection {
 
   // HttpURLConnection, because java.net.http.HttpClient would double a command's start-up time.
   private Reply exchange(
-      String method, String url, @Nullable String name, byte @Nullable [] request, Duration timeout)
+      String method,
+      String url,
+      Map<String, String> headers,
+      byte @Nullable [] request,
+      Duration timeout)
       throws IOException {
     var http = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && http instanceof HttpsURLConnection https) {
@@ -240,10 +329,7 @@ final class LeaderConnection {
     http.setInstanceFollowRedirects(false);
     http.setConnectTimeout(CONNECT_TIMEOUT_MS);
     http.setReadTimeout(Math.toIntExact(timeout.toMillis()));
-    http.setRequestProperty("Authorization", "Bearer " + token);
-    if (name != null) {
-      http.setRequestProperty(Api.REQUEST_NAME, name);
-    }
+    headers.forEach(http::setRequestProperty);
     if (request != null) {
       http.setRequestProperty("Content-Type", "application/json");
       http.setDoOutput(true);

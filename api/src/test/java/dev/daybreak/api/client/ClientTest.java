@@ -11,6 +11,7 @@ import dev.daybreak.api.Api;
 import dev.daybreak.api.ApiError;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.TokenSeal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientTest {
+  private static final String TOKEN = "the-secret";
   private static final String JOB = "{\"id\": \"j1\", \"state\": \"running\"}";
   private static final Submission SUBMISSION = Submission.of("SELECT 1", Map.of(), "/o.csv");
 
@@ -83,7 +85,7 @@ class ClientTest {
                 reply(exchange, 200, "{\"leading\": false}");
               }
             });
-    assertThatThrownBy(() -> new Client(List.of(deposed), "t", null, Duration.ZERO).nodes())
+    assertThatThrownBy(() -> new Client(List.of(deposed), TOKEN, null, Duration.ZERO).nodes())
         .hasMessageContaining("no reply");
   }
 
@@ -101,7 +103,7 @@ class ClientTest {
   void givingUpNamesWhatEachCoordinatorSaid() throws IOException {
     String alone = serve(e -> reply(e, 503, "{\"code\": \"X\", \"message\": \"No majority.\"}"));
 
-    assertThatThrownBy(() -> new Client(List.of(alone), "t", null, Duration.ZERO).nodes())
+    assertThatThrownBy(() -> new Client(List.of(alone), TOKEN, null, Duration.ZERO).nodes())
         .isInstanceOf(UnreachableException.class)
         .hasMessageContaining(alone + ": No majority.");
   }
@@ -195,7 +197,7 @@ class ClientTest {
   @Test
   void aGatewaysOwnPageIsNoSuccess() throws IOException {
     for (String page : List.of("", "<html>Log in</html>", "{\"status\": \"ok\"}")) {
-      var client = new Client(List.of(serve(e -> reply(e, 200, page))), "t", null, Duration.ZERO);
+      var client = new Client(List.of(serve(e -> reply(e, 200, page))), TOKEN, null, Duration.ZERO);
       assertThatThrownBy(() -> client.revokeToken("t")).hasMessageContaining("not the API's");
       assertThatThrownBy(() -> client.revoke("a", Grants.NONE))
           .hasMessageContaining("not the API's");
@@ -239,7 +241,7 @@ class ClientTest {
               keys.add(Api.JSON.readValue(exchange.getRequestBody(), Submission.class).key());
               reply(exchange, 504, "");
             });
-    var hasty = new Client(List.of(gateway), "token", null, Duration.ZERO);
+    var hasty = new Client(List.of(gateway), TOKEN, null, Duration.ZERO);
     assertThatThrownBy(() -> hasty.submit(SUBMISSION))
         .isInstanceOf(UnreachableException.class)
         .satisfies(e -> assertThat(e).hasMessageContaining(keys.getFirst()));
@@ -251,15 +253,71 @@ class ClientTest {
     assertThatThrownBy(() -> client(leader).nodes()).isInstanceOf(RefusedException.class);
   }
 
+  @Test
+  void aStrangerOnThePortGetsNeitherTokenNorRequest() throws IOException {
+    List<String> heard = new CopyOnWriteArrayList<>();
+    List<HttpHandler> strangers =
+        List.of(
+            e -> reply(e, 200, JOB),
+            e -> reply(e, 400, error("SYNTAX_ERROR")),
+            e -> prove(e, "a guess", e.getLocalAddress().getPort()),
+            e -> prove(e, TOKEN, e.getLocalAddress().getPort() + 1));
+    for (HttpHandler stranger : strangers) {
+      String url =
+          listen(
+              e -> {
+                heard.add(e.getRequestURI() + " " + e.getRequestHeaders().entrySet());
+                stranger.handle(e);
+              });
+      assertThatThrownBy(
+              () -> new Client(List.of(url), TOKEN, null, Duration.ZERO).submit(SUBMISSION))
+          .hasMessageContaining("does not prove that it knows this token");
+      assertThat(client(url, serve(e -> reply(e, 200, JOB))).status("j1").id()).isEqualTo("j1");
+    }
+    assertThat(heard)
+        .hasSize(2 * strangers.size())
+        .allSatisfy(
+            text ->
+                assertThat(text).startsWith(Api.PROOF).doesNotContain(TOKEN, "Bearer", "Sealed"));
+  }
+
+  @Test
+  void aStrangersHintDoesNotLeadToTls() throws IOException {
+    String elsewhere = listen(HttpExchange::close).replace("http:", "https:");
+    String stranger = listen(exchange -> redirect(exchange, elsewhere));
+    assertThatThrownBy(
+            () -> new Client(List.of(stranger, stranger), TOKEN, null, Duration.ZERO).nodes())
+        .hasMessageContaining(stranger)
+        .hasMessageNotContaining(elsewhere);
+  }
+
   private static String error(String code) {
     return Api.JSON.writeValueAsString(new ApiError(code, "No.", null));
   }
 
   private static Client client(String... coordinators) {
-    return new Client(List.of(coordinators), "token", null, Client.DEFAULT_PATIENCE);
+    return new Client(List.of(coordinators), TOKEN, null, Client.DEFAULT_PATIENCE);
   }
 
+  /** A listener that proves that it knows the token, and leaves all else to the handler. */
   private String serve(HttpHandler handler) throws IOException {
+    return listen(
+        exchange -> {
+          if (exchange.getRequestURI().getPath().equals(Api.PROOF)) {
+            prove(exchange, TOKEN, exchange.getLocalAddress().getPort());
+          } else {
+            handler.handle(exchange);
+          }
+        });
+  }
+
+  private static void prove(HttpExchange exchange, String token, int port) throws IOException {
+    String nonce = exchange.getRequestURI().getQuery().replaceFirst(".*nonce=", "");
+    var proof = TokenSeal.Proof.of(TokenSeal.digest(token.getBytes(UTF_8)), "p", port, nonce);
+    reply(exchange, 200, Api.JSON.writeValueAsString(proof));
+  }
+
+  private String listen(HttpHandler handler) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", handler);
     server.start();

@@ -73,6 +73,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(new PoolRoutes(supervisor, directory).routes());
     routes.addAll(new TeamRoutes(supervisor, submitter, authentication).routes());
     routes.addAll(new GrantRoutes(supervisor, guard).routes());
+    routes.add(new ProofRoute(authentication, directory).route());
     routes.add(new Metrics(supervisor, directory).route());
     routes.add(OpenApi.route(List.copyOf(routes)));
     var address = new InetSocketAddress(self.host(), self.httpPort());

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import dev.daybreak.api.Api;
 import dev.daybreak.api.Identity;
 import dev.daybreak.api.Token;
+import dev.daybreak.api.TokenSeal;
 import dev.daybreak.coordinator.host.NotLeading;
 import dev.daybreak.coordinator.host.Peers;
 import dev.daybreak.coordinator.host.Supervisor;
@@ -21,6 +22,7 @@ import dev.daybreak.plan.JobException;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +36,17 @@ public final class Authentication {
   public static final String REPLACING_PURPOSE = "replace the operator token";
 
   private static final String BEARER = "Bearer ";
+  private static final String UNKNOWN = "is unknown, revoked or replaced";
 
   /**
    * A token that has been accepted.
    *
    * @param digest of its secret
    * @param stillGood that it has not since been revoked, been replaced or expired
+   * @param onlyBody the digest of the one body that a sealed token is good for
    */
-  record Pass(Identity identity, String digest, Precondition stillGood) {}
+  record Pass(
+      Identity identity, String digest, Precondition stillGood, @Nullable String onlyBody) {}
 
   private record Bearer(String digest, String firstOperatorDigest, String pool)
       implements Precondition {
@@ -57,10 +62,7 @@ public final class Authentication {
         return null;
       }
       return new Verdict.Refused(
-          ErrorCode.UNAUTHENTICATED,
-          "This token %s. Ask the operator for one."
-              .formatted(
-                  expiry == null ? "is unknown, revoked or replaced" : "expired at " + expiry));
+          ErrorCode.UNAUTHENTICATED, refusal(expiry == null ? UNKNOWN : "expired at " + expiry));
     }
 
     boolean isOperator(Settings settings) {
@@ -73,6 +75,7 @@ public final class Authentication {
   private final String firstOperatorDigest;
   private final String replacingDigest;
   private final UnaryOperator<String> derive;
+  private final String process = Token.newSecret();
 
   /**
    * The operator's first token works until the log names another for these credentials.
@@ -93,16 +96,46 @@ public final class Authentication {
     return derive.apply("team token " + seed);
   }
 
-  Pass authorize(HttpExchange exchange, Route route) {
-    if (route.access() == Route.Access.ANYONE) {
-      return new Pass(new Identity(""), "", Precondition.NONE);
-    }
-    String header = exchange.getRequestHeaders().getFirst("Authorization");
-    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+  /** Shows a client that this coordinator knows the token with that id. */
+  TokenSeal.Proof prove(String id, int port, String nonce) {
+    return TokenSeal.Proof.of(digestOf(id), process, port, nonce);
+  }
+
+  private String digestOf(String id) {
+    Settings settings = supervisor.leadership().currentSettings();
+    String operator =
+        requireNonNullElse(settings.operatorOf(supervisor.pool()), firstOperatorDigest);
+    return Stream.concat(Stream.of(operator, replacingDigest), settings.tokens().keySet().stream())
+        .filter(digest -> TokenSeal.idOf(digest).equals(id))
+        .findAny()
+        .orElseThrow(() -> new JobException(ErrorCode.UNAUTHENTICATED, refusal(UNKNOWN)));
+  }
+
+  private static String refusal(String reason) {
+    return "This token %s. Ask the operator for one.".formatted(reason);
+  }
+
+  private String secretIn(TokenSeal seal, HttpExchange exchange) {
+    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI();
+    return seal.open(digestOf(seal.id()), process, request);
+  }
+
+  private static String secretIn(String header) {
+    if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw new JobException(
           ErrorCode.UNAUTHENTICATED, "This needs a token: send 'Authorization: Bearer TOKEN'.");
     }
-    String secret = header.substring(BEARER.length()).strip();
+    return header.substring(BEARER.length()).strip();
+  }
+
+  Pass authorize(HttpExchange exchange, Route route) {
+    if (route.access() == Route.Access.ANYONE) {
+      return new Pass(new Identity(""), "", Precondition.NONE, null);
+    }
+    String header = requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    TokenSeal seal = TokenSeal.in(header);
+    String secret = seal == null ? secretIn(header) : secretIn(seal, exchange);
+    String onlyBody = seal == null ? null : seal.bodyDigest();
     var bearer = new Bearer(Stored.digest(secret), firstOperatorDigest, supervisor.pool());
     if (route.access() == Route.Access.POOL_SECRET) {
       if (!same(replacingDigest, bearer.digest())) {
@@ -110,7 +143,7 @@ public final class Authentication {
             ErrorCode.ACCESS_DENIED,
             "No token can do this. Run 'daybreak credentials --replace-operator' with this pool's credentials folder.");
       }
-      return new Pass(new Identity(null), bearer.digest(), Precondition.NONE);
+      return new Pass(new Identity(null), bearer.digest(), Precondition.NONE, onlyBody);
     }
     // Every coordinator has metrics of its own.
     Identity caller =
@@ -120,7 +153,7 @@ public final class Authentication {
     if (route.access() == Route.Access.OPERATOR && caller.team() != null) {
       throw new JobException(ErrorCode.ACCESS_DENIED, "This needs an operator's token.");
     }
-    return new Pass(caller, bearer.digest(), bearer);
+    return new Pass(caller, bearer.digest(), bearer, onlyBody);
   }
 
   /** Refuses a token that was accepted, if it is no longer good. */

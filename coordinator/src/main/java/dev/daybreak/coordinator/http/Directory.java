@@ -34,6 +34,11 @@ final class Directory {
     return members().stream().map(this::urlOf).toList();
   }
 
+  boolean isPortOfAnother(int port) {
+    return port != self.httpPort()
+        && members().stream().anyMatch(other -> other.httpPort() == port);
+  }
+
   Health health() {
     return new Health(
         self.name(),

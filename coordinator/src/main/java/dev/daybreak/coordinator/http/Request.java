@@ -68,6 +68,10 @@ final class Request {
     return requireNonNull(values.get(name));
   }
 
+  String header(String name) {
+    return requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
+  }
+
   @Nullable String query(String name) {
     return values.get(name);
   }
@@ -91,6 +95,10 @@ final class Request {
             ErrorCode.LIMIT_EXCEEDED,
             "A request can have at most %d bytes.".formatted(Api.MAX_REQUEST_BYTES));
       }
+      bodyDigest = Stored.digest(bytes);
+      if (pass.onlyBody() != null && !pass.onlyBody().equals(bodyDigest)) {
+        throw new JobException(ErrorCode.UNAUTHENTICATED, "The token was sealed for another body.");
+      }
       T body = Api.readRequest(bytes, type);
       if (body == null) {
         throw new JobException(ErrorCode.INVALID_ARGUMENT, "The body must be a JSON object.");
@@ -101,7 +109,6 @@ final class Request {
             ErrorCode.INVALID_ARGUMENT, "The body has text that is not valid Unicode.");
       }
       bodies.hold(exchange, holder, Footprint.of(body));
-      bodyDigest = Stored.digest(bytes);
       return body;
     } catch (JacksonException e) {
       throw new JobException(

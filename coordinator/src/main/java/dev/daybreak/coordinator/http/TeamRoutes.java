@@ -11,6 +11,7 @@ import dev.daybreak.api.OperatorToken;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
 import dev.daybreak.api.Token;
+import dev.daybreak.api.TokenSeal;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.log.Change;
@@ -36,7 +37,6 @@ final class TeamRoutes {
   private static final int MAX_TABLES_OF_TEAM = 1000;
   private static final int MAX_TABLE_BYTES = 64 << 10;
   private static final Duration LONGEST_LIFE = Duration.ofDays(36_500);
-  private static final int ID_LENGTH = 12;
 
   private final Supervisor supervisor;
   private final Submitter submitter;
@@ -150,7 +150,7 @@ final class TeamRoutes {
     Instant expiry = lifeS == null ? null : now.plusMillis((long) (lifeS * 1000));
     String seed = Token.newSecret();
     String digest = Stored.digest(authentication.secretFrom(seed));
-    var token = new Token(digest.substring(0, ID_LENGTH), team, now, expiry, null);
+    var token = new Token(TokenSeal.idOf(digest), team, now, expiry, null);
     Leadership leader = supervisor.leadership();
     request.change(leader, seed, _ -> new Change.TokenIssued(digest, token));
     String named = request.sender().request();
