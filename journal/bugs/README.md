@@ -18,6 +18,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A bucket's folder with brackets in its name was read as a glob](bucket-folder-taken-for-glob.md)
 - [lake.hubs@test overwrote lake.hubs](catalog-at-sign-overwrites.md)
 - [A gateway's 404 failed commits, and could delete a committed snapshot's files](catalog-gateway-404.md)
+- [A job published twice in a catalog that pages its lists](catalog-pages-publish-twice.md)
 - [Behind a 301 or 302, every write succeeded and committed nothing](catalog-redirect-loses-commit.md)
 - [A job that ran while the clock was behind lost its key at the next failover](clock-behind-forgets-newest.md)
 - [A cloned machine forgot a disk that it never had](clone-forgets-added-disk.md)
@@ -40,6 +41,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An allowed folder below a mount point is not always noted](folder-on-a-disk-is-not-noted.md) (open)
 - [A stray file on a follower moved the pool's outputs there](followers-stray-file-takes-outputs.md)
 - [A late commit took a freed number, and nobody read it](freed-version-number.md)
+- [In a bucket, Hadoop's copy replaced a version that a job had committed](hadoop-bucket-race.md)
 - [Hadoop's rename replaced a version that a job had committed](hadoop-local-race.md)
 - [One team's large jobs erased another team's key](history-evicts-keys.md)
 - [A late commit landed after its job had failed and deleted its files](late-commit-after-new-location.md)
@@ -127,7 +129,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`2026.01.31` and `09:30` were compared with ISO constants as text](dotted-dates-compare-as-text.md)
 - [A date such as 1/2/2026 matched no date that came from a WITH](doubtful-date-through-with.md)
 - [Four clauses were accepted and then dropped](dropped-clauses.md)
-- [A new table that was dropped after a lost reply was made again](dropped-new-table-returns.md) (open)
+- [A new table that was dropped after a lost reply was made again](dropped-new-table-returns.md)
 - [Arrow's durations lose their unit](durations-lose-their-unit.md)
 - [pandas' durations and Oracle's timestamps were ordered as text](durations-ordered-as-text.md)
 - [An empty folder with brackets in its name was read as a glob](empty-folder-taken-for-glob.md)
@@ -154,9 +156,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A glob read only what it excluded, and skipped folders with a line end in their names](glob.md)
 - [A cast failed on a row that an earlier condition removes](guard.md)
 - [A function read a key that the query did not name](hidden-key.md)
-- [A dropped column's values return in an imported file](imported-dropped-column-returns.md) (open)
+- [A column that the catalog masks was read unmasked](catalog-restrictions-ignored.md)
+- [Values entered manifests although the table's metrics were `none`](metrics-none-ignored.md)
+- [A dropped column's values return in an imported file](imported-dropped-column-returns.md)
 - [An imported Iceberg file lost a column when another took its old name](imported-file-after-rename.md)
+- [An imported column was null if the file spelled it in another case](imported-name-in-other-case.md)
 - [A null in an imported file's partition column matched no filter](imported-null-in-partition.md)
+- [A partition's column showed a null that no filter found](imported-nulls-without-counts.md)
+- [Files were skipped by bounds of times that were in milliseconds, or cut to them](imported-time-bounds.md)
 - [An imported file's values moved to a new column of their old name](imported-rename-then-add.md)
 - [Trino's instants were times on a clock](instant-of-trino.md)
 - [`INTERVAL (1.5) HOUR` was one hour](interval-drops-fraction.md)
@@ -239,7 +246,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Some stand-ins for null were still counted](stand-ins-still-counted.md)
 - [False statistics in a Parquet footer blanked columns and hid rows](statistics.md)
 - [A file that shared no column with its table added rows of nulls](stranger.md)
-- [A version that landed after its table was dropped stayed in the folder](stray-version-stays.md) (open)
+- [A version that landed after its table was dropped stayed in the folder](stray-version-stays.md)
 - [`string_agg(v ORDER BY v)` ordered number parameters as text](string-agg-orders-parameters-as-text.md)
 - [Subtotals named Total were summed, and a column of one year passed for a total](subtotals-named-total.md)
 - [A last row labelled Summe was summed with the rest](summe-row-counts-twice.md)
@@ -411,7 +418,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A hot `string_agg` beside another aggregate killed a small worker](hot-string-agg-exhausts-heap.md)
 - [A cut window that reached over 2,048 rows failed as INTERNAL_ERROR](hot-window-long-offset.md)
 - [A healthy worker was blamed for ever for another's hung disk](hung-disk.md)
-- [A file that is imported after a list or struct was renamed is refused](imported-after-nested-rename.md) (open)
+- [A file that is imported after a list or struct was renamed is refused](imported-after-nested-rename.md)
 - [An earlier inequality does not guard the cast keys of a subquery over two tables](inequality-leaves-outer-cast-unguarded.md) (open)
 - [A join on a cast tried every pair if a subquery was written before it](join-key-after-subquery.md)
 - [A join of an integer to a double tried every pair](join-of-integer-and-double.md)

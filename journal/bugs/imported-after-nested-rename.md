@@ -2,8 +2,7 @@
 
 - **Harm:** a job fails for no fault of its own
 - **Found by:** an independent tester (a model), trying the last fixes
-- **Test:** `OddTablesTest.aLaterImportIsReadIfTheRenamedColumnIsAList`, expected to fail
-- **Open:** no fix was tried
+- **Test:** `OddTablesTest.aLaterImportIsReadIfTheRenamedColumnIsAList`
 
 ## How it showed
 
@@ -16,5 +15,4 @@ A list or struct `kg` was renamed to `v1`, and a `BIGINT` was added as `kg`. The
 It looks only at the measured columns, and those leave out the types that no query can use.
 
 ## Fix
-
-None. The plan would have to mark such a column as absent too. A manifest counts the values of its leaves, so the lack of a count for the column itself does not show that.
+[The manifest entry decides](../imported-files.md). A count of a leaf stands for the columns that enclose it.

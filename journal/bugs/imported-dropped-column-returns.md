@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** the author of [the fix for a rename](imported-rename-then-add.md)
-- **Test:** `OddTablesTest.aColumnThatIsDroppedAndAddedAgainIsNullInAnImportedFile`, expected to fail
-- **Open:** no fix was built
+- **Test:** `OddTablesTest.aColumnThatIsDroppedAndAddedAgainIsNullInAnImportedFile`, `countsTellTheTwoApartOnceSnapshotsHaveExpired`, `swappedNamesAreRefused`
 
 ## How it showed
 A column was dropped, and another added under its name. A file with no field ids gave the old values for it. By reading, two columns that swap names swap their values.
@@ -12,4 +11,4 @@ A column was dropped, and another added under its name. A file with no field ids
 Iceberg's library moves the name in the table's mapping, which is followed as written.
 
 ## Fix
-None. The refusal that mends a rename would here also refuse every file that is imported afterwards, since those have the same names. It needs each file's own age, or the ids in its manifest entry, in the plan.
+[The manifest entry decides](../imported-files.md) which of a name's columns the file has.

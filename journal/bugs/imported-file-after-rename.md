@@ -2,7 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), connectors
-- **Test:** `OddTablesTest.anImportedFileIsRefusedOnceTwoOfItsNamesMeanOneColumn`
+- **Test:** `OddTablesTest.aNameThatTheMappingHasMovedMeansTheColumnThatNoOtherClaims`
 
 ## How it showed
 
@@ -13,5 +13,4 @@ After `a` was renamed to `old` and `b` to `a`, reading `a` from a file with no f
 Iceberg's library moves the name `a` to the second column in the table's name mapping. Both of the file's columns then map to one id, and none to the other.
 
 ## Fix
-
-The metadata no longer says which is which, so the file cannot be read. `ColumnsById` refuses a query of the doubled column, or of one that such a file seems to lack, and names the property to correct.
+At first such a file was refused. It is now read: only one column has ever been `b`, which [leaves the other for `a`](../imported-files.md).

@@ -11,4 +11,4 @@ pyiceberg's `add_files` put a file with north, null and north in the partition n
 The partition's value was taken for the column's bounds, though the same entry counted a null.
 
 ## Fix
-If the count of nulls contradicts the value, the bounds cover both. An entry with no such count is still believed.
+If the count of nulls contradicts the value, the file's own values and bounds are used. Otherwise [the column is the partition's value](imported-nulls-without-counts.md).

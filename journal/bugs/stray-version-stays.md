@@ -3,7 +3,6 @@
 - **Harm:** wrong answer
 - **Found by:** the author of an earlier fix, by reading
 - **Test:** `IcebergFolderTest.aVersionThatLandsAfterADropIsNotLeftForOtherEngines`, `aLateDeleteOfSuchAVersionSparesTheOneThatHasReplacedIt`, `TableCommitTest.aVersionThatLandsAfterADropAndTheJobsEndIsSwept`
-- **Open:** in a bucket that ignores `If-Match` on a delete. No delete is safe there
 
 ## How it showed
 A table at a path was dropped just as a job committed. The job failed, but other engines could take its `vN.metadata.json` for a version of a new table there.
@@ -18,3 +17,9 @@ Each sweep of a job that did not succeed costs one more look at the table.
 
 With no condition, a delete can be held up while the name is freed and taken by a confirmed version, and nothing can take the request back. That would
 lose rows, which is worse. A conditional write cannot help either: Hadoop's catalog goes by the name, whatever the content.
+
+## Why the rest is an assumption
+No client can prevent it. S3 conditions no write on another key, so a drop of the folder cannot stop a PUT that is under way. A multipart upload outlives
+an outsider's drop too. A copy from a file inside the folder would narrow the window, but a drop lists and then deletes key by key. So `If-Match` on deletes
+is among the [assumptions of the store](../../docs/promises.md#what-they-assume-of-the-store). A second reader (a model) checked this argument.
+`aStoreThatDeletesOnNoConditionIsSentNoDeleteOfAVersion` shows that Daybreak's own answers stay right without it.

@@ -33,15 +33,18 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +61,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CatalogCommitTest {
   private static final Schema SCHEMA =
       new Schema(Types.NestedField.optional(1, "n", Types.IntegerType.get()));
+
+  private static final String UNPUBLISHED = "daybreak_new_";
 
   /** What becomes of the next request that commits. */
   private static final AtomicReference<StoreProxy.Rule> NEXT_COMMIT = new AtomicReference<>();
@@ -100,7 +105,13 @@ class CatalogCommitTest {
     catalog.close();
   }
 
-  private static boolean commits(StoreRequest request) {
+  /** Whether it would publish a job's rows. For a new table, that is its rename. */
+  static boolean commits(StoreRequest request) {
+    return request.target().endsWith("/rename")
+        || (addsSnapshot(request) && !request.target().contains(UNPUBLISHED));
+  }
+
+  private static boolean addsSnapshot(StoreRequest request) {
     return new String(request.body(), UTF_8).contains("add-snapshot");
   }
 
@@ -367,26 +378,111 @@ class CatalogCommitTest {
   void aNewTableThatIsDroppedAfterALostReplyIsNotMadeAgain() {
     var table = TableIdentifier.parse(name);
     loseReply(504, () -> catalog.tables().dropTable(table, false));
-    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     assertThat(catalog.tables().tableExists(table)).isFalse();
   }
 
-  @Test
-  void norIsItInACatalogThatKeepsNoKeys() {
-    var table = TableIdentifier.parse(name);
+  /** The names in the catalog of the tables in this test's folder. */
+  private List<String> namesOfItsFolder() {
+    String place = table().location();
+    return catalog.tables().listTables(Namespace.of("lake")).stream()
+        .filter(each -> liesAt(each, place))
+        .map(TableIdentifier::toString)
+        .toList();
+  }
+
+  private static boolean liesAt(TableIdentifier table, String place) {
+    try {
+      return catalog.tables().loadTable(table).location().equals(place);
+    } catch (NoSuchTableException swept) {
+      return false;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostRequestForTheJobsOwnNameLeavesOneTable(boolean lands) throws Exception {
+    var due = new AtomicBoolean(true);
     others =
         request ->
-            new StoreRequest(
-                    request.store(),
-                    request.head().replaceAll("(?im)^Idempotency-Key.*\r\n", ""),
-                    request.body())
-                .pass();
-    loseReply(504, () -> catalog.tables().dropTable(table, false));
-    var _ = write(1, Mode.CREATE);
-    KnownIssue.shows(
-        "dropped-new-table-returns",
-        "made again",
-        () -> assertThat(catalog.tables().tableExists(table)).as("made again").isFalse());
+            addsSnapshot(request) && due.getAndSet(false) && (!lands || request.pass().length > 0)
+                ? request.reply(504, "No server")
+                : request.pass();
+    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(due).isFalse();
+    assertThat(rows(name)).containsExactly("1");
+    assertThat(namesOfItsFolder()).containsExactly(name);
+  }
+
+  @Test
+  void anAppendThatLosesTheRaceToCreateLeavesOneTable() throws Exception {
+    NEXT_COMMIT.set(
+        request -> {
+          append(1);
+          return request.pass();
+        });
+    append(2);
+    assertThat(rows(name)).containsExactly("1", "2");
+    assertThat(namesOfItsFolder()).containsExactly(name);
+  }
+
+  @Test
+  void aRenameThatAProxyRepeatsIsNoFailure() throws Exception {
+    var renamed = new AtomicReference<String>();
+    NEXT_COMMIT.set(
+        request -> {
+          var _ = request.pass();
+          renamed.set(rename());
+          return request.pass();
+        });
+    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(rows(renamed.get())).containsExactly("1");
+  }
+
+  @Test
+  void aRenamedTableIsFoundOnTheSecondPageOfEachList() throws Exception {
+    String firstPage = "{\"namespaces\": [], \"identifiers\": [], \"next-page-token\": \"0\"}";
+    others =
+        request ->
+            request.method().equals("GET") && request.target().matches(".*/(namespaces|tables)")
+                ? request.reply(200, firstPage)
+                : request.pass();
+    var renamed = new AtomicReference<String>();
+    loseReply(504, () -> renamed.set(rename()));
+    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(catalog.tables().tableExists(TableIdentifier.parse(name))).isFalse();
+    assertThat(rows(renamed.get())).containsExactly("1");
+  }
+
+  /** From now on, the catalog gives the table with this further member. */
+  private void loadWith(String member) {
+    others =
+        request ->
+            request.method().equals("GET")
+                    && request.target().contains(name.replace(".", "/tables/"))
+                ? request.reply(
+                    200,
+                    "{\"metadata\": %s, %s}"
+                        .formatted(
+                            TableMetadataParser.toJson(table().operations().current()),
+                            member.replace('\'', '"')))
+                : request.pass();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'read-restrictions': {'required-column-projections': [{'field-id': 1, 'action': 'replace-with-null'}]}",
+        "'read-restrictions': {'required-row-filter': false}",
+        "'config': {'scan-planning-mode': 'server'}"
+      })
+  void aTableThatTheCatalogRestrictsIsNotRead(String restriction) throws Exception {
+    append(1);
+    loadWith(restriction);
+    assertThatThrownBy(() -> rows(name)).hasMessageContaining("which Daybreak cannot apply");
+    append(2);
+    loadWith("'read-restrictions': {'required-column-projections': []}");
+    assertThat(rows(name)).containsExactly("1", "2");
   }
 
   @Test

@@ -101,7 +101,7 @@ class CatalogTablesTest {
     if (request.target().contains("/tables/echo")) {
       return request.reply(403, "Not with " + token + " or " + SECRET);
     }
-    StoreProxy.Rule rule = body.contains("add-snapshot") ? NEXT_COMMIT.getAndSet(null) : null;
+    StoreProxy.Rule rule = CatalogCommitTest.commits(request) ? NEXT_COMMIT.getAndSet(null) : null;
     return rule == null ? request.pass() : rule.answer(request);
   }
 
@@ -226,9 +226,9 @@ class CatalogTablesTest {
         assertThat(NEXT_COMMIT.get()).isNull();
         if (late.getAndSet(null) instanceof StoreRequest request) {
           String version = versionOf(name);
-          // The catalog answers a second creation as it did the first.
+          // A second rename finds no table under the job's own name.
           assertThat(new String(request.pass(), UTF_8))
-              .startsWith(n == 1 ? "HTTP/1.1 200" : "HTTP/1.1 409");
+              .startsWith(n == 1 ? "HTTP/1.1 404" : "HTTP/1.1 409");
           assertThat(versionOf(name)).isEqualTo(version);
         }
         if (i == mishaps.size() - 1) {

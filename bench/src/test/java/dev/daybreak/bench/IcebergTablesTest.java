@@ -39,6 +39,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -298,6 +300,41 @@ class IcebergTablesTest {
             List.of(first));
     finish(job.writing(new TableWrite(TableWrite.Mode.CREATE, List.of("day"))));
     assertThat(conditional).hasSizeGreaterThanOrEqualTo(8).containsOnly(true);
+  }
+
+  /**
+   * Hadoop's catalog has seen that version 2 is free, and copies its file there after the job's.
+   */
+  @Test
+  void aCopyOverTheJobsVersionLosesNoRows() {
+    String table = "iceberg:s3://out/raced";
+    String metadata = "s3://out/raced/metadata/";
+    var append = new TableWrite(TableWrite.Mode.APPEND, List.of());
+    finish(Submission.of("SELECT 1 AS n", Map.of(), table).writing(append));
+    String first = metadata + "v1.metadata.json";
+    TableMetadata base =
+        TableMetadataParser.fromJson(
+            first, new String(reader.get(first).orElseThrow().bytes(), UTF_8));
+    byte[] theirs =
+        TableMetadataParser.toJson(base.replaceProperties(Map.of("comment", "theirs")))
+            .getBytes(UTF_8);
+    String temporary = metadata + UUID.randomUUID() + ".metadata.json";
+    reader.put(temporary, theirs, Condition.IF_ABSENT);
+    var due = new AtomicBoolean(true);
+    proxy.follow(
+        request -> {
+          byte[] reply = request.pass();
+          if (request.method().equals("GET")
+              && request.target().endsWith("raced/metadata/v2.metadata.json")
+              && due.getAndSet(false)) {
+            reader.put(metadata + "v2.metadata.json", theirs, Condition.ALWAYS);
+            reader.delete(temporary);
+          }
+          return reply;
+        });
+    finish(Submission.of("SELECT 2 AS n", Map.of(), table).writing(append));
+    assertThat(due).isFalse();
+    assertThat(rows("FROM t", table)).containsExactly("1", "2");
   }
 
   @Test

@@ -223,7 +223,7 @@ class DigitParametersTest {
         "n > 1 AND month = $m::INT | 9",
         "n <> 9 AND month <> $m | 1 10",
         "n > 1 AND concat('2025', month) < $year::VARCHAR | 9 10",
-"n > 1 AND concat('20', month) < $year | 9 10"
+        "n > 1 AND concat('20', month) < $year | 9 10"
       })
   void otherTextIsComparedWhereBothReadingsAgree(String condition, String rows) throws IOException {
     assertThat(run("SELECT n FROM v WHERE " + condition)).isEqualTo(rows);

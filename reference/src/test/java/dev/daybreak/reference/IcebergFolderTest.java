@@ -13,7 +13,6 @@ import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.table.Tables;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -328,7 +327,7 @@ class IcebergFolderTest {
   }
 
   @Test
-  void aStoreThatDeletesOnNoConditionIsLeftNoSuchVersionEither() {
+  void aStoreThatDeletesOnNoConditionIsSentNoDeleteOfAVersion() {
     String job = leaveStray();
     var careless =
         (ObjectStore)
@@ -344,10 +343,9 @@ class IcebergFolderTest {
                 });
     new TableSweep(careless, Catalog.NONE, t.url(), job, _ -> {}).discard();
     assertThat(t.store.list(t.root.toString(), 100)).allMatch(file -> file.url().endsWith(VERSION));
-    KnownIssue.shows(
-        "stray-version-stays",
-        "not to exist",
-        () -> assertThat(t.metadata("v2" + VERSION)).doesNotExist());
+    assertThat(t.metadata("v2" + VERSION)).exists();
+    append(10);
+    assertThat(t.query("FROM t")).containsExactly("10");
   }
 
   @Test

@@ -6,9 +6,11 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -17,6 +19,7 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +32,7 @@ class OddTablesTest {
   @TempDir Path folder;
 
   @Test
-  void anImportedFileIsRefusedOnceTwoOfItsNamesMeanOneColumn() {
+  void aNameThatTheMappingHasMovedMeansTheColumnThatNoOtherClaims() {
     var schema =
         new Schema(
             optional(1, "a", Types.IntegerType.get()), optional(2, "b", Types.IntegerType.get()));
@@ -41,10 +44,7 @@ class OddTablesTest {
       table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
       table.updateSchema().renameColumn("a", "old").commit();
       table.updateSchema().renameColumn("b", "a").commit();
-      for (String column : new String[] {"a", "old"}) {
-        assertThatThrownBy(() -> tables.query("SELECT %s FROM t".formatted(column)))
-            .hasMessageContainingAll("\"a\" and \"b\"", "name-mapping");
-      }
+      assertThat(tables.query("SELECT old, a FROM t")).containsExactly("1,2");
     }
   }
 
@@ -65,11 +65,16 @@ class OddTablesTest {
   }
 
   @Test
-  void soIsOneWhoseColumnsNameHasGoneToANewColumn() {
+  void aNameThatHasGoneToAYoungerColumnKeepsItsMeaning() {
     try (var tables = new TestTable(folder)) {
       Table table = imported(tables);
       table.updateSchema().renameColumn("kg", "net").commit();
       table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
+      assertThat(tables.query("SELECT * FROM t")).containsExactly("1,10,");
+
+      // Imported now, with no counts, the same file could have either column.
+      table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+      append(tables, table, "SELECT 1 AS id, 10 AS kg", "");
       for (String column : new String[] {"net", "kg"}) {
         assertThatThrownBy(() -> tables.query("SELECT %s FROM t".formatted(column)))
             .hasMessageContainingAll("\"kg\"", "\"net\"", "name-mapping");
@@ -85,7 +90,7 @@ class OddTablesTest {
   }
 
   @Test
-  void butNotOneThatHasBothColumnsOrItsOwnIds() {
+  void aFileThatHasBothColumnsOrItsOwnIdsIsRead() {
     try (var tables = new TestTable(folder)) {
       Table table = imported(tables);
       table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
@@ -113,7 +118,7 @@ class OddTablesTest {
   }
 
   @Test
-  void norOneThatItsManifestShowsToHaveOnlyTheNewColumn() {
+  void soIsOneThatItsManifestShowsToHaveOnlyTheNewColumn() {
     try (var tables = new TestTable(folder)) {
       var _ = importedLate(tables, "SELECT 2 AS id, 21 AS kg", Map.of(1, 1L, 3, 1L));
       assertThat(tables.query("SELECT * FROM t")).containsExactly("1,10,", "2,,21");
@@ -139,10 +144,7 @@ class OddTablesTest {
           .newAppend()
           .appendFile(tables.dataFile(table, file).withMetrics(metrics).build())
           .commit();
-      KnownIssue.shows(
-          "imported-after-nested-rename",
-          "name-mapping",
-          () -> assertThat(tables.query("SELECT id, kg FROM t")).containsExactly("2,21"));
+      assertThat(tables.query("SELECT id, kg FROM t")).containsExactly("2,21");
     }
   }
 
@@ -153,11 +155,7 @@ class OddTablesTest {
           importedLate(tables, "SELECT 2 AS id, 20 AS v1, 21 AS kg", Map.of(1, 1L, 2, 1L, 3, 1L));
       table.updateSchema().renameColumn("kg", "v2").commit();
       table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
-      for (String column : new String[] {"v2", "kg"}) {
-        assertThatThrownBy(() -> tables.query("SELECT %s FROM t".formatted(column)))
-            .hasMessageContainingAll("\"kg\"", "\"v2\"", "name-mapping");
-      }
-      assertThat(tables.query("SELECT v1 FROM t")).containsExactly("10", "20");
+      assertThat(tables.query("SELECT v1, v2, kg FROM t")).containsExactly("10,,", "20,21,");
     }
   }
 
@@ -167,10 +165,142 @@ class OddTablesTest {
       Table table = imported(tables);
       table.updateSchema().deleteColumn("kg").commit();
       table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
-      KnownIssue.shows(
-          "imported-dropped-column-returns",
-          "1,10",
-          () -> assertThat(tables.query("SELECT * FROM t")).containsExactly("1,"));
+      assertThat(tables.query("SELECT * FROM t")).containsExactly("1,");
+    }
+  }
+
+  /** Imports one row, with a count for each of these ids. */
+  private static void appendCounted(TestTable tables, Table table, String sql, Integer... ids) {
+    var counts = Stream.of(ids).collect(Collectors.toMap(id -> id, _ -> 1L));
+    var metrics = new Metrics(1L, null, counts, null, null);
+    table
+        .newAppend()
+        .appendFile(tables.dataFile(table, tables.parquet(sql, "")).withMetrics(metrics).build())
+        .commit();
+  }
+
+  /** Its files have an earlier {@code kg} and today's, and the first one's snapshot has expired. */
+  private static void importAroundADrop(TestTable tables, boolean forgetSchemas) {
+    Table table = imported(tables);
+    table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    appendCounted(tables, table, "SELECT 1 AS id, 10 AS kg", 1, 2);
+    table.updateSchema().deleteColumn("kg").commit();
+    table.updateSchema().addColumn("kg", Types.IntegerType.get()).commit();
+    appendCounted(tables, table, "SELECT 2 AS id, 20 AS kg", 1, 3);
+    table
+        .expireSnapshots()
+        .expireOlderThan(Long.MAX_VALUE)
+        .deleteWith(_ -> {})
+        .cleanExpiredMetadata(forgetSchemas)
+        .commit();
+  }
+
+  @Test
+  void countsTellTheTwoApartOnceSnapshotsHaveExpired() {
+    try (var tables = new TestTable(folder)) {
+      importAroundADrop(tables, false);
+      assertThat(tables.query("FROM t")).containsExactly("1,", "2,20");
+      assertThat(tables.query("SELECT id FROM t WHERE kg IS NULL")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void aColumnIsRefusedIfItsFileCountsAnIdThatTheTableHasForgotten() {
+    try (var tables = new TestTable(folder)) {
+      importAroundADrop(tables, true);
+      assertThatThrownBy(() -> tables.query("FROM t"))
+          .hasMessageContainingAll("\"kg\"", "a dropped column");
+      assertThat(tables.query("SELECT id FROM t")).containsExactly("1", "2");
+    }
+  }
+
+  @Test
+  void swappedNamesAreRefused() {
+    try (var tables = new TestTable(folder)) {
+      Table table = imported(tables);
+      table.updateSchema().renameColumn("kg", "spare").commit();
+      table.updateSchema().renameColumn("id", "kg").commit();
+      table.updateSchema().renameColumn("spare", "id").commit();
+      for (String column : new String[] {"id", "kg"}) {
+        assertThatThrownBy(() -> tables.query("SELECT %s FROM t".formatted(column)))
+            .hasMessageContainingAll("\"kg\"", "\"id\"", "name-mapping");
+      }
+    }
+  }
+
+  @Test
+  void aNameInAnotherCaseIsFound() {
+    try (var tables = new TestTable(folder)) {
+      Table table = imported(tables);
+      append(tables, table, "SELECT 2 AS id, 20 AS \"Kg\"", "");
+      assertThat(tables.query("FROM t")).containsExactly("1,10", "2,20");
+    }
+  }
+
+  @Test
+  void withNoCountOfNullsAPartitionsColumnIsItsValueInEveryClause() {
+    try (var tables = new TestTable(folder)) {
+      Table table = imported(tables);
+      table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+      table.updateSpec().addField("kg").commit();
+      Path file = tables.parquet("FROM (VALUES (1, 7), (2, NULL)) v(id, kg)", "");
+      table
+          .newAppend()
+          .appendFile(tables.dataFile(table, file).withPartitionPath("kg=7").build())
+          .commit();
+      assertThat(tables.query("FROM t")).containsExactly("1,7", "2,7");
+      assertThat(tables.query("SELECT id FROM t WHERE kg = 7")).containsExactly("1", "2");
+      assertThat(tables.query("FROM t WHERE kg IS NULL")).isEmpty();
+    }
+  }
+
+  /** The time in milliseconds, cut down to a millisecond, as it should be, and in nanoseconds. */
+  @ParameterizedTest
+  @CsvSource({
+    "1769901005250,1",
+    "1769901005250000,0",
+    "1769901005250400,0",
+    "1769901005250400000,1"
+  })
+  void aTimeIsFoundWhateverUnitItsBoundsHave(long bound, int readInVain) {
+    var type = Types.TimestampType.withoutZone();
+    try (var tables = new TestTable(folder)) {
+      Table table =
+          tables.create(new Schema(optional(1, "ts", type)), PartitionSpec.unpartitioned(), 2);
+      Path file = tables.parquet("SELECT TIMESTAMP '2026-01-31 23:10:05.2504' AS ts", "ts: 1");
+      var bounds = Map.of(1, Conversions.toByteBuffer(type, bound));
+      var metrics = new Metrics(1L, null, null, null, null, bounds, bounds);
+      table
+          .newAppend()
+          .appendFile(tables.dataFile(table, file).withMetrics(metrics).build())
+          .commit();
+      assertThat(tables.query("FROM t WHERE ts > '2026-01-31 23:10:05.250' AND ts < '2026-02-01'"))
+          .hasSize(1);
+      assertThat(tables.filesRead("ts >= '2026-02-01'")).isEqualTo(readInVain);
+    }
+  }
+
+  @Test
+  void aManifestHasOnlyTheMetricsThatItsTableAllows() {
+    String row = "SELECT 'secret' AS a, 'secret' AS b, 'secret' AS c";
+    try (var tables = new TestTable(folder)) {
+      tables.write(row + " WHERE false", APPEND);
+      tables
+          .table()
+          .updateProperties()
+          .set("write.metadata.metrics.default", "none")
+          .set("write.metadata.metrics.column.b", "counts")
+          .set("write.metadata.metrics.column.c", "truncate(2)")
+          .commit();
+      tables.write(row, APPEND);
+      DataFile file = tables.liveFiles().getFirst();
+      assertThat(file.valueCounts()).containsOnlyKeys(2, 3);
+      var text = Types.StringType.get();
+      assertThat(file.lowerBounds())
+          .containsExactly(Map.entry(3, Conversions.toByteBuffer(text, "se")));
+      assertThat(file.upperBounds())
+          .containsExactly(Map.entry(3, Conversions.toByteBuffer(text, "sf")));
+      assertThat(tables.query("FROM t WHERE a = 'secret' AND c = 'secret'")).hasSize(1);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What is logged of a job that reads an Iceberg table and writes one. Never replace a sample. */
@@ -62,10 +64,17 @@ class StoredTablesTest {
 
   @Test
   void savedFormerIdsAreReadWhole() throws IOException {
-    FieldIds ids = readWhole(Path.of("src/test/resources/stored-v2/field-ids"), FieldIds.class);
-    assertThat(ids.formerIds()).containsOnlyKeys("kg").containsValue(1);
-    ids = readWhole(Path.of("src/test/resources/stored-v2/field-ids-later"), FieldIds.class);
-    assertThat(ids.renamedFrom("kg")).containsExactly("v1", "v2");
+    FieldIds ids = savedIds("field-ids");
+    assertThat(ids.holders()).isEqualTo(Map.of("kg", List.of(1, ids.mapping().get("kg"))));
+    ids = savedIds("field-ids-later");
+    assertThat(ids.holdersOf("kg")).map(ids.columns()::get).containsExactly("v1", "v2", "kg");
+  }
+
+  private static FieldIds savedIds(String name) throws IOException {
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/stored-v2", name));
+    FieldIds ids = Stored.decode(saved, FieldIds.class);
+    assertThat(Stored.decode(Stored.encode(ids), FieldIds.class)).isEqualTo(ids);
+    return ids;
   }
 
   @Test

@@ -1,38 +1,60 @@
 package dev.daybreak.plan.table;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How a table whose columns may have been renamed finds them in its files.
+ * How a table whose columns may have been renamed finds them in its files. The fields of a nested
+ * column are found in the same way, by another of these.
  *
  * @param columns the name that each id has now
  * @param mapping ids by the names in files that have no ids; empty if such files are refused
- * @param formerIds by a name that the mapping gives to a later column, the one that had it first
- * @param laterIds by such a name, any other columns that have had it
+ * @param holders by name, every id that has had it, the latest last. It leaves out the names of
+ *     which the mapping says all
+ * @param children by the id of a nested column, its fields
  */
 public record FieldIds(
     Map<Integer, String> columns,
     Map<String, Integer> mapping,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> formerIds,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Integer>> laterIds) {
-  public FieldIds {
-    formerIds = Objects.requireNonNullElse(formerIds, Map.of());
-    laterIds = Objects.requireNonNullElse(laterIds, Map.of());
-  }
-
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Integer>> holders,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, FieldIds> children) {
   public FieldIds(Map<Integer, String> columns, Map<String, Integer> mapping) {
     this(columns, mapping, Map.of(), Map.of());
   }
 
-  /** The present names of the columns that had this one before the mapping's column. */
-  public List<String> renamedFrom(String name) {
-    return Stream.concat(
-            Stream.ofNullable(formerIds.get(name)), laterIds.getOrDefault(name, List.of()).stream())
-        .flatMap(id -> Stream.ofNullable(columns.get(id)))
-        .toList();
+  /** 0.3.0 stored a name's first holder, and its later ones before the mapping's, in two maps. */
+  @JsonCreator
+  static FieldIds stored(
+      @JsonProperty("columns") Map<Integer, String> columns,
+      @JsonProperty("mapping") Map<String, Integer> mapping,
+      @JsonProperty("holders") @Nullable Map<String, List<Integer>> holders,
+      @JsonProperty("children") @Nullable Map<Integer, FieldIds> children,
+      @JsonProperty("formerIds") @Nullable Map<String, Integer> first,
+      @JsonProperty("laterIds") @Nullable Map<String, List<Integer>> later) {
+    Map<String, List<Integer>> all = new TreeMap<>(requireNonNullElse(holders, Map.of()));
+    if (first != null) {
+      first.forEach(
+          (name, id) -> {
+            List<Integer> ids = new ArrayList<>(List.of(id));
+            ids.addAll(later == null ? List.of() : later.getOrDefault(name, List.of()));
+            Stream.ofNullable(mapping.get(name)).forEach(ids::add);
+            all.put(name, ids);
+          });
+    }
+    return new FieldIds(columns, mapping, all, requireNonNullElse(children, Map.of()));
+  }
+
+  /** Every id that has had this name, dropped ones too, the latest last. */
+  public List<Integer> holdersOf(String name) {
+    return holders.getOrDefault(name, Stream.ofNullable(mapping.get(name)).toList());
   }
 }

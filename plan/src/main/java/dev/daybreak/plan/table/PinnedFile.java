@@ -26,6 +26,13 @@ public record PinnedFile(
     return value == null ? new Literal.Null(column.type()) : value;
   }
 
+  /** What tells the ids of its columns, if it has only their names. */
+  public SnapshotEntry.Import imported() {
+    return entry == null || entry.imported() == null
+        ? SnapshotEntry.Import.UNKNOWN
+        : entry.imported();
+  }
+
   public boolean hasDeletes() {
     return entry != null && !entry.deletes().isEmpty();
   }

@@ -1,5 +1,6 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Literal;
 import java.util.List;
 import java.util.Map;
@@ -9,9 +10,37 @@ import org.jspecify.annotations.Nullable;
  * What a table's snapshot says of one data file, as far as that changes its rows.
  *
  * @param path as the table spells it, which is how delete files name it; empty if there are none
- * @param partition by column, the value of every row, for a file that lacks the column
+ * @param partition by column, the value of every row, whatever the file holds
+ * @param imported null unless the table has a name mapping, and so may have files without field ids
  */
-public record SnapshotEntry(String path, Map<String, Literal> partition, List<Deletes> deletes) {
+public record SnapshotEntry(
+    String path,
+    Map<String, Literal> partition,
+    List<Deletes> deletes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Import imported) {
+  public SnapshotEntry(String path, Map<String, Literal> partition, List<Deletes> deletes) {
+    this(path, partition, deletes, null);
+  }
+
+  /**
+   * Which fields the file had when it joined the table.
+   *
+   * @param counted the words of a bit set: the ids that have metrics, and those that enclose them
+   * @param lastId fields with higher ids were added to the table after the file
+   */
+  public record Import(List<Long> counted, int lastId) {
+    public static final Import UNKNOWN = new Import(List.of(), Integer.MAX_VALUE);
+
+    /** Stands for any id that is in neither the table's schemas nor its mapping. */
+    public static final int FORGOTTEN = 0;
+
+    public boolean counts(int id) {
+      return id >= 0
+          && id / Long.SIZE < counted.size()
+          && ((counted.get(id / Long.SIZE) >>> id) & 1) != 0;
+    }
+  }
+
   /** The positions of deleted rows: a Parquet file of them, or a vector inside the file. */
   public record Deletes(PinnedFile file, @Nullable Vector vector) {}
 

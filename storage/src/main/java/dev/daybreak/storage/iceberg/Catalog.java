@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,13 @@ public final class Catalog {
 
   /** SQL ignores case and a catalog may not, but most have names in lower case only. */
   Optional<Found> find(String name) {
+    return find(name, entry -> entry.current().map(TableHome.Version::metadata));
+  }
+
+  Optional<Found> find(String name, Function<CatalogEntry, Optional<TableMetadata>> load) {
     for (String spelling : new LinkedHashSet<>(List.of(name, name.toLowerCase(Locale.ROOT)))) {
-      if (entry(spelling).current().orElse(null) instanceof TableHome.Version version) {
-        return Optional.of(new Found(spelling, version.metadata()));
+      if (load.apply(entry(spelling)).orElse(null) instanceof TableMetadata table) {
+        return Optional.of(new Found(spelling, table));
       }
     }
     return Optional.empty();

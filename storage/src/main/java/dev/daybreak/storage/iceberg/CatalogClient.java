@@ -10,6 +10,8 @@ import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,8 +19,11 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.ErrorHandler;
 import org.apache.iceberg.rest.RESTRequest;
 import org.apache.iceberg.rest.RESTResponse;
@@ -26,6 +31,9 @@ import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.auth.OAuth2Properties;
 import org.apache.iceberg.rest.auth.OAuth2Util;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.RenameTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.ErrorResponseParser;
@@ -50,7 +58,8 @@ final class CatalogClient {
   private static final int MAX_MESSAGE_LENGTH = 500;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
-  private record Session(Map<String, String> headers, ResourcePaths paths) {}
+  private record Session(
+      Map<String, String> headers, ResourcePaths paths, Map<String, String> config) {}
 
   /** A reply that is no success. */
   @SuppressWarnings("serial")
@@ -119,39 +128,99 @@ final class CatalogClient {
   <T extends RESTResponse> Optional<T> get(
       Function<ResourcePaths, String> path, Map<String, String> query, Class<T> type) {
     return repeatable(
-        own -> {
-          try {
-            return Optional.of(
-                http.get(path.apply(own.paths), query, type, own.headers, BY_STATUS));
-          } catch (Failure e) {
-            if (!e.saysAbsent()) {
-              throw e;
-            }
-            return Optional.empty();
-          }
-        });
+        own ->
+            unlessAbsent(
+                () -> http.get(path.apply(own.paths), query, type, own.headers, BY_STATUS)));
+  }
+
+  /** Every page of a list. Some catalogs page one even if they are not asked to. */
+  <T extends RESTResponse> Optional<List<T>> pages(
+      Function<ResourcePaths, String> path,
+      Map<String, String> query,
+      Class<T> type,
+      Function<T, @Nullable String> nextToken) {
+    List<T> pages = new ArrayList<>();
+    Set<String> tokens = new HashSet<>();
+    for (Map<String, String> next = query; get(path, next, type).orElse(null) instanceof T page; ) {
+      pages.add(page);
+      String token = nextToken.apply(page);
+      if (token == null || token.isEmpty()) {
+        return Optional.of(pages);
+      }
+      if (!tokens.add(token)) {
+        break;
+      }
+      next = RESTUtil.merge(query, Map.of("pageToken", token));
+    }
+    if (!pages.isEmpty()) {
+      throw new StoreException(
+          Kind.TRY_AGAIN,
+          "The catalog at %s gave a list with no last page.".formatted(settings.uri()));
+    }
+    return Optional.empty();
+  }
+
+  /** Empty if the catalog has no such table. */
+  Optional<LoadedTable> load(TableIdentifier table) {
+    return get(paths -> paths.table(table), Map.of("snapshots", "all"), LoadedTable.class);
+  }
+
+  /** The settings that the catalog gives its clients. */
+  Map<String, String> config() {
+    return repeatable(Session::config);
   }
 
   /** Makes a request that changes nothing. */
-  LoadTableResponse stage(Function<ResourcePaths, String> path, RESTRequest request) {
-    return repeatable(posting(path, request, Map.of()));
+  TableMetadata stage(TableIdentifier name, CreateTableRequest.Builder table) {
+    CreateTableRequest request = table.withName(name.name()).stageCreate().build();
+    return repeatable(
+            posting(paths -> paths.tables(name.namespace()), request, LoadTableResponse.class))
+        .tableMetadata();
   }
 
   /** Makes a request that may be sent again only if the catalog surely ignored it. */
-  LoadTableResponse commit(
-      Function<ResourcePaths, String> path, RESTRequest request, Map<String, String> headers) {
-    return call(Kind.DOUBTFUL, posting(path, request, headers));
+  TableMetadata commit(TableIdentifier table, UpdateTableRequest request) {
+    return call(
+            Kind.DOUBTFUL, posting(paths -> paths.table(table), request, LoadTableResponse.class))
+        .tableMetadata();
   }
 
-  private Function<Session, LoadTableResponse> posting(
-      Function<ResourcePaths, String> path, RESTRequest request, Map<String, String> headers) {
-    return own ->
-        http.post(
-            path.apply(own.paths),
-            request,
-            LoadTableResponse.class,
-            RESTUtil.merge(own.headers, headers),
-            BY_STATUS);
+  /** Like a commit, it is sent once. */
+  void rename(TableIdentifier from, TableIdentifier to) {
+    var request = RenameTableRequest.builder().withSource(from).withDestination(to).build();
+    var _ =
+        call(Kind.DOUBTFUL, posting(ResourcePaths::rename, request, CatalogHttp.NoContent.class));
+  }
+
+  /** Drops a table, and leaves its files. */
+  void drop(TableIdentifier table) {
+    var _ =
+        repeatable(
+            own ->
+                unlessAbsent(
+                    () ->
+                        http.delete(
+                            own.paths.table(table),
+                            Map.of("purgeRequested", "false"),
+                            CatalogHttp.NoContent.class,
+                            own.headers,
+                            BY_STATUS)));
+  }
+
+  private static <T> Optional<T> unlessAbsent(Supplier<T> request) {
+    try {
+      return Optional.of(request.get());
+    } catch (Failure e) {
+      if (!e.saysAbsent()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private <T extends RESTResponse> Function<Session, T> posting(
+      Function<ResourcePaths, String> path, RESTRequest request, Class<T> reply) {
+    return own -> http.post(path.apply(own.paths), request, reply, own.headers, BY_STATUS);
   }
 
   private <T> T repeatable(Function<Session, T> request) {
@@ -201,7 +270,8 @@ final class CatalogClient {
             : Map.of(CatalogProperties.WAREHOUSE_LOCATION, settings.warehouse());
     ConfigResponse config =
         http.get(ResourcePaths.config(), own, ConfigResponse.class, headers, BY_STATUS);
-    return new Session(headers, ResourcePaths.forCatalogProperties(config.merge(own)));
+    Map<String, String> merged = config.merge(own);
+    return new Session(headers, ResourcePaths.forCatalogProperties(merged), merged);
   }
 
   private @Nullable String token() {

@@ -15,9 +15,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
@@ -30,7 +28,6 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.GetNamespaceResponse;
 import org.apache.iceberg.rest.responses.ListNamespacesResponse;
 import org.apache.iceberg.rest.responses.ListTablesResponse;
-import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponse;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class CatalogEntry implements TableHome {
   private final Supplier<CatalogClient> client;
   private final TableIdentifier name;
+  private @Nullable NewTable created;
+  private boolean seenGone;
 
   CatalogEntry(Supplier<CatalogClient> client, String name) {
     this.client = client;
@@ -56,10 +55,20 @@ final class CatalogEntry implements TableHome {
   }
 
   private Optional<TableMetadata> load(TableIdentifier table) {
-    return client
-        .get()
-        .get(paths -> paths.table(table), Map.of("snapshots", "all"), LoadTableResponse.class)
-        .map(LoadTableResponse::tableMetadata);
+    return client.get().load(table).map(LoadedTable::metadata);
+  }
+
+  /** The table, for a job that reads its files. It fails if the catalog does not allow that. */
+  Optional<TableMetadata> forReading() {
+    Optional<LoadedTable> table = client.get().load(name);
+    if (table.isPresent()
+        && table.get().restriction(client.get().config()) instanceof String rule) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "Cannot read %s: the catalog sets %s for it, which Daybreak cannot apply. Read a copy that an engine which can has made."
+              .formatted(name, rule));
+    }
+    return table.map(LoadedTable::metadata);
   }
 
   @Override
@@ -89,7 +98,10 @@ final class CatalogEntry implements TableHome {
     }
     var anyColumns = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
     try {
-      return stage(CreateTableRequest.builder().withSchema(anyColumns)).location();
+      return client
+          .get()
+          .stage(name, CreateTableRequest.builder().withSchema(anyColumns))
+          .location();
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;
@@ -111,29 +123,41 @@ final class CatalogEntry implements TableHome {
   }
 
   @Override
-  public boolean commit(@Nullable Version base, Next next, UUID key) {
-    UpdateTableRequest request = base == null ? creation(next) : update(base.metadata(), next);
-    Snapshot own = next.metadata().currentSnapshot();
-    Map<String, String> headers =
-        base == null ? Map.of(RESTUtil.IDEMPOTENCY_KEY_HEADER, creationKey(key)) : Map.of();
-    TableMetadata reply =
-        client.get().commit(paths -> paths.table(name), request, headers).tableMetadata();
-    if (reply.snapshot(own.snapshotId()) == null) {
+  public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key) {
+    if (base == null) {
+      var table = new NewTable(client.get(), name, job);
+      created = table.create(next, key) ? table : null;
+    }
+  }
+
+  /** For a new table that has left the job's own name, and has not been found under another. */
+  private RuntimeException gone() {
+    String message = "The job has created the table %s, which is gone.".formatted(name);
+    if (seenGone) {
+      return new JobException(ErrorCode.OUTPUT_EXISTS, message);
+    }
+    // An earlier rename may have landed since the last look, so there must be another.
+    seenGone = true;
+    return new StoreException(StoreException.Kind.CONDITION_FAILED, message);
+  }
+
+  @Override
+  public boolean commit(@Nullable Version base, Next next) {
+    if (base == null) {
+      if (created == null) {
+        throw gone();
+      }
+      created.publish();
+      return true;
+    }
+    TableMetadata reply = client.get().commit(name, update(base.metadata(), next));
+    if (reply.snapshot(next.metadata().currentSnapshot().snapshotId()) == null) {
       throw new StoreException(
           StoreException.Kind.DOUBTFUL,
           "The catalog's reply to a commit to %s lacks the new snapshot. Check what stands before it."
               .formatted(name));
     }
     return true;
-  }
-
-  /**
-   * A table that has been dropped looks like one that was never made. A catalog that keeps this key
-   * answers a second creation as it did the first, and makes nothing. It wants a UUID of version 7.
-   */
-  private static String creationKey(UUID id) {
-    return new UUID(id.getMostSignificantBits() & ~0xf000L | 0x7000L, id.getLeastSignificantBits())
-        .toString();
   }
 
   /**
@@ -148,26 +172,9 @@ final class CatalogEntry implements TableHome {
     return new UpdateTableRequest(requirements, next.changes());
   }
 
-  /** One request makes the table and its first snapshot, so a job that fails leaves no table. */
-  private UpdateTableRequest creation(Next next) {
-    TableMetadata first = next.metadata();
-    TableMetadata staged =
-        stage(
-            CreateTableRequest.builder()
-                .withSchema(first.schema())
-                .withPartitionSpec(first.spec())
-                .withLocation(first.location()));
-    List<MetadataUpdate> updates = new ArrayList<>();
-    updates.add(new MetadataUpdate.AssignUUID(staged.uuid()));
-    updates.add(new MetadataUpdate.UpgradeFormatVersion(first.formatVersion()));
-    updates.add(new MetadataUpdate.SetProperties(staged.properties()));
-    updates.addAll(next.changes());
-    return new UpdateTableRequest(UpdateRequirements.forCreateTable(updates), updates);
-  }
-
-  private TableMetadata stage(CreateTableRequest.Builder table) {
-    CreateTableRequest request = table.withName(name.name()).stageCreate().build();
-    return client.get().stage(paths -> paths.tables(name.namespace()), request).tableMetadata();
+  @Override
+  public void deleteStraysOf(JobTrace job) {
+    new NewTable(client.get(), name, job).drop();
   }
 
   @Override
@@ -205,9 +212,16 @@ final class CatalogEntry implements TableHome {
                 () ->
                     client
                         .get()
-                        .get(ResourcePaths::namespaces, parent, ListNamespacesResponse.class))
-            .ifPresent(
-                below -> below.namespaces().stream().filter(known::add).forEach(unread::add));
+                        .pages(
+                            ResourcePaths::namespaces,
+                            parent,
+                            ListNamespacesResponse.class,
+                            ListNamespacesResponse::nextPageToken))
+            .orElse(List.of())
+            .stream()
+            .flatMap(page -> page.namespaces().stream())
+            .filter(known::add)
+            .forEach(unread::add);
       }
       if (unknown != null) {
         throw new JobException(
@@ -220,18 +234,25 @@ final class CatalogEntry implements TableHome {
 
     private List<TableIdentifier> tablesIn(Namespace namespace) {
       String what = "the list of the tables in " + namespace;
-      Optional<ListTablesResponse> tables =
+      Optional<List<ListTablesResponse>> tables =
           ifReadable(
               what,
               () ->
                   client
                       .get()
-                      .get(paths -> paths.tables(namespace), Map.of(), ListTablesResponse.class));
+                      .pages(
+                          paths -> paths.tables(namespace),
+                          Map.of(),
+                          ListTablesResponse.class,
+                          ListTablesResponse::nextPageToken));
       if (tables.isEmpty() && namespace.equals(name.namespace())) {
         requireNamespace();
         unknown = what;
       }
-      return tables.map(ListTablesResponse::identifiers).orElse(List.of());
+      return tables.orElse(List.of()).stream()
+          .flatMap(page -> page.identifiers().stream())
+          .filter(table -> !NewTable.isUnpublished(table))
+          .toList();
     }
 
     /**

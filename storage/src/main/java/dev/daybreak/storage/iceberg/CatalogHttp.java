@@ -53,6 +53,12 @@ final class CatalogHttp extends BaseHTTPClient {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Reply(int status, byte[] body) {}
 
+  /** The reply to a request that is answered with no body. */
+  record NoContent() implements RESTResponse {
+    @Override
+    public void validate() {}
+  }
+
   private final URI uri;
   private volatile long aheadMillis;
   private final CloseableHttpClient http =
@@ -124,13 +130,21 @@ final class CatalogHttp extends BaseHTTPClient {
       Consumer<Map<String, String>> onHeaders) {
     try {
       Reply reply = send(request);
+      if (type == NoContent.class
+          && (reply.status == HttpStatus.SC_NO_CONTENT
+              || (reply.status == HttpStatus.SC_OK
+                  && request.mapper().readTree(reply.body).isEmpty()))) {
+        return type.cast(new NoContent());
+      }
       if (reply.status != HttpStatus.SC_OK) {
         String body = new String(reply.body, UTF_8);
         onError.accept(((ErrorHandler) onError).parseResponse(reply.status, body));
         throw new IOException("status " + reply.status);
       }
       Room.current().take(JsonSize.of(new ByteArrayInputStream(reply.body)));
-      return request.mapper().readValue(reply.body, type);
+      return type == LoadedTable.class
+          ? type.cast(LoadedTable.of(request.mapper().readTree(reply.body)))
+          : request.mapper().readValue(reply.body, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -4,28 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
-import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.parquet.FileReport;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.Metrics;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
@@ -38,7 +33,6 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -111,8 +105,9 @@ final class NextVersion {
             base,
             manifestPrefix(location, job) + (IcebergUrl.isInCatalog(url) ? IN_CATALOG : ""),
             snapshotId());
+    var metrics = new FileMetrics(base, output);
     List<DataFile> files =
-        written.files().map(file -> dataFile(file, location, base.spec())).toList();
+        written.files().map(file -> dataFile(file, location, base.spec(), metrics)).toList();
     Long planned = output.base() == null ? null : output.base().snapshot();
     if (output.mode() == TableWrite.Mode.OVERWRITE
         && !ReplacedRows.all(io, base).areAsIn(planned)) {
@@ -219,14 +214,15 @@ final class NextVersion {
     return append;
   }
 
-  private DataFile dataFile(FileReport file, String location, PartitionSpec spec) {
+  private DataFile dataFile(
+      FileReport file, String location, PartitionSpec spec, FileMetrics metrics) {
     DataFiles.Builder builder =
         DataFiles.builder(spec)
             .withPath(TableOutput.dataFolder(location, job) + "/" + file.name())
             .withFormat(FileFormat.PARQUET)
             .withFileSizeInBytes(file.bytes())
             .withSplitOffsets(file.offsets())
-            .withMetrics(metricsOf(file));
+            .withMetrics(metrics.of(file));
     if (spec.isPartitioned()) {
       var partition = new PartitionData(spec.partitionType());
       for (int i = 0; i < file.partition().size(); i++) {
@@ -235,27 +231,5 @@ final class NextVersion {
       builder.withPartition(partition);
     }
     return builder.build();
-  }
-
-  private Metrics metricsOf(FileReport file) {
-    Map<Integer, Long> sizes = new TreeMap<>();
-    Map<Integer, Long> values = new TreeMap<>();
-    Map<Integer, Long> nulls = new TreeMap<>();
-    Map<Integer, ByteBuffer> lower = new TreeMap<>();
-    Map<Integer, ByteBuffer> upper = new TreeMap<>();
-    for (int i = 0; i < file.columns().size(); i++) {
-      TableOutput.Column column = output.columns().get(i);
-      FileReport.ColumnReport report = file.columns().get(i);
-      sizes.put(column.id(), report.bytes());
-      values.put(column.id(), file.rows());
-      nulls.put(column.id(), report.nulls());
-      // The footer of a file does not tell bytes from text.
-      if (!(report.min() instanceof Literal.Null) && !column.type().equals(Type.BINARY)) {
-        var type = IcebergTypes.icebergType(column.type());
-        lower.put(column.id(), Conversions.toByteBuffer(type, IcebergTypes.value(report.min())));
-        upper.put(column.id(), Conversions.toByteBuffer(type, IcebergTypes.value(report.max())));
-      }
-    }
-    return new Metrics(file.rows(), sizes, values, nulls, null, lower, upper);
   }
 }

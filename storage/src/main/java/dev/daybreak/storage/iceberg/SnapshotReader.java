@@ -7,7 +7,6 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
-import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.SnapshotEntry;
@@ -38,6 +37,7 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +52,17 @@ public final class SnapshotReader {
   /** It is encoded into a buffer that doubles. */
   private static final long HEAP_PER_PLAN_BYTE = 4;
 
+  /** A live file, with the metrics of the measured columns only. */
+  private record Listed(
+      DataFile data,
+      List<DeleteFile> deletes,
+      Map<String, Literal> partition,
+      SnapshotEntry.@Nullable Import imported) {}
+
   private final StoreIo io;
   private final TableMetadata table;
   private final TableSchema schema;
+  private final FieldHistory history;
   private final Map<String, Long> sizes = new HashMap<>();
   private final Map<String, String> urls = new HashMap<>();
 
@@ -62,6 +70,7 @@ public final class SnapshotReader {
     this.io = io;
     this.table = table;
     schema = SnapshotSchema.of(table, url);
+    history = new FieldHistory(table);
   }
 
   /**
@@ -95,7 +104,7 @@ public final class SnapshotReader {
 
   private static TableMetadata inCatalog(Catalog catalog, String name) {
     return catalog
-        .find(name)
+        .find(name, CatalogEntry::forReading)
         .orElseThrow(
             () ->
                 new JobException(
@@ -128,19 +137,28 @@ public final class SnapshotReader {
     long count = Manifests.dataFiles(table, io);
     beforeFiles.accept(count);
     List<Field> measured = measured(count);
-    List<FileScanTask> tasks = new ArrayList<>();
+    List<String> names = measured.stream().map(Field::name).toList();
+    Set<Integer> ids =
+        names.stream()
+            .map(name -> table.schema().asStruct().field(name).fieldId())
+            .collect(Collectors.toSet());
+    TableScan scan = new Draft(io, table).table().newScan().planWith(io.visit().threads);
+    List<Listed> files = new ArrayList<>();
     try (CloseableIterable<FileScanTask> planned =
-        new Draft(io, table)
-            .table()
-            .newScan()
-            .planWith(io.visit().threads)
-            .includeColumnStats(measured.stream().map(Field::name).toList())
+        (history.hasImports() ? scan.includeColumnStats() : scan.includeColumnStats(names))
             .planFiles()) {
       for (FileScanTask task : planned) {
         io.visit().room.take(heapBytesOf(task));
         admit(task.file());
         task.deletes().forEach(this::admit);
-        tasks.add(task);
+        files.add(
+            history.hasImports()
+                ? new Listed(
+                    task.file().copyWithStats(ids),
+                    task.deletes(),
+                    partitionOf(task),
+                    history.importOf(task.file()))
+                : new Listed(task.file(), task.deletes(), partitionOf(task), null));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -149,9 +167,9 @@ public final class SnapshotReader {
     return new LiveFiles(
         schema,
         measured,
-        tasks.stream()
-            .filter(task -> task.file().recordCount() > 0)
-            .map(task -> entryOf(task, measured, pinned))
+        files.stream()
+            .filter(file -> file.data.recordCount() > 0)
+            .map(file -> entryOf(file, measured, pinned))
             .sorted(Comparator.comparing(entry -> entry.file().url()))
             .toList());
   }
@@ -202,56 +220,34 @@ public final class SnapshotReader {
   }
 
   private LiveFiles.Entry entryOf(
-      FileScanTask task, List<Field> measured, Map<String, PinnedFile> pinned) {
-    DataFile data = task.file();
-    Map<String, Literal> partition = partitionOf(task);
+      Listed listed, List<Field> measured, Map<String, PinnedFile> pinned) {
+    DataFile data = listed.data;
+    Map<String, Literal> partition = listed.partition;
     Map<String, Bounds> bounds = new HashMap<>();
     Map<String, Long> bytes = new HashMap<>();
     for (Field field : measured) {
       Types.NestedField column = table.schema().asStruct().field(field.name());
       Literal value = partition.get(field.name());
       bounds.put(
-          field.name(),
-          value == null
-              ? boundsOf(data, column, field.type())
-              : boundsInPartition(data, column, field.type(), value));
+          field.name(), value == null ? boundsOf(data, column, field.type()) : Bounds.of(value));
       bytes.compute(field.name(), (_, _) -> metric(data.columnSizes(), column));
     }
-    noteRenamedAreAbsent(data, measured, partition);
     List<SnapshotEntry.Deletes> deletes =
-        task.deletes().stream()
+        listed.deletes.stream()
             .sorted(Comparator.comparing(DeleteFile::location))
             .map(file -> new SnapshotEntry.Deletes(pinOf(file, pinned), vectorOf(file)))
             .toList();
     PinnedFile file = pinOf(data, pinned);
     var entry =
-        partition.isEmpty() && deletes.isEmpty()
+        partition.isEmpty() && deletes.isEmpty() && listed.imported == null
             ? null
-            : new SnapshotEntry(deletes.isEmpty() ? "" : data.location(), partition, deletes);
+            : new SnapshotEntry(
+                deletes.isEmpty() ? "" : data.location(), partition, deletes, listed.imported);
     return new LiveFiles.Entry(
         new PinnedFile(file.url(), file.size(), file.etag(), entry),
         data.recordCount(),
         bounds,
         bytes);
-  }
-
-  /**
-   * A file whose entry counts values of the column that now has a name, and none of one that had
-   * it, came after the rename. That column is null in it, and the scan need not doubt the mapping.
-   */
-  private void noteRenamedAreAbsent(
-      DataFile data, List<Field> measured, Map<String, Literal> absent) {
-    FieldIds ids = requireNonNull(schema.fieldIds());
-    Map<Integer, Long> counts = data.valueCounts();
-    for (String name : ids.formerIds().keySet()) {
-      if (counts != null && counts.containsKey(ids.mapping().get(name))) {
-        List<String> renamed = ids.renamedFrom(name);
-        measured.stream()
-            .filter(field -> renamed.contains(field.name()))
-            .filter(field -> metric(counts, table.schema().asStruct().field(field.name())) == null)
-            .forEach(field -> absent.putIfAbsent(field.name(), new Literal.Null(field.type())));
-      }
-    }
   }
 
   private PinnedFile pinOf(ContentFile<?> file, Map<String, PinnedFile> pinned) {
@@ -265,7 +261,10 @@ public final class SnapshotReader {
         : null;
   }
 
-  /** The values of the columns that the file is partitioned by as they are. */
+  /**
+   * The values of the columns that the file is partitioned by as they are. A file is imported by
+   * its bounds, so it may have nulls beside that value: if its entry counts them, it is read.
+   */
   private Map<String, Literal> partitionOf(FileScanTask task) {
     Map<String, Literal> values = new TreeMap<>();
     List<PartitionField> fields = task.spec().fields();
@@ -274,21 +273,15 @@ public final class SnapshotReader {
       if (column != null
           && fields.get(i).transform().isIdentity()
           && IcebergTypes.sqlType(column) instanceof Type type) {
-        values.put(
-            column.name(),
-            IcebergTypes.literal(type, task.file().partition().get(i, Object.class)));
+        DataFile file = task.file();
+        Literal value = IcebergTypes.literal(type, file.partition().get(i, Object.class));
+        Long nulls = metric(file.nullValueCounts(), column);
+        if (nulls == null || nulls == (value instanceof Literal.Null ? file.recordCount() : 0)) {
+          values.put(column.name(), value);
+        }
       }
     }
     return values;
-  }
-
-  /** A file is imported by its bounds, so it may have nulls beside its partition's value. */
-  private static Bounds boundsInPartition(
-      DataFile file, Types.NestedField column, Type type, Literal value) {
-    Long nulls = metric(file.nullValueCounts(), column);
-    boolean agrees =
-        nulls == null || nulls == (value instanceof Literal.Null ? file.recordCount() : 0);
-    return agrees ? Bounds.of(value) : Bounds.of(value).union(boundsOf(file, column, type));
   }
 
   private static Bounds boundsOf(DataFile file, Types.NestedField column, Type type) {
@@ -296,11 +289,13 @@ public final class SnapshotReader {
     if (nulls != null && nulls == file.recordCount()) {
       return Bounds.ALL_NULL;
     }
-    return new Bounds(
-        IcebergTypes.bound(column, type, metric(file.lowerBounds(), column)),
-        IcebergTypes.bound(column, type, metric(file.upperBounds(), column)),
-        nulls == null || nulls != 0,
-        true);
+    return TimeBounds.widened(
+        new Bounds(
+            IcebergTypes.bound(column, type, metric(file.lowerBounds(), column)),
+            IcebergTypes.bound(column, type, metric(file.upperBounds(), column)),
+            nulls == null || nulls != 0,
+            true),
+        type);
   }
 
   private static <T> @Nullable T metric(@Nullable Map<Integer, T> byId, Types.NestedField column) {

@@ -386,7 +386,8 @@ public final class TableCommit {
       }
       return new Rejected(e);
     }
-    home.prepare(current);
+    // A creation that a restore has forgotten is made again, like any output that has been removed.
+    home.prepare(current, next, trace, restored ? UUID.randomUUID() : NextVersion.uuidOf(job));
     // A worker may have found its file in place, after a write that failed to make it durable.
     io.store().syncFolder(io.urlOf(TableOutput.dataFolder(root, job)));
     // If the folder is emptied after this, the version's manifests go too, which marks it a stray.
@@ -397,9 +398,7 @@ public final class TableCommit {
     uncommitted = false;
     own = Doubt.LIVE;
     try {
-      // The reply to a creation that a restore has forgotten tells nothing of today's catalog.
-      UUID key = restored ? UUID.randomUUID() : NextVersion.uuidOf(job);
-      boolean proven = home.commit(current, next, key);
+      boolean proven = home.commit(current, next);
       own = Doubt.PAST;
       return proven ? new Committed() : null;
     } catch (StoreException e) {

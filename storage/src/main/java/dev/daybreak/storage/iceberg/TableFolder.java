@@ -10,10 +10,13 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -44,6 +47,9 @@ final class TableFolder implements TableHome {
   private static final Pattern OF_CATALOG = Pattern.compile("(\\d{1,9})-" + UUID + ENDING);
   private static final Pattern OF_HADOOP = Pattern.compile(UUID + ENDING);
   private static final Pattern METADATA_FILE = Pattern.compile(".*" + ENDING);
+
+  /** How long a bucket is assumed to take, at most, to finish a copy that it has begun. */
+  private static final Duration COPY_TIME = Duration.ofSeconds(5);
 
   private record Name(int number, ObjectInfo file) {}
 
@@ -157,9 +163,14 @@ final class TableFolder implements TableHome {
    * Hadoop's catalog writes a version under a temporary name, sees that its number is free, and
    * renames it over whatever has come since. Without that file the rename fails, and it commits
    * again. Each look lists before it reads, so one that finds no such file reads what will stay.
+   *
+   * <p>In a bucket the rename is a copy and then a delete, and no delete stops a copy that has
+   * begun. So the writer first gets time to finish, and so does its copy after the file is deleted.
    */
   @Override
   public Optional<Version> settled() {
+    boolean renamesAtOnce = ObjectStores.isLocal(root);
+    Set<String> seen = new HashSet<>();
     while (true) {
       Optional<Version> current = current();
       List<String> rivals =
@@ -167,15 +178,33 @@ final class TableFolder implements TableHome {
       if (rivals.isEmpty()) {
         return current;
       }
-      rivals.forEach(io::deleteFile);
+      for (String rival : rivals) {
+        if (renamesAtOnce || !seen.add(rival)) {
+          io.deleteFile(rival);
+        }
+      }
+      if (!renamesAtOnce) {
+        awaitCopy();
+      }
     }
   }
 
-  /** In a bucket a rename is a copy, which nothing can stop. */
+  private void awaitCopy() {
+    try {
+      Thread.sleep(COPY_TIME);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StoreException(
+          StoreException.Kind.TRY_AGAIN,
+          "The wait for another writer of %s was interrupted.".formatted(root),
+          e);
+    }
+  }
+
   private List<String> rivalsOf(Version version) {
     return files.stream()
         .map(ObjectInfo::url)
-        .filter(url -> ObjectStores.isLocal(url) && OF_HADOOP.matcher(nameOf(url)).matches())
+        .filter(url -> OF_HADOOP.matcher(nameOf(url)).matches())
         .filter(url -> mayBecome(url, version.number()))
         .toList();
   }
@@ -201,7 +230,7 @@ final class TableFolder implements TableHome {
 
   /** A hint that may not be written must refuse the job, before it hides the job's rows. */
   @Override
-  public void prepare(@Nullable Version base) {
+  public void prepare(@Nullable Version base, Next next, JobTrace job, UUID key) {
     if (base != null) {
       hint.requireWritable(base.number());
     }
@@ -209,7 +238,7 @@ final class TableFolder implements TableHome {
 
   /** That the name was free proves nothing: a clean-up may have freed it, or a drop. */
   @Override
-  public boolean commit(@Nullable Version base, Next next, UUID key) {
+  public boolean commit(@Nullable Version base, Next next) {
     put(base == null ? 1 : base.number() + 1, next.metadata());
     return false;
   }
@@ -296,7 +325,9 @@ final class TableFolder implements TableHome {
   }
 
   @Override
-  public void deleteStraysOf(String job) {
+  public void deleteStraysOf(JobTrace trace) {
+    var _ = current();
+    String job = trace.job();
     for (Stray stray : strays) {
       if (job.equals(NextVersion.jobOf(stray.metadata.currentSnapshot()))
           && io.files().deletesOnCondition(NextVersion.manifestPrefix(root, job) + "trial")) {

@@ -34,8 +34,9 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    * Does what must come before a commit, and is none.
    *
    * @param base null if there is no table
+   * @param key of a creation: all tries with one key create a catalog's table at most once
    */
-  default void prepare(@Nullable Version base) {}
+  void prepare(@Nullable Version base, Next next, JobTrace job, UUID key);
 
   /**
    * Sends the next version, once. That fails with {@code CONDITION_FAILED} if the table's rows,
@@ -43,10 +44,9 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    * GIVEN_UP} may have had an effect.
    *
    * @param base null if there must be no table
-   * @param key of a creation: a catalog may answer one with the same key as it did before
    * @return whether the reply proves it current. If not, only another look can tell
    */
-  boolean commit(@Nullable Version base, Next next, UUID key);
+  boolean commit(@Nullable Version base, Next next);
 
   /** Whether another writer's version surely has the place of the last one, which was declined. */
   default boolean hasLostToAnother() {
@@ -72,6 +72,6 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
   /** Keeps other engines from taking such a version for the successor of this one, if it may. */
   default void hideStrays(Version current) {}
 
-  /** Deletes those that this job made, as far as that is safe. */
-  default void deleteStraysOf(String job) {}
+  /** Deletes the versions or tables that this job made in vain, as far as that is safe. */
+  void deleteStraysOf(JobTrace job);
 }

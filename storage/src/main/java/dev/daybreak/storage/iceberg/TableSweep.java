@@ -55,6 +55,9 @@ public final class TableSweep {
   public void tidy() {
     io.briefly(root, () -> unused(manifests())).forEach(io::deleteFile);
     dropTemporaryNames();
+    if (inCatalog) {
+      dropStrays();
+    }
   }
 
   private List<String> unused(List<String> manifests) {
@@ -105,17 +108,22 @@ public final class TableSweep {
     }
   }
 
-  /** Deletes a version of the job's that landed after its table was dropped. */
+  /**
+   * Deletes a version of the job's that landed after its table was dropped, or a new table that
+   * never got its name.
+   */
   public void dropStrays() {
-    if (inCatalog) {
-      return;
-    }
     try {
-      var _ = io.briefly(root, home::current);
+      var _ =
+          io.briefly(
+              root,
+              () -> {
+                home.deleteStraysOf(trace);
+                return true;
+              });
     } catch (JobException unreadable) {
-      return;
+      // Nothing can be shown to be a stray.
     }
-    home.deleteStraysOf(job);
   }
 
   /** A leader that woke late may have committed, or the pool before a backup was restored. */

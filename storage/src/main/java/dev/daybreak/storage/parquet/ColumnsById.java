@@ -1,7 +1,6 @@
 package dev.daybreak.storage.parquet;
 
 import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.PinnedFile;
@@ -11,9 +10,8 @@ import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 
 /** Gives a file's columns the names that its table now has for their field ids. */
 final class ColumnsById {
@@ -33,10 +31,15 @@ final class ColumnsById {
               "it has no field ids, and its table has no schema.name-mapping.default to find its columns by")
           .at(url);
     }
+    SnapshotEntry entry = file.entry();
+    Set<String> constants = entry == null ? Set.of() : entry.partition().keySet();
+    ImportedNames imported = hasIds ? null : importedNames(footer, request, ids, file, constants);
     List<FileColumn> renamed = new ArrayList<>();
     for (FileColumn column : footer.columns()) {
-      Integer id = hasIds ? column.fieldId() : ids.mapping().get(column.name());
+      Integer id = imported == null ? column.fieldId() : imported.idOf(column.name());
       String name = id == null ? null : ids.columns().get(id);
+      // Files are skipped by their partition's value, so scans must see that value too.
+      name = name == null || constants.contains(name) ? null : name;
       if (name != null && isBareUuid(column, name, request)) {
         throw new MalformedException(
                 ErrorCode.NOT_SUPPORTED,
@@ -46,57 +49,27 @@ final class ColumnsById {
       // A dropped column must not be taken for a later one of the same name.
       renamed.add(column.withName(name == null ? "\0" + renamed.size() : name));
     }
-    Footer result = footer.withColumns(renamed);
-    if (!hasIds
-        && request.columns().stream()
-            .anyMatch(
-                used -> result.positionOf(used.name()) < 0 || result.isAmbiguous(used.name()))) {
-      requireOneNameForEachId(footer, ids, url);
-    }
-    if (!hasIds) {
-      requireNoMovedName(footer, result, request, ids, file);
-    }
-    return result;
+    return footer.withColumns(renamed);
   }
 
-  /** A file that lacks a renamed column, and has its old name, may be from before the rename. */
-  private static void requireNoMovedName(
-      Footer footer, Footer renamed, ScanRequest request, FieldIds ids, PinnedFile file) {
-    Map<String, Literal> absent =
-        file.entry() instanceof SnapshotEntry entry ? entry.partition() : Map.of();
-    for (FileColumn column : footer.columns()) {
-      for (String former : ids.renamedFrom(column.name())) {
-        String latest = ids.columns().get(ids.mapping().get(column.name()));
-        if (renamed.positionOf(former) < 0
-            && !(absent.get(former) instanceof Literal.Null)
-            && request.columns().stream()
-                .anyMatch(used -> used.name().equals(former) || used.name().equals(latest))) {
-          throw new MalformedException(
-                  """
-                  it has no field ids, and its "%s" may be the column that has been renamed "%s", \
-                  though its table's schema.name-mapping.default gives that name to another. \
-                  Write its rows to the table again under the right names, in place of the file"""
-                      .formatted(column.name(), former))
-              .at(file.url());
-        }
-      }
-    }
-  }
-
-  /** A name that a rename gave to another column has left its first column without one. */
-  private static void requireOneNameForEachId(Footer footer, FieldIds ids, String url) {
-    Map<Integer, String> names = new HashMap<>();
-    for (FileColumn column : footer.columns()) {
-      Integer id = ids.mapping().get(column.name());
-      if (id != null && names.putIfAbsent(id, column.name()) instanceof String other) {
-        throw new MalformedException(
-                """
-                it has no field ids, and its table's schema.name-mapping.default takes "%s" and "%s" \
-                for one column, as after a rename to another's old name. Correct that property"""
-                    .formatted(other, column.name()))
-            .at(url);
-      }
-    }
+  private static ImportedNames importedNames(
+      Footer footer, ScanRequest request, FieldIds ids, PinnedFile file, Set<String> constants) {
+    var names =
+        new ImportedNames(
+            footer.columns().stream().map(FileColumn::name).toList(),
+            ids,
+            file.imported(),
+            constants);
+    ids.columns()
+        .forEach(
+            (id, name) -> {
+              if (names.doubtAbout(id) instanceof String doubt
+                  && !constants.contains(name)
+                  && request.columns().stream().anyMatch(used -> used.name().equals(name))) {
+                throw new MalformedException(doubt).at(file.url());
+              }
+            });
+    return names;
   }
 
   /** No string of an Iceberg table has a fixed width. */

@@ -1,0 +1,23 @@
+# Creating a table in a catalog once
+
+Take two histories. In one, the request that creates a table is lost on its way. In the other it lands, its reply is lost, and someone drops the table and leaves its files.
+The catalog then answers every question alike. The first must end in a creation, and the second must not.
+
+## The rule
+
+Publish by a call that consumes its source. The job creates the table under a name of its own, notes that table's UUID in the folder, and renames it.
+In the first history the job's own name is still there, and the rename is sent again. In the second it is gone though the note exists, so the job ends as `OUTCOME_UNKNOWN`.
+It cannot claim success, since someone may have dropped the table under its first name.
+
+The note is a file, written on condition that it is absent, and no record of the log. So `reference` has the same rule, and the coordinator needs no further step.
+A drop that deletes the folder takes the note, but also the data files, whose absence stops the job.
+
+It costs a rename, a look and a small file for each new table, and a look in each sweep. The pool needs the right to rename, and the first name can be seen for a moment.
+Only Iceberg's own server was tried. One that forbids two tables in one folder would fail the loser of a race to create, which here goes on to append.
+
+| Option | Why not |
+|---|---|
+| `Idempotency-Key`, as in 0.3.0 | Catalogs may ignore it, or forget it |
+| End every lost creation as `OUTCOME_UNKNOWN` | A plain lost request, or a change of leader, would fail the job |
+| Create an empty table, and add the rows after | Readers see a table with no rows, and a failed job leaves one |
+| Look for the catalog's `00000-UUID.metadata.json` | A catalog writes it before it commits, so one that fails in between leaves the same file |

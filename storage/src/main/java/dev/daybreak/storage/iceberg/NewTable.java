@@ -1,0 +1,121 @@
+package dev.daybreak.storage.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+
+/**
+ * A table that a job creates in a catalog. It is made under a name of the job's own, that is noted
+ * in its folder, and a rename publishes it.
+ *
+ * <p>Invariant: only the noted table is renamed, and the rename consumes it. A plain creation could
+ * be repeated, since a table that has been dropped looks like one that was never made.
+ */
+final class NewTable {
+  private static final String PREFIX = "daybreak_new_";
+  private static final Pattern UNPUBLISHED = Pattern.compile(PREFIX + "\\p{XDigit}{32}");
+
+  private final CatalogClient client;
+  private final TableIdentifier name;
+  private final TableIdentifier ownName;
+  private final JobTrace job;
+
+  NewTable(CatalogClient client, TableIdentifier name, JobTrace job) {
+    this.client = client;
+    this.name = name;
+    this.job = job;
+    String digits = NextVersion.uuidOf(job.job()).toString().replace("-", "");
+    ownName = TableIdentifier.of(name.namespace(), PREFIX + digits);
+  }
+
+  static boolean isUnpublished(TableIdentifier table) {
+    return UNPUBLISHED.matcher(table.name()).matches();
+  }
+
+  /**
+   * Makes the table under the job's own name, unless that has been noted under this key.
+   *
+   * @return false if it was made before, and no longer has that name
+   */
+  boolean create(TableHome.Next first, UUID key) {
+    StoreIo io = job.io();
+    String note =
+        io.urlOf(
+            NextVersion.manifestPrefix(job.root(), job.job())
+                + NextVersion.IN_CATALOG
+                + key
+                + ".created");
+    Optional<String> noted = io.files().get(note).map(file -> new String(file.bytes(), UTF_8));
+    Optional<String> found = client.load(ownName).map(table -> table.metadata().uuid());
+    if (noted.isPresent()) {
+      return noted.equals(found);
+    }
+    String uuid = found.isPresent() ? found.get() : client.commit(ownName, creation(first)).uuid();
+    io.files().put(note, uuid.getBytes(UTF_8), Condition.IF_ABSENT);
+    return true;
+  }
+
+  /** One request makes the table and its first snapshot. */
+  private UpdateTableRequest creation(TableHome.Next next) {
+    TableMetadata first = next.metadata();
+    TableMetadata staged =
+        client.stage(
+            ownName,
+            CreateTableRequest.builder()
+                .withSchema(first.schema())
+                .withPartitionSpec(first.spec())
+                .withLocation(first.location()));
+    List<MetadataUpdate> updates = new ArrayList<>();
+    updates.add(new MetadataUpdate.AssignUUID(staged.uuid()));
+    updates.add(new MetadataUpdate.UpgradeFormatVersion(first.formatVersion()));
+    updates.add(new MetadataUpdate.SetProperties(staged.properties()));
+    updates.addAll(next.changes());
+    return new UpdateTableRequest(UpdateRequirements.forCreateTable(updates), updates);
+  }
+
+  /** Gives the table its name. It fails as a commit does. */
+  void publish() {
+    try {
+      client.rename(ownName, name);
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.REFUSED
+          && e.kind() != StoreException.Kind.CONDITION_FAILED) {
+        throw e;
+      }
+      if (client.load(ownName).isEmpty()) {
+        // This may have answered a proxy's second copy of a rename that worked.
+        throw new StoreException(StoreException.Kind.GIVEN_UP, String.valueOf(e.getMessage()), e);
+      }
+      if (client.load(name).isPresent()) {
+        drop();
+      }
+      throw e;
+    }
+  }
+
+  /** Drops the table if it still has the job's own name. Its files stay. */
+  void drop() {
+    try {
+      if (client.load(ownName).isPresent()) {
+        client.drop(ownName);
+      }
+    } catch (StoreException e) {
+      // A pool that may only append need not be allowed to ask for other names.
+      if (e.kind() != StoreException.Kind.REFUSED) {
+        throw e;
+      }
+    }
+  }
+}
