@@ -79,7 +79,6 @@ All have proved that they hold the pool's secret.
 | Publishing and sweeps | `Publishing`, `BlockingCalls.clean`, `TableSweep`, `CallTurns` | A few calls for a job; 8 abandoned uploads; 10 races | For each job. [Sweeps take turns](bugs/sweeps-depose-leaders.md), 64 at once and 16 of a team, which this review did not check |
 | The witness's names | `Witness.namesIn` | Those since a checkpoint: 500, or one for every 8 jobs; 100 takeovers | Yes |
 | A generation's base | `Witness.base` | 16 testimonies at once, and the log's state | Now: [all testimonies](bugs/new-generation-holds-all-testimonies.md) |
-| Known disks | `KnownDisks` | One record for each mount | Yes |
 
 ## What is logged
 

@@ -13,8 +13,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A backup without metadata was restored as a nearly empty pool](backup-loses-checkpoint.md)
 - [After `disks` was deleted, a follower's bare folder was noted in place of the disk](bare-follower-deposes-healthy.md)
 - [A leader without the shared mount read its bare mount point as an empty table](bare-mount-point-is-empty-table.md)
-- [After `disks` is deleted, a bare volume at an allowed mount point can be noted first](bare-volume-is-noted-first.md) (open)
-- [A container's bare mount point passes for an empty disk](bare-volume-passes-for-empty-disk.md) (open)
+- [After `disks` is deleted, a bare volume at an allowed mount point can be noted first](bare-volume-is-noted-first.md)
+- [A container's bare mount point passes for an empty disk](bare-volume-passes-for-empty-disk.md)
 - [A bucket's folder with brackets in its name was read as a glob](bucket-folder-taken-for-glob.md)
 - [lake.hubs@test overwrote lake.hubs](catalog-at-sign-overwrites.md)
 - [A gateway's 404 failed commits, and could delete a committed snapshot's files](catalog-gateway-404.md)
@@ -37,8 +37,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A late version hid a table that had been made anew](dropped-during-commit.md)
 - [An input with no rows gave an invented row, which replaced a partition](empty-input-replaces-partition.md)
 - [A container's empty volume passed for a disk that is mounted further up](empty-volume-replaces-disk-further-up.md)
-- [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md) (open, as a case of `bare-volume-passes-for-empty-disk`)
-- [An allowed folder below a mount point is not always noted](folder-on-a-disk-is-not-noted.md) (open)
+- [A disk that was empty at the start stayed noted as empty](filled-disk-stays-noted-as-empty.md)
+- [An allowed folder below a mount point is not always noted](folder-on-a-disk-is-not-noted.md)
 - [A stray file on a follower moved the pool's outputs there](followers-stray-file-takes-outputs.md)
 - [A late commit took a freed number, and nobody read it](freed-version-number.md)
 - [In a bucket, Hadoop's copy replaced a version that a job had committed](hadoop-bucket-race.md)
@@ -79,12 +79,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job that started over filtered a scan by its abandoned plan's keys](stale-key-filter.md)
 - [The first leader deleted a stranger's files under `plans` in its state folder](state-deletes-plans-folder.md)
 - [A state that was restored without its witness began an empty pool](state-without-witness-is-new-pool.md)
-- [A file in a bare mount point made the pool refuse the real, empty disk](stray-file-passes-for-empty-disk.md) (open)
+- [A file in a bare mount point made the pool refuse the real, empty disk](stray-file-passes-for-empty-disk.md)
 - [A failed job's sweep deleted files that an older snapshot had](sweep-deletes-tagged-files.md)
 - [A job succeeded though a sync of its table's folder had failed](table-names-not-synced.md)
 - [An unfinished table's files were read as plain Parquet](uncommitted-table-is-read.md)
 - [A leader without the mount made its bare mount point look mounted](unmounted-leader-fills-mount-point.md)
 - [A leader without the shared mount read a table as empty](unmounted-leader-reads-nothing.md)
+- [A disk that was unmounted, and whose parent was then renamed, was left out of its table](unmounted-then-renamed-disk.md)
 - [A disk that no job had used was not missed](unnoted-disk-loses-output.md)
 - [A restored job added its rows twice if its table could not be read at its submission](unread-table-taken-for-none.md)
 - [A local output could succeed before its name was durable](unsynced-output-succeeds.md)
@@ -198,7 +199,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A CSV file of only empty rows made a group for its partition](only-padding-counts.md)
 - [The items of a list lost their order](order-of-a-list.md)
 - [Ties of arg_max and mode ignored a subquery's order](order-of-a-subquery.md)
-- [A disk that is mounted instead of another passes for it](other-disk-passes.md) (open)
+- [A disk that is mounted instead of another passes for it](other-disk-passes.md)
 - [An aggregate of the outer query was computed in the subquery](outer-aggregate.md)
 - [An output below the name of an object was hidden from listings](output-hidden-below-object.md)
 - [A machine that never had a mount point forgot its disk](own-parent-without-mount-point.md)
@@ -407,7 +408,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md)
 - [An `EXISTS` over two tables with a time window on each makes all pairs of a key](exists-time-window-pairs.md) (open)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
-- [A glob needed a disk that gave it no file](glob-needs-unrelated-disk.md) (open)
+- [A glob needed a disk that gave it no file](glob-needs-unrelated-disk.md)
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
 - [A cast failed on a row that its guard removed, in four places](guard-does-not-hold.md)
 - [A cast in a subquery failed on rows that a CASE kept from it, under grouping sets](guard-under-grouping-sets.md)
@@ -483,7 +484,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A job below a removed mount point never ended](removed-mount-point-still-blocks.md)
 - [A folder that once held a mount point got 503 for good](removed-parent-of-mount-point-blocks.md)
 - [A window's sort sized its batches by codes, not by text](repeated-text-crashes-workers.md)
-- [A disk that is retired while its parent has another name blocks its table](retired-disk-returns-with-parent.md) (open)
+- [A disk that is retired while its parent has another name blocks its table](retired-disk-returns-with-parent.md)
 - [After a NOT IN of several columns, a join on a cast tried every pair](row-not-in-hides-pairs.md)
 - [NOT IN of several columns tried every pair](rows-not-in-subquery.md)
 - [A job hung after one backup was restored twice](second-restore-hangs-jobs.md)

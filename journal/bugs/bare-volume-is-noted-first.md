@@ -2,8 +2,7 @@
 
 - **Harm:** lost data
 - **Found by:** the author of [the fix for a folder on a disk](bare-follower-deposes-healthy.md)
-- **Test:** `KnownDisksTest.aFollowersBareVolumeAtAMountPointIsNotNotedOnceTheRecordIsDeleted`, expected to fail
-- **Open:** no fix was tried
+- **Test:** `SharedDisksTest.nothingPassesForADiskEvenIfNoJobHasUsedIt`
 
 ## How it showed
 
@@ -14,6 +13,10 @@ The follower did not come to lead in that run. Its outputs would have landed in 
 
 Every coordinator notes its mounts again once the record has gone. One whose look fails repeats it each second, and so is usually the first.
 
+## What 0.3.0 did
+
+It had no fix. Without that look [no disk is noted again](deleted-record-leaves-disks-unnoted.md). A node that was refused cannot simply be barred, since after a disk is replaced all of them were.
+
 ## Fix
 
-None. Without that look [no disk is noted again](deleted-record-leaves-disks-unnoted.md). A node that was refused cannot simply be barred, since after a disk is replaced all of them were.
+[The operator marks disks](../disk-markers.md). No node notes anything, so their order does not matter.

@@ -48,6 +48,7 @@ class TlsPool(Cluster):
         }
         self.config.write_text(json.dumps(pool))
         self.command("credentials", "--config", self.config)
+        self.command("disk", "mark", "--config", self.config)
         self.connection = LeaderConnection(*read_cluster_file(self.file), patience_s=60)
 
     def api(self, path: str, method: str = "GET", body: object = None) -> Any:

@@ -3,6 +3,7 @@ package dev.daybreak.cli;
 import dev.daybreak.cli.command.CancelCommand;
 import dev.daybreak.cli.command.CoordinatorCommand;
 import dev.daybreak.cli.command.CredentialsCommand;
+import dev.daybreak.cli.command.DiskCommand;
 import dev.daybreak.cli.command.DownCommand;
 import dev.daybreak.cli.command.DrainCommand;
 import dev.daybreak.cli.command.ExplainCommand;
@@ -52,6 +53,7 @@ public final class Main {
           TeamCommand.class,
           TokenCommand.class,
           CredentialsCommand.class,
+          DiskCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class);
 

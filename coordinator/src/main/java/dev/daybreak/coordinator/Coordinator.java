@@ -3,7 +3,7 @@ package dev.daybreak.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.OperatorToken;
-import dev.daybreak.coordinator.disks.KnownDisks;
+import dev.daybreak.coordinator.disks.SharedDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.Peers;
@@ -152,7 +152,8 @@ public final class Coordinator implements AutoCloseable {
     Consumer<String> outputCheck = guard::recheck;
     var witness = new Witness(store, config.state());
     var state = new StateFolder(config.state(), witness::requireMounted);
-    var disks = new KnownDisks(store, state, guard.allowed(), config.isOnLoopback());
+    var disks = new SharedDisks(store, state, config.allowedFolders(guard));
+    disks.warnOfUnmarked();
     var calls =
         new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
     var links = new WorkerLinks();
@@ -181,12 +182,6 @@ public final class Coordinator implements AutoCloseable {
     var api = new ApiServer(self, credentials.tls(), authentication, supervisor, submitter, guard);
     closers.push(api::close);
     supervisor.start();
-    if (supervisor.raft().isPresent()) {
-      disks.lookAround();
-    }
-    // A disk that hangs holds only this thread.
-    Thread watcher = Thread.ofPlatform().daemon().name("mounts").start(disks::watchMounts);
-    closers.push(watcher::interrupt);
   }
 
   @Override

@@ -1,15 +1,16 @@
 package dev.daybreak.coordinator;
 
 import dev.daybreak.api.Rates;
+import dev.daybreak.coordinator.disks.AllowedFolders;
 import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.iceberg.CatalogSettings;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param state the folder in the store where the cluster keeps its own records
  * @param credentials the folder that {@link NodeCredentials#create} wrote
  * @param allowed the local folders that jobs may read and write
+ * @param disks the id of the disk that belongs in each of those
  * @param denied folders and files, local or in the store, that they may not, besides those above
  */
 public record CoordinatorConfig(
@@ -32,6 +34,7 @@ public record CoordinatorConfig(
     Path credentials,
     String operatorToken,
     List<String> allowed,
+    Map<String, String> disks,
     List<String> denied,
     Rates rates,
     @Nullable CatalogSettings catalog) {
@@ -52,13 +55,15 @@ public record CoordinatorConfig(
     return members.stream().filter(member -> member.name().equals(name)).findAny().orElseThrow();
   }
 
-  /** Then no node can be on another machine. */
-  boolean isOnLoopback() {
-    return members.stream()
-        .map(member -> new InetSocketAddress(member.host(), 0))
-        .allMatch(
-            host ->
-                host.getAddress() instanceof InetAddress address && address.isLoopbackAddress());
+  AllowedFolders allowedFolders(PathGuard guard) {
+    List<Path> real = guard.allowed().stream().map(Path::of).toList();
+    Map<Path, String> ids = new HashMap<>();
+    for (int i = 0; i < real.size(); i++) {
+      if (disks.get(allowed.get(i)) instanceof String id) {
+        ids.put(real.get(i), id);
+      }
+    }
+    return new AllowedFolders(real, ids);
   }
 
   PathGuard guard() {

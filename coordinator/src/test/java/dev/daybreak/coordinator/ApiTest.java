@@ -82,6 +82,7 @@ class ApiTest {
                 open.resolve("credentials"),
                 TestCluster.TOKEN,
                 List.of(open.toString()),
+                TestCluster.marked(open),
                 List.of(),
                 Rates.UNKNOWN,
                 null));

@@ -7,6 +7,7 @@ import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.witness.Member;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +18,17 @@ class DeniedTest {
     var members = List.of(new Member("c", "127.0.0.1", 1, 2, 3));
     Path dir = Path.of("/node");
     return new CoordinatorConfig(
-        "c", dir, members, "/state", dir, "", List.of(), List.of(entry), Rates.UNKNOWN, null);
+        "c",
+        dir,
+        members,
+        "/state",
+        dir,
+        "",
+        List.of(),
+        Map.of(),
+        List.of(entry),
+        Rates.UNKNOWN,
+        null);
   }
 
   @ParameterizedTest

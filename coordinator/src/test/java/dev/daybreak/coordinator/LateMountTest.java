@@ -73,7 +73,7 @@ class LateMountTest {
     Files.writeString(shared.resolve("a.csv"), "n\n1\n");
     Files.createDirectories(root.resolve("bare/shared"));
     cluster.stopAll();
-    cluster.alsoAllowed.add(shared.toString());
+    cluster.disks.putAll(TestCluster.marked(shared));
     cluster.startAll();
     cluster.startWorker();
     cluster.assertSucceeds(cluster.submit("elsewhere"));
@@ -107,7 +107,7 @@ class LateMountTest {
     Path link = Files.createSymbolicLink(root.resolve("link"), shared.resolve("x"));
     Path broken = Files.createSymbolicLink(root.resolve("broken"), root.resolve("nowhere"));
     cluster.stopAll();
-    cluster.alsoAllowed.add(shared.toString());
+    cluster.disks.putAll(TestCluster.marked(shared));
     cluster.startAll();
     cluster.startWorker();
     Client operator = cluster.client();

@@ -79,6 +79,7 @@ class RequestsTest {
             root.resolve("credentials"),
             TestCluster.TOKEN,
             List.of(root.toString()),
+            TestCluster.marked(root),
             List.of(),
             Rates.UNKNOWN,
             null);

@@ -7,6 +7,7 @@ import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Rates;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
+import dev.daybreak.coordinator.disks.DiskMarking;
 import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.raft.DiskNote;
@@ -32,6 +33,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +43,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.condition.OS;
 
 /** Real coordinators in this process, on loopback, with a fake worker. */
@@ -62,7 +63,7 @@ final class TestCluster implements AutoCloseable {
   final Set<Integer> heldAtStore = ConcurrentHashMap.newKeySet();
   final Set<Integer> outOfThreads = ConcurrentHashMap.newKeySet();
   final Map<Integer, Path> otherStates = new ConcurrentHashMap<>();
-  final List<String> alsoAllowed = new ArrayList<>();
+  final Map<String, String> disks = new HashMap<>();
   private final Map<Integer, Coordinator> running = new ConcurrentHashMap<>();
   private final NodeCredentials credentials;
   private Transport worker;
@@ -73,6 +74,7 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster(Path root, boolean tls, int size) {
     this.root = root;
+    disks.putAll(marked(root));
     credentials =
         NodeCredentials.create(
             root.resolve("credentials"), tls ? List.of(HOST.getHostAddress()) : List.of());
@@ -144,6 +146,15 @@ final class TestCluster implements AutoCloseable {
     return attending;
   }
 
+  /** Marks a folder as an operator does, and gives its entry for the pool's file. */
+  static Map<String, String> marked(Path folder) {
+    try {
+      return Map.of(folder.toString(), DiskMarking.mark(Files.createDirectories(folder)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void start(int node) {
     var config =
         new CoordinatorConfig(
@@ -153,7 +164,8 @@ final class TestCluster implements AutoCloseable {
             otherStates.getOrDefault(node, state()).toString(),
             root.resolve("credentials"),
             TOKEN,
-            Stream.concat(Stream.of(root.toString()), alsoAllowed.stream()).toList(),
+            List.copyOf(disks.keySet()),
+            Map.copyOf(disks),
             List.of(),
             Rates.UNKNOWN,
             null);

@@ -5,6 +5,7 @@ import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.local.FreePorts;
 import dev.daybreak.cli.node.PoolConfig;
 import dev.daybreak.cli.node.Size;
+import dev.daybreak.coordinator.disks.DiskMarking;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.wire.NodeCredentials;
@@ -54,6 +55,7 @@ final class LightPool implements AutoCloseable {
             members,
             unused,
             List.of(outputs.toString()),
+            Map.of(outputs.toString(), DiskMarking.mark(outputs)),
             List.of(),
             null,
             null));

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -245,6 +246,7 @@ public final class LocalCluster {
         members,
         workers,
         List.of("/"),
+        Map.of(),
         Stream.of("nodes", "logs", "pool.json", ClusterFile.NAME)
             .map(name -> dir.resolve(name).toString())
             .toList(),

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials the folder that {@code daybreak credentials} fills, relative to the file
  * @param state where the cluster keeps its own records in the store
  * @param allowed the local folders that jobs may read and write
+ * @param disks the id of the disk that belongs in each, as {@code daybreak disk mark} writes it
  * @param denied folders, local or in the store, that they may not
  * @param rates of the hardware. They only give the floors of stages
  */
@@ -42,6 +44,7 @@ public record PoolConfig(
     List<Member> coordinators,
     @JsonProperty(required = true) Workers workers,
     List<String> allowed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> disks,
     List<String> denied,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Rates rates,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CatalogSettings catalog) {
@@ -131,6 +134,14 @@ public record PoolConfig(
             "The allowed or denied folder %s must be an absolute path.".formatted(folder));
       }
     }
+    disks.forEach(
+        (folder, id) -> {
+          if (!allowed.contains(folder) || id == null || id.isBlank()) {
+            throw invalid(
+                "In \"disks\", %s must have an id, and be spelt as in \"allowed\"."
+                    .formatted(folder));
+          }
+        });
     denied.forEach(PathGuard::checkDenied);
   }
 
@@ -152,6 +163,7 @@ public record PoolConfig(
         pool.coordinators,
         pool.workers,
         pool.allowed,
+        pool.disks,
         pool.denied,
         pool.rates,
         pool.catalog == null ? null : pool.catalog.in(folder));
@@ -159,7 +171,16 @@ public record PoolConfig(
 
   public PoolConfig with(Workers newWorkers) {
     return new PoolConfig(
-        version, credentials, state, coordinators, newWorkers, allowed, denied, rates, catalog);
+        version,
+        credentials,
+        state,
+        coordinators,
+        newWorkers,
+        allowed,
+        disks,
+        denied,
+        rates,
+        catalog);
   }
 
   /** The same, with what was in one folder in another. What was denied there stays so. */
@@ -176,6 +197,7 @@ public record PoolConfig(
         coordinators,
         workers,
         allowed,
+        disks,
         Stream.concat(denied.stream(), denied.stream().map(move)).distinct().toList(),
         rates,
         catalog);
@@ -198,6 +220,7 @@ public record PoolConfig(
         Path.of(credentials),
         secrets.derive("operator token"),
         allowed,
+        disks,
         denied,
         Objects.requireNonNullElse(rates, Rates.UNKNOWN),
         catalog);

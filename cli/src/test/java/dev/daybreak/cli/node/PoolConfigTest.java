@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,13 @@ class PoolConfigTest {
     ClusterFile cluster = ClusterFile.read(SAMPLES.resolve("cluster-v1.json"));
     assertThat(cluster.nodes().getFirst().role()).isEqualTo(NodeStatus.Role.WORKER);
     assertThat(cluster.toString()).doesNotContain(cluster.token());
+  }
+
+  @Test
+  void opensTheSavedSampleWithDisks() {
+    assertThat(PoolConfig.read(SAMPLES.resolve("pool-v1.json")).disks()).isEmpty();
+    assertThat(PoolConfig.read(SAMPLES.resolve("pool-v1-disks.json")).disks())
+        .isEqualTo(Map.of("/mnt/lake", "6f1c0f0e-5b0a-4d55-9a53-1f6f3c2b7e41"));
   }
 
   @Test
@@ -112,7 +120,7 @@ class PoolConfigTest {
     List<Member> members = List.of(new Member("c1", host, 7400, 7401, 7402));
     String credentials = folder.resolve("credentials").toString();
     return new PoolConfig(
-        1, credentials, "state", members, workers, List.of(), List.of(), null, null);
+        1, credentials, "state", members, workers, List.of(), Map.of(), List.of(), null, null);
   }
 
   @ParameterizedTest

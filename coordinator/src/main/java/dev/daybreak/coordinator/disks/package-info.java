@@ -1,4 +1,4 @@
-/** Tells the shared local folders from the bare mount points that a node may see in their place. */
+/** Tells a shared disk from a bare mount point or another disk, by the operator's marker files. */
 @NullMarked
 package dev.daybreak.coordinator.disks;
 

@@ -1,6 +1,6 @@
 package dev.daybreak.coordinator.host;
 
-import dev.daybreak.coordinator.disks.KnownDisks;
+import dev.daybreak.coordinator.disks.SharedDisks;
 import dev.daybreak.storage.store.Outage;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +15,11 @@ final class OutageHandOver {
   private static final Duration FORGOTTEN_AFTER = Duration.ofHours(2);
 
   private final Outage outage;
-  private final KnownDisks disks;
+  private final SharedDisks disks;
   private int doublings;
   private long madeNanos;
 
-  OutageHandOver(Outage outage, KnownDisks disks) {
+  OutageHandOver(Outage outage, SharedDisks disks) {
     this.disks = disks;
     this.outage = outage;
   }

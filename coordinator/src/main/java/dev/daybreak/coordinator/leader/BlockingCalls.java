@@ -7,8 +7,9 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.disks.HeldDisks;
-import dev.daybreak.coordinator.disks.KnownDisks;
+import dev.daybreak.coordinator.disks.SharedDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
+import dev.daybreak.coordinator.disks.UnmarkedDiskException;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.Stored;
@@ -52,7 +53,7 @@ public final class BlockingCalls {
   private final StateFolder state;
   private final Planning planning;
   private final Consumer<String> outputCheck;
-  private final KnownDisks disks;
+  private final SharedDisks disks;
   private final OpenedUploads opened = new OpenedUploads();
 
   /** Takes a check that throws {@link JobException} for an output that may no longer be written. */
@@ -63,7 +64,7 @@ public final class BlockingCalls {
 
   BlockingCalls(
       ObjectStore store, StateFolder state, Planning planning, Consumer<String> outputCheck) {
-    this(store, state, planning, outputCheck, new KnownDisks(store, state, List.of()));
+    this(store, state, planning, outputCheck, SharedDisks.none(store, state));
   }
 
   /** The same, where the state and the allowed local folders may come to be unmounted. */
@@ -72,7 +73,7 @@ public final class BlockingCalls {
       StateFolder state,
       Planning planning,
       Consumer<String> outputCheck,
-      KnownDisks disks) {
+      SharedDisks disks) {
     this.disks = disks;
     this.outputCheck = outputCheck;
     this.store = store;
@@ -109,6 +110,8 @@ public final class BlockingCalls {
         case BlockingCall.Clean clean -> disks.sweeping(clean.url(), _ -> clean(clean));
         case BlockingCall.Recall recall -> onDisk(recall.url(), held -> recall(recall, held));
       };
+    } catch (UnmarkedDiskException e) {
+      return new BlockingCall.Failed(ErrorCode.STORE_UNAVAILABLE, e.getMessage());
     } catch (JobException e) {
       return failed(e);
     } catch (StoreException e) {
@@ -143,7 +146,7 @@ public final class BlockingCalls {
         : new BlockingCall.DisksSeen();
   }
 
-  public KnownDisks disks() {
+  public SharedDisks disks() {
     return disks;
   }
 
@@ -168,7 +171,8 @@ public final class BlockingCalls {
         .forEach(
             (name, table) ->
                 Optional.ofNullable(query.tables().get(name))
-                    .ifPresent(pinned -> disks.requireMounted(table.path(), pinned.files())));
+                    .filter(_ -> IcebergUrl.is(table.path()))
+                    .ifPresent(pinned -> disks.requireMounted(pinned.files())));
     return query;
   }
 

@@ -9,7 +9,9 @@ import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.FakePlanning;
 import dev.daybreak.coordinator.FakeTable;
 import dev.daybreak.coordinator.FaultyStore;
-import dev.daybreak.coordinator.disks.KnownDisks;
+import dev.daybreak.coordinator.disks.AllowedFolders;
+import dev.daybreak.coordinator.disks.DiskMarking;
+import dev.daybreak.coordinator.disks.SharedDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -39,7 +41,7 @@ class RemountTest {
   private Path root;
   private Path disk;
   private StateFolder state;
-  private KnownDisks disks;
+  private SharedDisks disks;
   private int mounts;
 
   @BeforeEach
@@ -49,9 +51,11 @@ class RemountTest {
     Files.createDirectories(disk);
     Files.createFile(Files.createDirectory(root.resolve("unmounted")).resolve("a.csv"));
     state = new StateFolder(root.resolve("state").toString(), () -> {});
-    disks = new KnownDisks(store, state, List.of(root + "/lake"), false, root.resolve("mountinfo"));
+    Path lake = root.resolve("lake");
+    var allowed = new AllowedFolders(List.of(lake), Map.of(lake, DiskMarking.mark(lake)));
+    disks = new SharedDisks(store, state, allowed, root.resolve("mountinfo"));
     mount();
-    disks.requireMounted(disk.toString());
+    Files.writeString(lake.resolve(".disk.daybreak-disk"), DiskMarking.mark(disk));
   }
 
   private void mount() {
@@ -115,7 +119,7 @@ class RemountTest {
   void aListingThatMayHavePassedTheBareMountPointIsNotBelieved() {
     String table = root + "/lake";
     assertThatThrownBy(
-            () -> disks.using(List.of(table), _ -> unmounted(() -> store.list(table, 10))))
+            () -> disks.reading(List.of(table), null, () -> unmounted(() -> store.list(table, 10))))
         .hasMessageContaining("was unmounted");
   }
 
@@ -164,6 +168,19 @@ class RemountTest {
     }
     world.settle();
     assertThat(world.status(JOB).state()).isEqualTo(end);
+  }
+
+  @Test
+  void anAcceptedJobWaitsUntilItsDiskIsMarked() throws IOException {
+    Path marker = root.resolve("lake/.disk.daybreak-disk");
+    Files.delete(marker);
+    World world = world(store);
+    world.submit(JOB, World.job(disk + "/out.csv"), null);
+    world.runUntil(() -> world.micros() > 100_000_000);
+    assertThat(world.status(JOB).reason()).contains("daybreak disk mark " + disk);
+    Files.writeString(marker, DiskMarking.mark(disk));
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test
