@@ -17,6 +17,12 @@ Two things follow. Records that the cluster's safety rests on are created under 
 `If-None-Match`, and never swapped. And `--overwrite` on such a store does not guard against an
 outside writer in the same instant; the output is still one whole object.
 
+No client can close that gap, so the manual states it as an assumption of the store. The other write lands between the
+store's own comparison and its rename, inside one request. A look before the request is too early, and after it the other
+object is gone without a trace. A lock object binds only writers that take it, and the pool's own jobs are already ordered by its log.
+To delete the old object and create the new one with `If-None-Match` moves the same race to the delete, and shows readers no output meanwhile.
+A trial at the start cannot prove that a store is atomic, since a race may always happen to have one winner.
+
 ## Whose is a local file?
 
 After a doubtful commit the leader aborts the upload and asks whose the output is.

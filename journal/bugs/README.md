@@ -293,6 +293,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## The pool stops, or a closed right stays open
 
+- [A worker wrote a table's data files through a link that was made after the check](data-file-follows-link.md)
+- [Other nodes' folders inside `allowed` were open to jobs](other-nodes-folders-open.md)
 - [Queued jobs filled the coordinators' heaps](backlog-kills-coordinators.md)
 - [Coordinators exited with 2 at every start after a backup was unpacked over their folders](backup-over-folder-stops-coordinators.md)
 - [A reader of standard error that stopped also stopped the leader](blocked-log-stalls-leader.md)

@@ -354,6 +354,14 @@ class CatalogTablesTest {
   }
 
   @Test
+  void aTableCanBeCreatedBesideADisksMarker() throws IOException {
+    Path disk = Files.createDirectory(folder.resolve("marked"));
+    Files.writeString(disk.resolve(".daybreak-disk"), "id\n");
+    append(1, "iceberg:" + disk);
+    assertThat(disk.resolve("metadata")).isNotEmptyDirectory();
+  }
+
+  @Test
   void mistakesAreNamed() {
     Map.of(
             writing("FROM lake.none", "lake.t", Mode.CREATE), "The catalog has no table lake.none",

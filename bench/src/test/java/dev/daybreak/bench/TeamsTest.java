@@ -8,6 +8,7 @@ import dev.daybreak.api.Explanation;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
+import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.api.OperatorToken;
 import dev.daybreak.api.Submission;
@@ -93,6 +94,54 @@ class TeamsTest {
     assertThat(red.grants())
         .isEqualTo(Map.of(team, new Grants(List.of(), List.of(own.toString()))));
     assertDenied(() -> red.submit(job(own + "/t", own + "/again.csv")));
+  }
+
+  @Test
+  void theFolderOfANodeThatIsNotDeniedIsClosedToo() throws Exception {
+    Path dir = own.resolve("node");
+    Path config = cluster.clusterFile().resolveSibling("pool.json");
+    Process worker =
+        cluster
+            .command("worker", "--config", config, "--name=extra", "--host=127.0.0.1", "--dir", dir)
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("extra.log").toFile())
+            .start();
+    try {
+      while (worker.isAlive() && !Files.exists(dir.resolve("worker.lock"))) {
+        Thread.sleep(20);
+      }
+    } finally {
+      worker.destroyForcibly().waitFor();
+    }
+    write(dir.resolve("runs/private-name.csv"), "secret");
+    grant(own);
+    for (Client client : List.of(red, operator)) {
+      assertDenied(() -> client.submit(job(dir + "/runs", own + "/out.csv")));
+      assertDenied(() -> client.submit(job(own + "/*/runs/*", own + "/out.csv")));
+      assertDenied(() -> client.submit(job(own + "/t", dir + "/out.csv")));
+    }
+  }
+
+  @Test
+  void aWorkerWritesNoDataFileThroughALinkThatIsMadeAfterTheCheck() throws Exception {
+    grant(own);
+    cluster.kill(cluster.nodes(NodeStatus.Role.WORKER).getFirst());
+    JobStatus job;
+    try {
+      job = red.submit(job(own + "/t", "iceberg:" + own + "/table"));
+      Path data = own.resolve("table/data/" + job.id());
+      // Only once the leader has made this folder, and has been idle since, are its checks over.
+      while (!Files.exists(data)) {
+        Thread.sleep(20);
+      }
+      Thread.sleep(500);
+      Files.delete(data);
+      Files.createSymbolicLink(data, Files.createDirectory(other.resolve("closed")));
+    } finally {
+      cluster.up();
+    }
+    assertThat(end(job).errorCode()).isEqualTo("ACCESS_DENIED");
+    assertThat(other.resolve("closed")).isEmptyDirectory();
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.cli.node.PoolConfig;
 import dev.daybreak.coordinator.http.Authentication;
+import dev.daybreak.coordinator.submit.NodeFolders;
 import dev.daybreak.wire.NodeCredentials;
 import dev.daybreak.wire.TlsFiles;
 import java.io.IOException;
@@ -90,6 +91,7 @@ public final class CredentialsCommand implements Callable<Integer> {
     List<String> hosts = new ArrayList<>(spareHosts);
     pool.coordinators().forEach(member -> hosts.add(member.host()));
     NodeCredentials credentials = NodeCredentials.create(folder, hosts);
+    NodeFolders.mark(folder);
     Path authority = folder.relativize(Objects.requireNonNull(credentials.tls()).authority());
     UserFiles.writePrivateJson(clusterFile, pool.clusterFile(authority.toString(), List.of()));
     Terminal.note(

@@ -4,6 +4,7 @@ import dev.daybreak.api.NodeStatus.Role;
 import dev.daybreak.cli.Exit;
 import dev.daybreak.cli.io.Terminal;
 import dev.daybreak.coordinator.Coordinator;
+import dev.daybreak.coordinator.submit.NodeFolders;
 import dev.daybreak.plan.Traces;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.worker.Worker;
@@ -57,6 +58,7 @@ public final class NodeMain {
     PoolConfig pool = PoolConfig.read(Path.of(args[1]));
     String name = args[2];
     Path dir = Files.createDirectories(Path.of(args[3]));
+    markOwnFolders(dir, Path.of(pool.credentials()));
     String started = startedLine(ProcessHandle.current().pid());
     switch (Role.valueOf(args[0])) {
       case COORDINATOR -> {
@@ -70,7 +72,7 @@ public final class NodeMain {
                 .with(Integer.valueOf(args[5]), Size.parse(args[6]))
                 .inRack(args[7].isEmpty() ? null : args[7]);
         WorkerConfig config = worker(pool.with(settings), name, dir, args[4]);
-        Worker worker = Worker.start(config, ObjectStores.fromEnvironment());
+        Worker worker = Worker.start(config, ObjectStores.forWorker());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(worker, settings.grace())));
         Terminal.note(started);
         try {
@@ -83,6 +85,15 @@ public final class NodeMain {
           CrashMain.report(pool, name, "an internal error, which its log shows");
           throw bug;
         }
+      }
+    }
+  }
+
+  /** Read-only credentials, such as a container's secret, can only have brought their marker. */
+  private static void markOwnFolders(Path... folders) throws IOException {
+    for (Path folder : folders) {
+      if (Files.isDirectory(folder) && Files.isWritable(folder)) {
+        NodeFolders.mark(folder);
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.disks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The second stays when the disk is unmounted, and follows when {@code sales} is renamed.
  */
 final class DiskMarkers {
-  static final String NAME = ".daybreak-disk";
+  static final String NAME = ObjectStores.DISK_MARKER;
 
   private static final int MAX_ID_BYTES = 256;
   private static final int MAX_FILE_NAME_BYTES = 255;

@@ -181,7 +181,24 @@ public final class PathGuard {
           "%s is closed to jobs: it is among the cluster's own files, or the operator has denied it."
               .formatted(url));
     }
+    if (ObjectStores.isLocal(place) && isInNodeFolder(Path.of(place))) {
+      throw new JobException(
+          ErrorCode.ACCESS_DENIED,
+          "%s is closed to jobs: it is in a node's own folder, which the file %s marks."
+              .formatted(url, NodeFolders.MARKER));
+    }
     return place;
+  }
+
+  private boolean isInNodeFolder(Path real) {
+    for (Path at = real;
+        at != null && Grants.anyHolds(allowed, at.toString());
+        at = at.getParent()) {
+      if (NodeFolders.isMarked(at)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Refuses a name that {@link #checkWrite} returned, if it has since come to lead elsewhere. */

@@ -9,6 +9,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -109,6 +110,7 @@ public final class Targets {
         .flatMap(List::stream)
         .filter(file -> file.size() > 0)
         .map(ObjectInfo::url)
+        .filter(url -> !url.endsWith(ObjectStores.DISK_MARKER))
         .filter(
             url ->
                 url.equals(root) || !tolerated.matcher(url.substring(root.length() + 1)).matches())

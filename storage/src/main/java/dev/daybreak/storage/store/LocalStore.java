@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The local file system, with the guarantees of an object store. */
@@ -27,11 +28,17 @@ final class LocalStore implements ObjectStore {
   static final ScopedValue<Boolean> JUDGED = ScopedValue.newInstance();
 
   private final LocalFiles.Creator creator;
+  private final BooleanSupplier isJudged;
 
   /** The uploads that have found no room. They do not fill the disk again until they can fit. */
   private final Set<String> lackedRoom = ConcurrentHashMap.newKeySet();
 
   LocalStore(LocalFiles.Creator creator) {
+    this(creator, JUDGED::isBound);
+  }
+
+  LocalStore(LocalFiles.Creator creator, BooleanSupplier isJudged) {
+    this.isJudged = isJudged;
     this.creator = creator;
   }
 
@@ -213,7 +220,7 @@ final class LocalStore implements ObjectStore {
   @Override
   public String put(String url, Iterable<ByteBuffer> content, Condition condition) {
     try (HeldFile folder =
-        JUDGED.isBound() ? holdWithoutLinks(LocalFiles.folderOf(pathOf(url))) : null) {
+        isJudged.getAsBoolean() ? holdWithoutLinks(LocalFiles.folderOf(pathOf(url))) : null) {
       Path target = within(folder, url);
       Path staged = target.resolveSibling(".put-" + UUID.randomUUID());
       createFoldersDurably(LocalFiles.folderOf(target));
@@ -242,7 +249,7 @@ final class LocalStore implements ObjectStore {
   @Override
   public void delete(String url) {
     try (HeldFile folder =
-        JUDGED.isBound() ? holdWithoutLinks(LocalFiles.folderOf(pathOf(url))) : null) {
+        isJudged.getAsBoolean() ? holdWithoutLinks(LocalFiles.folderOf(pathOf(url))) : null) {
       Files.deleteIfExists(within(folder, url));
     } catch (IOException e) {
       throw LocalFailures.of(url, e, Kind.TRY_AGAIN);
@@ -252,7 +259,7 @@ final class LocalStore implements ObjectStore {
   @Override
   public void delete(String url, String etag) {
     try (HeldFile folder =
-        JUDGED.isBound() ? holdWithoutLinks(LocalFiles.folderOf(pathOf(url))) : null) {
+        isJudged.getAsBoolean() ? holdWithoutLinks(LocalFiles.folderOf(pathOf(url))) : null) {
       LocalFiles.delete(within(folder, url), etag);
     } catch (StoreException e) {
       if (e.kind() != Kind.CONDITION_FAILED) {

@@ -21,20 +21,33 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
   /** What makes a glob of a URL. */
   public static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
 
+  /** Ends the names of the files that identify a shared disk. They are no data. */
+  public static final String DISK_MARKER = ".daybreak-disk";
+
   private static final Pattern SCHEME = Pattern.compile("(?i)[a-z][a-z0-9+.-]*:/|(s3[an]?|file):");
 
-  private final LocalStore local = new LocalStore(LocalFiles.Creator.REAL);
+  private final LocalStore local;
   private final @Nullable S3Settings settings;
   private final Outage outage = new Outage();
   private @Nullable S3Store s3;
 
   private ObjectStores(@Nullable S3Settings settings) {
+    this(settings, new LocalStore(LocalFiles.Creator.REAL));
+  }
+
+  private ObjectStores(@Nullable S3Settings settings, LocalStore local) {
+    this.local = local;
     this.settings = settings;
   }
 
   /** Finds S3 as AWS tools do. Nothing is looked up before the first {@code s3://} URL. */
   public static ObjectStores fromEnvironment() {
     return new ObjectStores(null);
+  }
+
+  /** The same, but it puts no local file through a link: the leader gives workers real paths. */
+  public static ObjectStores forWorker() {
+    return new ObjectStores(null, new LocalStore(LocalFiles.Creator.REAL, () -> true));
   }
 
   /** Uses the given S3 endpoint and credentials. */
