@@ -105,6 +105,9 @@ class Daybreak(Engine):
     def leader(self) -> str:
         return str(self.ask("/v1/pool")["leader"])
 
+    def host_of(self, worker: str) -> str:
+        return worker
+
     def prepare(self, night: Night, jobs: list[Json], run_name: str, check: Callable[[], None]) -> None:
         self.night, self.jobs, self.run_name = night, jobs, run_name
         folder = self.machine.folder / "night"
@@ -161,6 +164,7 @@ class Daybreak(Engine):
         stages = {name: detail["profile"]["stages"] for name, detail in details.items()}
         (self.machine.logs / f"{self.run_name}-stages.json").write_text(json.dumps(stages))
         watched = drills.pool_figures(self.night, self.jobs, jobs, samples)
+        watched["silences"] = [self.host_of(worker) for worker in watched.get("silences", [])]
         watched |= drills.forecast_figures([detail["status"] for detail in details.values()], samples)
         return Outcome(
             makespan_s=sum(report["makespan_s"] for report in reports),
@@ -222,6 +226,9 @@ class LoopbackDaybreak(Daybreak):
     def leader(self) -> str:
         names = [node["name"] for node in self.listed(Role.COORDINATOR)]
         return self.pool.coordinators[names.index(super().leader())]
+
+    def host_of(self, worker: str) -> str:
+        return self.pool.workers[[node["name"] for node in self.listed(Role.WORKER)].index(worker)]
 
     def up(self, *options: object) -> None:
         """Nodes inherit its cores, so it runs on the workers', and the coordinators are then moved."""

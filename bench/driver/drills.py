@@ -17,6 +17,8 @@ def pool_figures(night: Night, planned: list[Json], ended: list[Json], samples: 
     began = moment(samples[0][1]["now"])
     events = {(moment(event["at"]), event["text"]) for _, pool in samples for event in pool["events"]}
     figures: Json = {"events": [f"{at - began:.1f} s: {text}" for at, text in sorted(events) if at > began]}
+    silences = {(e["at"], e["node"]) for _, pool in samples for e in pool["events"] if "went silent" in e["text"]}
+    figures["silences"] = [node for at, node in sorted(silences) if moment(at) > began]
     figures["idle_when_busy"] = idle_when_busy(samples)
     if night.drill in ("flood", "deadlines"):
         teams = {job["name"]: job["team"] for job in planned}

@@ -73,6 +73,10 @@ def line(record: Json) -> str:
             used[name] / 1e9 for name in ("disk_read_bytes", "disk_written_bytes", "peak_disk_bytes")
         )
         parts.append(f"disk out {written:.1f} GB, in {read:.1f} GB in {used['disk_reads']} reads, peak {peak:.1f} GB")
+    if (account := record["details"].get("account")) and "peer_requests" in account:
+        parts.append(f"{account['peer_requests']} requests for {account['peer_blocks']} blocks")
+    if "false_silences" in record:
+        parts.append(f"{record['false_silences']} false silences")
     if slot_s := record["details"].get("slot_s"):
         parts.append(f"redone {slot_s['recomputed'] + slot_s['discarded']:.0f} s")
     if (error := record["details"].get("forecast_error")) is not None:

@@ -224,6 +224,9 @@ class Step:
         faults = [fault | {"host": host} for host, report in reports.items() for fault in report["faults"]]
         record |= {"recipe": night.parts[0]["recipe"], "problems": problems, "faults": faults}
         record |= records.figures(self.pool, outcome, {host: report["meter"] for host, report in reports.items()})
+        if "silences" in outcome.details:
+            struck = {fault["host"] for fault in faults}
+            record["false_silences"] = sum(host not in struck for host in outcome.details["silences"])
         if "file_sizes" in findings[0]:
             record["details"] |= tables.figures(findings)
         small = self.history.last_clean(record["engine"], f"{night.without_drill}+small")

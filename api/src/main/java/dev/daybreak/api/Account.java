@@ -1,5 +1,7 @@
 package dev.daybreak.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Use;
 
 /**
@@ -11,6 +13,8 @@ import dev.daybreak.plan.Use;
  * @param inputWaitS of tasks at a worker, for other workers' runs
  * @param slotWaitS of tasks at a worker that had their input
  * @param storeWaitS of running tasks, for reads and uploads
+ * @param peerRequests messages that asked other workers for something
+ * @param peerBlocks received from other workers
  */
 public record Account(
     double cpuS,
@@ -22,7 +26,9 @@ public record Account(
     long diskReads,
     double inputWaitS,
     double slotWaitS,
-    double storeWaitS) {
+    double storeWaitS,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long peerRequests,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long peerBlocks) {
 
   public static final Account NONE = of(Use.NONE);
 
@@ -37,7 +43,9 @@ public record Account(
         use.diskReads(),
         seconds(use.inputWaitMicros()),
         seconds(use.slotWaitMicros()),
-        seconds(use.storeWaitMicros()));
+        seconds(use.storeWaitMicros()),
+        use.peerRequests(),
+        use.peerBlocks());
   }
 
   public Account plus(Account other) {
@@ -60,7 +68,9 @@ public record Account(
         diskReads + sign * other.diskReads,
         seconds(1e6 * (inputWaitS + sign * other.inputWaitS)),
         seconds(1e6 * (slotWaitS + sign * other.slotWaitS)),
-        seconds(1e6 * (storeWaitS + sign * other.storeWaitS)));
+        seconds(1e6 * (storeWaitS + sign * other.storeWaitS)),
+        peerRequests + sign * other.peerRequests,
+        peerBlocks + sign * other.peerBlocks);
   }
 
   /** To the millisecond. */

@@ -70,6 +70,8 @@ class StageAccountsTest {
       assertThat(all.get(1).storeReadBytes()).isZero();
       assertThat(all.get(1).diskReads()).isPositive();
       assertThat(sum(all, Account::peerBytes)).isBetween(runBytes / 4, 2 * runBytes);
+      assertThat(all.get(1).peerRequests()).isPositive();
+      assertThat(all.get(1).peerBlocks()).isPositive();
       assertThat(sum(all, Account::storeWrittenBytes))
           .isGreaterThanOrEqualTo(Files.size(folder.resolve("q.parquet")));
       assertThat(total.storeReadBytes()).isGreaterThanOrEqualTo(sum(all, Account::storeReadBytes));

@@ -14,43 +14,49 @@ public record Use(
     long diskReads,
     long inputWaitMicros,
     long slotWaitMicros,
-    long storeWaitMicros) {
+    long storeWaitMicros,
+    long peerRequests,
+    long peerBlocks) {
   public static final Use NONE = cpu(0);
 
   public static Use cpu(long micros) {
-    return new Use(micros, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new Use(micros, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   public static Use storeRead(long bytes) {
-    return new Use(0, bytes, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new Use(0, bytes, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   public static Use storeWrite(long bytes) {
-    return new Use(0, 0, bytes, 0, 0, 0, 0, 0, 0, 0);
+    return new Use(0, 0, bytes, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
-  public static Use fetch(long bytes) {
-    return new Use(0, 0, 0, bytes, 0, 0, 0, 0, 0, 0);
+  public static Use fetch(long bytes, long blocks) {
+    return new Use(0, 0, 0, bytes, 0, 0, 0, 0, 0, 0, 0, blocks);
+  }
+
+  public static Use peerRequest() {
+    return new Use(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0);
   }
 
   public static Use diskRead(long bytes) {
-    return new Use(0, 0, 0, 0, bytes, 0, 1, 0, 0, 0);
+    return new Use(0, 0, 0, 0, bytes, 0, 1, 0, 0, 0, 0, 0);
   }
 
   public static Use diskWrite(long bytes) {
-    return new Use(0, 0, 0, 0, 0, bytes, 0, 0, 0, 0);
+    return new Use(0, 0, 0, 0, 0, bytes, 0, 0, 0, 0, 0, 0);
   }
 
   public static Use inputWait(long micros) {
-    return new Use(0, 0, 0, 0, 0, 0, 0, micros, 0, 0);
+    return new Use(0, 0, 0, 0, 0, 0, 0, micros, 0, 0, 0, 0);
   }
 
   public static Use slotWait(long micros) {
-    return new Use(0, 0, 0, 0, 0, 0, 0, 0, micros, 0);
+    return new Use(0, 0, 0, 0, 0, 0, 0, 0, micros, 0, 0, 0);
   }
 
   public static Use storeWait(long micros) {
-    return new Use(0, 0, 0, 0, 0, 0, 0, 0, 0, micros);
+    return new Use(0, 0, 0, 0, 0, 0, 0, 0, 0, micros, 0, 0);
   }
 
   public Use plus(Use other) {
@@ -64,6 +70,8 @@ public record Use(
         diskReads + other.diskReads,
         inputWaitMicros + other.inputWaitMicros,
         slotWaitMicros + other.slotWaitMicros,
-        storeWaitMicros + other.storeWaitMicros);
+        storeWaitMicros + other.storeWaitMicros,
+        peerRequests + other.peerRequests,
+        peerBlocks + other.peerBlocks);
   }
 }

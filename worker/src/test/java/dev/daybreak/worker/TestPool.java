@@ -29,6 +29,7 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
   final Arithmetic arithmetic = new Arithmetic();
   Computation computation = arithmetic;
   long blockBytes = 64 << 20;
+  long poolBytes = 1 << 20;
   long memoryBytes = Long.MAX_VALUE;
 
   private final Path dir;
@@ -109,11 +110,11 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
             credentials,
             2,
             memoryBytes,
-            1 << 20,
+            poolBytes,
             blockBytes,
             0,
             Long.MAX_VALUE);
-    workers.add(Worker.start(config, new MemoryPool(1 << 20, 2), computation));
+    workers.add(Worker.start(config, new MemoryPool(poolBytes, 2), computation));
     return new Node(workers.getLast());
   }
 

@@ -24,6 +24,8 @@ public final class AccountTable {
             "FROM STORE",
             "TO STORE",
             "FROM PEERS",
+            "REQUESTS",
+            "BLOCKS",
             "TO DISK",
             "FROM DISK",
             "DISK READS"),
@@ -35,6 +37,8 @@ public final class AccountTable {
                 Words.bytes(row.account.storeReadBytes()),
                 Words.bytes(row.account.storeWrittenBytes()),
                 Words.bytes(row.account.peerBytes()),
+                Long.toString(row.account.peerRequests()),
+                Long.toString(row.account.peerBlocks()),
                 Words.bytes(row.account.diskWrittenBytes()),
                 Words.bytes(row.account.diskReadBytes()),
                 Long.toString(row.account.diskReads())));

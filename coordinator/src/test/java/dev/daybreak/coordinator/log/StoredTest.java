@@ -162,7 +162,7 @@ class StoredTest {
   void aSavedLedgerStillMeansTheSame() throws IOException {
     var job =
         new Submission("", Map.of(), Map.of(), "/o.csv", false, "a", null, null, null, List.of());
-    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10);
+    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 0, 0);
     var time = new SlotSeconds(1, 2, 3, 4, 0);
     var cost = new PoolEvent.Cost("j", "n", 2, 1.5);
     var night = new LeaderHandoff.Night(1, List.of(new LeaderHandoff.Standing("a", -2, 3)));
@@ -208,7 +208,7 @@ class StoredTest {
 
   @Test
   void aSavedAccountStillMeansTheSame() throws IOException {
-    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10);
+    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 0, 0);
     var floor = new Floor(2, Floor.Resource.LINK, 1, 2.0, null, 0.5);
     var stage =
         new StageProfile(

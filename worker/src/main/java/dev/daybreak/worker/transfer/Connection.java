@@ -1,5 +1,6 @@
 package dev.daybreak.worker.transfer;
 
+import dev.daybreak.plan.Use;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Priorities;
 import dev.daybreak.wire.Frames;
@@ -104,6 +105,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       while (!unsent.isEmpty() && (sent.isEmpty() || !takesTurns.getAsBoolean())) {
         Call call = unsent.remove();
         sent.add(call);
+        store.ledger().readerOf(call.request().stage()).accept(Use.peerRequest());
         var _ =
             channel.write(Frames.encode(channel.alloc(), call.request()), channel.voidPromise());
       }

@@ -109,7 +109,7 @@ final class Incoming {
                   Kind.fetched(asked.stage(), asked.fromBucket(), asked.toBucket()), intact, index);
       // A copy protects the stage that made it.
       (header.label().length > 0 ? ledger.stage(asked.stage()) : ledger.readerOf(asked.stage()))
-          .accept(Use.fetch(index.bytes()).plus(Use.diskWrite(diskBytes)));
+          .accept(Use.fetch(index.bytes(), index.blocks()).plus(Use.diskWrite(diskBytes)));
       return new Event.Fetched(file, index.bytes(), diskBytes, header.absent(), corrupt);
     } catch (IOException e) {
       discard();

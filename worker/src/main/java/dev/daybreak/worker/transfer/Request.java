@@ -10,6 +10,8 @@ import java.util.List;
 /** What one worker asks another. A connection's requests are answered in order. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface Request {
+  StageId stage();
+
   /** Answered by {@link Reply.Runs}. */
   record ListRuns(StageId stage) implements Request {}
 
@@ -22,14 +24,29 @@ sealed interface Request {
   }
 
   /** The same, by one of many that want them. It may be answered by {@link Reply.AskPeer}. */
-  record Broadcast(Buckets buckets, Peer asker) implements Request {}
+  record Broadcast(Buckets buckets, Peer asker) implements Request {
+    @Override
+    public StageId stage() {
+      return buckets.stage;
+    }
+  }
 
   /**
    * A broadcast that the receiver has itself fetched. It is answered by {@link Reply.NotYet} while
    * that is under way, and with no runs if it never was.
    */
-  record Relayed(Buckets buckets) implements Request {}
+  record Relayed(Buckets buckets) implements Request {
+    @Override
+    public StageId stage() {
+      return buckets.stage;
+    }
+  }
 
   /** A whole run. Answered by {@link Reply.Blocks} with its label. */
-  record Copy(RunId run) implements Request {}
+  record Copy(RunId run) implements Request {
+    @Override
+    public StageId stage() {
+      return run.stage();
+    }
+  }
 }
