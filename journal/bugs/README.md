@@ -61,7 +61,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An output took the name of a folder in a bucket](output-hides-folder.md)
 - [Overwriting partitions put back rows that pyiceberg had deleted](pyiceberg-delete-undone.md)
 - [The Python client sent an enum's name for its value](python-enum-parameter.md)
-- [A restored job adds its rows again to a rebuilt table that it had created](rebuilt-new-table-doubles.md) (open)
+- [A restored job adds its rows again to a rebuilt table that it had created](rebuilt-new-table-doubles.md)
 - [A refused look at a data file counted as a free name](refused-look-overwrites-data-file.md)
 - [A remount during a commit left a table unreadable](remount-breaks-table.md)
 - [A commit that was repeated unseen, after a rename, deleted the table's live files](renamed-after-retried-commit.md)
@@ -229,7 +229,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a restore, a job that had waited added its rows again to a rebuilt table](restored-append-doubles-rebuilt-table.md)
 - [After a restore, a job was cancelled with its output in place if one look failed](restored-cancel-passes-failed-look.md)
 - [A restored first append added its rows to a rebuilt table](restored-first-append-doubles.md)
-- [After images of a pool's disks are put back, an append can be committed twice](restored-image-appends-twice.md) (open)
+- [After images of a pool's disks are put back, an append can be committed twice](restored-image-appends-twice.md)
+- [A restored job published again, or was reported cancelled, though the store could tell that it had published](restore-republishes-consumed-output.md)
 - [After a restore, a job could still add its rows twice](restored-job-commits-twice.md)
 - [After a restore, a job failed with its output in place if its look was refused](restored-job-fails-on-refused-look.md)
 - [After a restore, a job failed with its output in place](restored-job-fails-though-published.md)
@@ -328,7 +329,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Named tables filled the coordinators' heaps](named-tables-kill-coordinators.md)
 - [Jackson kept users' names outside every budget](names-kept-without-budget.md)
 - [A new coordinator with other credentials took a `state` of 0.2.0](new-coordinator-claims-old-state.md)
-- [A new coordinator that started first is refused a backup of 0.2.0](new-coordinator-first-is-refused.md) (open)
+- [A new coordinator that started first is refused a backup of 0.2.0](new-coordinator-first-is-refused.md)
 - [New credentials left the lost operator's token in force, and had none of their own](new-credentials-keep-lost-token.md)
 - [A new generation held every testimony since the last checkpoint at once](new-generation-holds-all-testimonies.md)
 - [One unreadable plan stopped all scheduling](one-plan-stops-all.md)
@@ -557,7 +558,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The manual said that every copy of a grant gets the first answer](copy-of-grant-gets-another-answer.md)
 - [`credentials` replaced another pool's `cluster.json`](credentials-overwrites.md)
 - [A deposed leader answered 409 for a key whose job had succeeded](deposed-leader-refuses-key.md)
-- [A deposed leader's sweep can abort the next job's upload](deposed-sweep-aborts-upload.md) (open)
+- [A deposed leader's sweep can abort the next job's upload](deposed-sweep-aborts-upload.md)
 - [`down` on a copy of a folder killed the original's nodes](down-on-copy-kills-original.md)
 - [`drain --wait` exited with 0 while the worker held the only copy of needed runs](drain-wait-returns-early.md)
 - [A table that is dropped just after a commit gives `OUTCOME_UNKNOWN`, with no lost reply](drop-before-look-is-unknown.md) (open)
@@ -580,7 +581,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A path through a link to an absent disk got 403](link-to-absent-disk-is-refused.md)
 - [Jobs fail instead of waiting when a link in their table leads to a disk that is away](links-in-table-fail-on-unmount.md)
 - [A job did not show the loss of a worker that died with the leader](loss-with-leader-not-shown.md)
-- [A job that lost the race to create a table ended as `OUTCOME_UNKNOWN`](lost-creation-race-unknown.md) (open)
+- [A job that lost the race to create a table ended as `OUTCOME_UNKNOWN`](lost-creation-race-unknown.md)
+- [A change of the coordinators' list left the loser of a race in doubt](new-list-taken-for-restore.md)
 - [A plain 409 ended as OUTCOME_UNKNOWN](lost-race-unknown.md)
 - [A submission with no answer could not be tried again safely](lost-submission-hides-key.md)
 - [The median of two tasks was the longer one](median-of-two-tasks.md)

@@ -2,7 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** an independent tester (a model), trying the fixes to the coordinator
-- **Test:** `TableGenerationsTest.norDoesSettingTheOwnerOfEveryFile`
+- **Replaced by:** [one rule for every cold start](../restores.md), which has no such guess
 
 ## How it showed
 The coordinators were stopped, and their files given to the owner that they had, as a container's start may do. An append that had not committed,

@@ -3,7 +3,6 @@
 - **Harm:** misleads
 - **Found by:** the author of the fix of `sweep-aborts-next-job`, by reasoning
 - **Test:** `SweepTest.aDeposedLeadersSweepLeavesItsSuccessorsJobInNoDoubt`
-- **Open:** a store does not tell whose an open upload is
 
 ## How it showed
 
@@ -15,5 +14,4 @@ with nothing published and no outsider's act. Without the lost reply it uploads 
 A sweep [spares the uploads that its own coordinator has opened](sweep-aborts-next-job.md), and a deposed leader knows none of its successor's.
 
 ## Fix
-
-None was tried. The sweep would have to confirm with the witness, between its listing and its aborts, that it still leads.
+The sweep confirms with the witness, between its listing and its aborts, that it still leads.

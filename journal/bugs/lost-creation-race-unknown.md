@@ -2,8 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** the fault check
-- **Test:** `TableCommitTest.aLostRaceToCreateLeavesNoDoubtAfterANewGeneration`; `CatalogCommitTest.aLostRaceToCreateLeavesNoDoubtAfterEveryDiskIsLost`, both expected to fail
-- **Open:** the same files are left by a table that the job made and someone rebuilt
+- **Test:** `TableCommitTest.aRaceToCreateThatThePoolsOwnJobWonLeavesNoDoubt`, `CatalogCommitTest.aLostRaceToCreateLeavesNoDoubtAfterEveryDiskIsLost`
 
 ## How it showed
 Two jobs were committing to one new table when every coordinator lost its disk. The loser ended as `OUTCOME_UNKNOWN`, and its files stayed, though nobody had dropped anything.
@@ -12,7 +11,10 @@ Two jobs were committing to one new table when every coordinator lost its disk. 
 The [fix for rebuilt tables](restored-append-doubles-rebuilt-table.md) took any manifest list of the job's whose parent is not in the table for a commit to a dropped one. A lost try at a creation has no parent.
 
 ## Fix
-None. At a path, a list with no parent was no longer counted (de0883e7), since a drop there takes the list with it. A tester then deleted only a table's versions, rebuilt it
+The pool's log tells the two apart where [the winner is its own job](../restores.md). If an outsider won, the outcome is rightly unknown.
+
+## Why it stayed open in 0.3.0
+At a path, a list with no parent was no longer counted (de0883e7), since a drop there takes the list with it. A tester then deleted only a table's versions, rebuilt it
 and restored a backup, and the job added its rows twice. That is worse than this bug, so the change was undone.
 
 In a catalog, asking also for a version of another table in the folder was built, and added a job's rows twice in `RestoredCatalogJobsTest`: a catalog

@@ -2,7 +2,7 @@
 
 - **Harm:** pool down
 - **Found by:** an independent tester (a model), operator's tools
-- **Test:** `JoiningTest.aStateWithNoOwnerIsRestoredThoughTheNewCoordinatorStartsFirst`, expected to fail
+- **Test:** `JoiningTest.aStateWithNoOwnerIsRestoredThoughTheNewCoordinatorStartsFirst`
 
 ## How it showed
 
@@ -13,6 +13,5 @@ A backup of 0.2.0 was restored for a list with old and new coordinators. A new o
 Only a member of the last generation could claim a state that names no owner.
 
 ## Fix
-
-None: it is open. 829cdc66 let any coordinator claim it whose list has such a member. That was taken back, since
+One whose list has such a member waits until the state has an owner. Before that, 829cdc66 let any coordinator claim it whose list has such a member. That was taken back, since
 [one with the wrong credentials](new-coordinator-claims-old-state.md) could then claim it too, and shut the pool's own out.

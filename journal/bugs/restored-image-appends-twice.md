@@ -3,7 +3,6 @@
 - **Harm:** wrong answer
 - **Found by:** the author of the fix of [copied folders](copied-folder-appends-twice.md)
 - **Test:** `RestoredImagesTest.rowsThatHaveBeenRewrittenAreNotAddedAgain`
-- **Open:** only if the manual's restore is not followed, which empties the coordinators' folders
 
 ## How it showed
 An append was unfinished when `state` and the coordinator's folder were saved, and then succeeded. The table was rewritten, and the job's snapshot expired.
@@ -18,7 +17,10 @@ Every byte and time that the pool keeps is then as after a restart, and the tabl
 which was used until [a needless doubt](chown-taken-for-restore.md) was mended, would have moved.
 
 ## Fix
-None. Nothing in the pool's own files can tell the two apart, and its workers may have been stopped too. Considered, and not built:
+Every start of all coordinators [counts as a possible restore](../restores.md), and the stamp is gone.
+
+## Why it stayed open in 0.3.0
+Nothing in the pool's own files can tell the two apart, and its workers may have been stopped too. Considered, and not built:
 
 - To doubt every gap in a table's history after a restart of all coordinators. That fails healthy appends, as [a needless doubt](chown-taken-for-restore.md) showed.
 - A receipt for each job, in the table's properties or its folder. No time is safe for deleting it, and other engines' removal of orphan files deletes one in the folder.

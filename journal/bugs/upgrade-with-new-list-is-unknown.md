@@ -2,7 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** an independent tester (a model), trying the fixes to mounts and commits
-- **Test:** `TableGenerationsTest.norDoesAShorterListOnAnIntactDisk`
+- **Replaced by:** [one rule for every cold start](../restores.md), which has no such guess
 
 ## How it showed
 A job that had never run ended as `OUTCOME_UNKNOWN`, because its table's old snapshots had expired.

@@ -508,10 +508,7 @@ class CatalogCommitTest {
     cluster.up();
     JobStatus end = client.watch(List.of(job), Duration.ofMinutes(2)).getFirst();
     assertThat(rows(name)).containsExactly("2");
-    KnownIssue.shows(
-        "lost-creation-race-unknown",
-        "OUTCOME_UNKNOWN",
-        () -> assertThat(end.errorCode()).isEqualTo("OUTPUT_EXISTS"));
+    assertThat(end.errorCode()).isEqualTo("OUTPUT_EXISTS");
   }
 
   /** Format 1 has no sequence numbers, so all that the first try requires holds again. */

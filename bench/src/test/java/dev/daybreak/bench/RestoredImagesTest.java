@@ -10,7 +10,6 @@ import dev.daybreak.bench.cluster.EmbeddedCatalog;
 import dev.daybreak.bench.cluster.RealCluster;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TableWrite.Mode;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,8 +65,7 @@ class RestoredImagesTest {
     }
 
     String rows = String.join(",", Files.readAllLines(answer));
-    KnownIssue.shows(
-        "restored-image-appends-twice", "n,1,2,2", () -> assertThat(rows).isEqualTo("n,1,2"));
+    assertThat(rows).isEqualTo("n,1,2");
   }
 
   private static Submission writing(String sql, Mode mode) {

@@ -15,7 +15,6 @@ import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
-import dev.daybreak.testkit.KnownIssue;
 import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -271,14 +270,10 @@ class JoiningTest {
       wipe(node);
     }
     list(List.of(cluster.members.get(0), cluster.members.get(1), TestCluster.newMember("new")));
-    KnownIssue.shows(
-        "new-coordinator-first-is-refused",
-        "does not list this coordinator",
-        () -> {
-          cluster.start(2);
-          cluster.start(0);
-          assertThat(cluster.submit("job")).isEqualTo(job);
-        });
+    cluster.start(2);
+    assertThat(cluster.state().resolve("owner")).doesNotExist();
+    cluster.start(0);
+    assertThat(cluster.submit("job")).isEqualTo(job);
   }
 
   @Test

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -92,14 +91,6 @@ class TableGenerationsTest {
     assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
   }
 
-  @Test
-  void norDoesAShorterListOnAnIntactDisk() {
-    cluster.stopAll();
-    cluster.members.subList(1, 3).clear();
-    cluster.startAll();
-    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
-  }
-
   /** Leaves the same files, as a copy that is put back at once does. */
   private void copyInPlace(int node) throws IOException {
     Path aside = Files.move(cluster.dir(node), cluster.root.resolve("aside"));
@@ -112,43 +103,22 @@ class TableGenerationsTest {
   }
 
   @Test
-  void norDoesARestart() {
-    cluster.stopAll();
-    cluster.startAll();
-    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
-  }
-
-  @Test
-  void norDoesSettingTheOwnerOfEveryFile() throws IOException {
-    cluster.stopAll();
+  void norDoesARestartOfOneCoordinatorAtATimeEvenOnCopies() throws IOException {
     for (int node = 0; node < 3; node++) {
-      try (Stream<Path> files = Files.walk(cluster.dir(node))) {
-        for (Path file : files.toList()) {
-          Files.setOwner(file, Files.getOwner(file));
-        }
-      }
+      cluster.stop(node);
+      var _ = cluster.leader();
+      copyInPlace(node);
+      cluster.start(node);
+      cluster.submit("other" + node);
     }
-    cluster.startAll();
-    assertThat(errorCode()).isEqualTo(keepsTimesOfBirth() ? "OUTPUT_EXISTS" : "OUTCOME_UNKNOWN");
-  }
-
-  /** Without them a changed owner looks like a copy, as the manual says. */
-  private boolean keepsTimesOfBirth() throws IOException {
-    Path file = Files.createFile(cluster.root.resolve("aged"));
-    FileTime longAgo = FileTime.fromMillis(0);
-    Files.setLastModifiedTime(file, longAgo);
-    return !Files.getAttribute(file, "creationTime").equals(longAgo);
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
   }
 
   @Test
-  void norDoesACopyThatJoinsARunningPool() throws IOException {
-    cluster.stop(0);
-    copyInPlace(0);
-    cluster.start(0);
+  void aRestartOfAllMayBeOfImages() {
     cluster.stopAll();
-    cluster.start(0);
-    cluster.start(1);
-    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
+    cluster.startAll();
+    assertThat(errorCode()).isEqualTo("OUTCOME_UNKNOWN");
   }
 
   @Test

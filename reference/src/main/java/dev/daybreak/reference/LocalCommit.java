@@ -58,7 +58,7 @@ final class LocalCommit {
           sweep.discard();
           throw cause;
         }
-        case TableCommit.Untraceable() -> doubt = TableCommit.Doubt.LIVE;
+        case TableCommit.Untraceable _ -> doubt = TableCommit.Doubt.LIVE;
         case TableCommit.Unsettled(JobException cause, TableCommit.Doubt own) -> {
           trouble = cause.getMessage();
           doubt = Collections.max(List.of(doubt, own));

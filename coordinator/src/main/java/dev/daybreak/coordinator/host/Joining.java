@@ -52,13 +52,7 @@ final class Joining {
   /** Whether the configured list has been acted on. */
   private boolean joinedOnce;
 
-  /**
-   * The last generation that this node is known to have run in, and the version that it began with.
-   */
-  private @Nullable Generation previous;
-
-  private long previousBase;
-
+  private volatile long versionAtStart;
   private volatile @Nullable DiskNote note;
   private volatile @Nullable JobException removal;
 
@@ -79,6 +73,11 @@ final class Joining {
     return generation.number() <= over.get();
   }
 
+  /** The version of the job log that the witness held when this process first joined. */
+  long versionAtStart() {
+    return versionAtStart;
+  }
+
   /** Fails once the pool has gone on without this coordinator, which no waiting mends. */
   void requireMember() {
     if (removal instanceof JobException refusal) {
@@ -95,21 +94,12 @@ final class Joining {
     Testimony last = (disk.isEmpty() ? witness.latestUnlessNew() : witness.latest()).orElse(null);
     requireOwnDisk();
     requireOwnState(last);
-    boolean copied = !joinedOnce && disk.isCopy();
-    // A restore stops every member, so the first to start finds none. Asked before the witness is
-    // joined, so that one who does run has already noted the restore, or begun a generation.
-    boolean mayBeRestored =
-        last != null
-            && (copied || (!joinedOnce && disk.isEmpty()))
-            && !anyOtherRunsNow(last.generation());
+    if (!joinedOnce) {
+      versionAtStart = last == null ? 0 : last.position().version();
+    }
     List<Member> members = last == null || changesMembers(last.generation()) ? configured : null;
     if (last != null && members != null) {
       prepareToFound(last);
-      // A restore empties every disk, so one with the last generation's log has seen none.
-      if (!copied && disk.hasLogOf(last.generation()) && disk.bearsOut(last, self.name())) {
-        previous = last.generation();
-        previousBase = witness.base(previous).position().version();
-      }
     }
     Generation generation = witness.join(members, this::canStayIn, over.get() + 1);
     if (!generation.members().contains(self)) {
@@ -128,21 +118,6 @@ final class Joining {
       LOG.warn(
           "This node's list of coordinators is out of date: they are {}.", generation.members());
     }
-    if (previous != null && previous.number() + 1 == generation.number()) {
-      witness.noteRestoredUpTo(generation, witness.restoredUpTo(previous, previousBase));
-    }
-    if (last != null && mayBeRestored) {
-      // Otherwise it could join the backup's own generation, and vouch for the next.
-      long version = Math.max(last.position().version(), base.position().version());
-      if (witness.restoredUpTo(generation, base.position().version()) < version) {
-        witness.noteRestoredUpTo(generation, version);
-      }
-    }
-    if (!joinedOnce) {
-      stampDisk();
-    }
-    previous = generation;
-    previousBase = base.position().version();
     noteJoined(generation.group(), base.position().version());
     return new Joined(generation, base);
   }
@@ -167,7 +142,11 @@ final class Joining {
       throw witness.erased();
     }
     // A state of 0.1.0 or 0.2.0 names no owner.
-    witness.requireOwner(pool, last == null || last.generation().members().contains(self));
+    List<Member> known = last == null ? configured : last.generation().members();
+    if (!known.contains(self) && known.stream().anyMatch(configured::contains)) {
+      witness.awaitOwner();
+    }
+    witness.requireOwner(pool, known.contains(self));
     if (last != null && hasFoundedAlone(last.generation())) {
       LOG.warn("This node began a pool of its own before the state was mounted, and gives it up.");
       forgetDisk();
@@ -187,7 +166,6 @@ final class Joining {
     disk.clear();
     note = null;
     joinedOnce = false;
-    previous = null;
     over.set(0);
   }
 
@@ -313,14 +291,6 @@ final class Joining {
         && !found.lists(current.members())
         && current.has(inFile.get())) {
       keep(new DiskNote(found.name(), current.members(), found.group(), found.witnessed()));
-    }
-  }
-
-  private void stampDisk() {
-    try {
-      disk.stamp();
-    } catch (IOException e) {
-      LOG.warn("Cannot write to {}: {}", disk, e.toString());
     }
   }
 

@@ -1,7 +1,8 @@
 package dev.daybreak.coordinator.host;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.api.Rates;
-import dev.daybreak.coordinator.leader.Backups;
 import dev.daybreak.coordinator.leader.BlockingCall;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.Effect;
@@ -17,6 +18,7 @@ import dev.daybreak.coordinator.log.Settings;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.coordinator.raft.RaftNode;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.coordinator.witness.WitnessSession;
 import dev.daybreak.protocol.ToWorker;
@@ -39,6 +41,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +62,7 @@ public final class Leadership {
   record Tools(
       String name,
       String pool,
-      Instant startedAt,
+      LongSupplier versionAtStart,
       Witness witness,
       BlockingCalls calls,
       WorkerLinks links,
@@ -87,7 +90,7 @@ public final class Leadership {
   /** Holds inputs, and anything else only to wake the loop. */
   private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
 
-  private final CompletableFuture<Long> firstTestimony = new CompletableFuture<>();
+  private final CompletableFuture<Testimony> firstTestimony = new CompletableFuture<>();
   private final AtomicReference<@Nullable Stop> stop = new AtomicReference<>();
   private final AtomicLong requests = new AtomicLong();
   private final Map<Long, CompletableFuture<Verdict>> answers = new ConcurrentHashMap<>();
@@ -110,7 +113,11 @@ public final class Leadership {
     strayPlans = new StrayPlans(tools.calls());
     var witnessSession =
         new WitnessSession(
-            tools.witness(), epoch, Leadership::now, version -> raft.evidence(epoch, version));
+            tools.witness(),
+            epoch,
+            tools.versionAtStart().getAsLong(),
+            Leadership::now,
+            version -> raft.evidence(epoch, version));
     writer =
         new WitnessWriter(
             tools.witness(),
@@ -119,9 +126,9 @@ public final class Leadership {
             System::nanoTime,
             new WitnessWriter.Listener() {
               @Override
-              public void witnessed(long version) {
-                inbox.add(new Input.Witnessed(version));
-                firstTestimony.complete(version);
+              public void witnessed(Testimony testimony) {
+                inbox.add(new Input.Witnessed(testimony.position().version()));
+                firstTestimony.complete(testimony);
               }
 
               @Override
@@ -159,21 +166,13 @@ public final class Leadership {
             });
   }
 
-  /** The witness is asked only if some job is still looked after. */
-  private long restoredUpTo(JobLog log) {
-    long base = raft.baseVersion();
-    return log.jobs().values().stream().anyMatch(job -> !job.cleaned())
-        ? tools.witness().restoredUpTo(raft.generation(), base)
-        : base;
-  }
-
   private void loop() throws InterruptedException {
     JobLog log = JobLog.of(raft.state());
-    var _ = firstTestimony.join();
+    long restoredUpTo = requireNonNull(firstTestimony.join().restoredUpTo());
     strayPlans.discardThoseNotIn(log);
-    var backups = new Backups(restoredUpTo(log), tools.startedAt());
     var core =
-        new LeaderCore(tools.name(), epoch, log, backups, tools.tuning(), tools.rates(), now());
+        new LeaderCore(
+            tools.name(), epoch, log, restoredUpTo, tools.tuning(), tools.rates(), now());
     LOG.info("Leading, with {} unfinished jobs.", log.unfinished());
     bindOperator(log.settings());
     List<Object> taken = new ArrayList<>();
@@ -278,13 +277,22 @@ public final class Leadership {
   }
 
   private void run(BlockingCall call) {
-    BlockingCall.Result result = tools.calls().run(call);
+    BlockingCall.Result result = tools.calls().run(call, this::stillLeads);
     if (call instanceof BlockingCall.Open open
         && result instanceof BlockingCall.Opened(String uploadId)
         && unlogged.opened(uploadId, open)) {
       abortUnlogged();
     }
     inbox.add(new Input.CallDone(call, result));
+  }
+
+  /** Waits for the witness to take a record of this term. */
+  private boolean stillLeads() {
+    try {
+      return propose(new Change.Barrier()) instanceof Verdict.Accepted;
+    } catch (NotLeading _) {
+      return false;
+    }
   }
 
   // The next leader may have ended and swept the job already, if this one was paused.

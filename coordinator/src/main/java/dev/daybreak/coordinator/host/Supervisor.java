@@ -19,7 +19,6 @@ import dev.daybreak.wire.NodeCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -82,7 +81,7 @@ public final class Supervisor implements AutoCloseable {
         new Leadership.Tools(
             self.name(),
             credentials.clusterId(),
-            Instant.now(),
+            joining::versionAtStart,
             witness,
             calls,
             links,

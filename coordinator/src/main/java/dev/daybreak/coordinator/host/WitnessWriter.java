@@ -28,7 +28,7 @@ final class WitnessWriter {
 
   /** What the writer reports. */
   interface Listener {
-    void witnessed(long version);
+    void witnessed(Testimony testimony);
 
     void lost(WitnessSession.Standing standing);
   }
@@ -123,7 +123,7 @@ final class WitnessWriter {
     }
     patience.testified(isCheckpoint(), Duration.ofNanos(nanoClock.getAsLong() - beganNanos));
     Testimony last = witnessSession.last();
-    listener.witnessed(last.position().version());
+    listener.witnessed(last);
     if (last.checkpoint() > prunedUpTo) {
       prunedUpTo = last.checkpoint();
       Thread.startVirtualThread(() -> prune(last));

@@ -74,8 +74,12 @@ public sealed interface BlockingCall {
   /**
    * Keeps the list of the files that workers wrote to a table, which may be long, in the state
    * store.
+   *
+   * @param request its team, key and fingerprint, if a second job of them would count rows twice
    */
-  record ListFiles(String job, int attempt, WrittenFiles files) implements BlockingCall {}
+  record ListFiles(
+      String job, int attempt, WrittenFiles files, boolean mayBeRestored, @Nullable String request)
+      implements BlockingCall {}
 
   /** What the calls that have been made to complete an upload may have done, the least first. */
   enum Doubt {
@@ -91,18 +95,10 @@ public sealed interface BlockingCall {
   /**
    * Completes the upload. If that fails in any way, it goes on as {@link Inquire}.
    *
-   * @param restored given if the job may have committed to its table after a backup
+   * @param rival a job of this pool that is known to have made the table's first commit
    */
-  record Publish(String job, String url, Upload upload, Doubt doubt, @Nullable Restored restored)
+  record Publish(String job, String url, Upload upload, Doubt doubt, @Nullable String rival)
       implements BlockingCall {}
-
-  /**
-   * What is known of such a job.
-   *
-   * @param pinnedLate whether it waited for others, and may have pinned its table after that commit
-   * @param atSubmission that table when such a job was submitted, if known
-   */
-  record Restored(boolean pinnedLate, TargetTable.@Nullable Version atSubmission) {}
 
   /**
    * Asks the store what has become of an upload, and changes nothing that could tell.
@@ -116,10 +112,15 @@ public sealed interface BlockingCall {
    * Looks for an output that the job published after a backup which has been restored.
    *
    * @param query if it has one that was pinned before any such commit to its table
-   * @param atSubmission otherwise, that table when the job was submitted, if known
+   * @param atSubmission otherwise, that table when the job was submitted, if there was one
+   * @param rival as for {@link Publish}
    */
   record Recall(
-      String job, String url, @Nullable Blob query, TargetTable.@Nullable Version atSubmission)
+      String job,
+      String url,
+      @Nullable Blob query,
+      TargetTable.@Nullable Version atSubmission,
+      @Nullable String rival)
       implements BlockingCall {}
 
   /**
@@ -205,8 +206,18 @@ public sealed interface BlockingCall {
    */
   record Unsettled(Failed cause, Doubt call, boolean storeAnswers) implements Result {}
 
-  /** The store shows no earlier output of the job. */
-  record NoneRecalled() implements Result {}
+  /**
+   * The store shows no earlier output of the job.
+   *
+   * @param provisional whether it shows no table either, so that one may yet be rebuilt from it
+   */
+  record NoneRecalled(boolean provisional) implements Result {}
+
+  /**
+   * The table shows no commit of the job, which proves that there was none only if this other job
+   * began the table, and did not rebuild it.
+   */
+  record BegunBy(String firstWriter) implements Result {}
 
   /** The upload has ended, and the store keeps no trace of how. */
   record Vanished() implements Result {}

@@ -35,6 +35,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -84,6 +86,11 @@ public final class BlockingCalls {
 
   /** Never throws: a failure is a result. */
   public BlockingCall.Result run(BlockingCall call) {
+    return run(call, () -> true);
+  }
+
+  /** The same for a leader that may be deposed, with a way to ask whether it still leads. */
+  public BlockingCall.Result run(BlockingCall call, BooleanSupplier stillLeads) {
     try {
       return switch (call) {
         case BlockingCall.Pin pin -> pin(pin);
@@ -107,7 +114,7 @@ public final class BlockingCalls {
         case BlockingCall.Inquire inquire ->
             onDisk(inquire.url(), _ -> publishing.inquire(inquire, BlockingCall.Doubt.NONE));
         case BlockingCall.Abort abort -> onDisk(abort.url(), _ -> publishing.abort(abort));
-        case BlockingCall.Clean clean -> disks.sweeping(clean.url(), _ -> clean(clean));
+        case BlockingCall.Clean clean -> disks.sweeping(clean.url(), _ -> clean(clean, stillLeads));
         case BlockingCall.Recall recall -> onDisk(recall.url(), held -> recall(recall, held));
       };
     } catch (UnmarkedDiskException e) {
@@ -324,7 +331,11 @@ public final class BlockingCalls {
   }
 
   private BlockingCall.FilesListed listFiles(BlockingCall.ListFiles list) {
-    Blob blob = keepInStore(list.job(), planning.aside(() -> Blob.of(list.files())));
+    UUID creationKey = list.mayBeRestored() ? UUID.randomUUID() : null;
+    String request =
+        list.request() == null ? null : Stored.digest(state.url() + " " + list.request());
+    var files = new WrittenFiles(list.files().table(), list.files().splits(), creationKey, request);
+    Blob blob = keepInStore(list.job(), planning.aside(() -> Blob.of(files)));
     return new BlockingCall.FilesListed(list.attempt(), blob.digest());
   }
 
@@ -355,7 +366,7 @@ public final class BlockingCalls {
     }
   }
 
-  private BlockingCall.Cleaned clean(BlockingCall.Clean clean) {
+  private BlockingCall.Cleaned clean(BlockingCall.Clean clean, BooleanSupplier stillLeads) {
     opened.forget(clean.job());
     // One that the store has damaged must not keep the others open.
     List<StoreException> failures = tryToAbortAll(clean.url(), clean.uploadIds());
@@ -373,6 +384,11 @@ public final class BlockingCalls {
               .filter(id -> !id.equals(clean.spared()) && !clean.uploadIds().contains(id))
               .filter(id -> !store.hasParts(clean.url(), id))
               .toList();
+      // Invariant: it still led after the listing, so none of these is a later leader's.
+      if (!strays.isEmpty() && !stillLeads.getAsBoolean()) {
+        throw new StoreException(
+            StoreException.Kind.TRY_AGAIN, "Its sweep is left to the next leader.");
+      }
       failures.addAll(tryToAbortAll(clean.url(), opened.unusedAmong(clean.url(), strays)));
     }
     if (!failures.isEmpty()) {

@@ -1,11 +1,13 @@
 package dev.daybreak.coordinator.leader;
 
+import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import java.util.List;
@@ -71,11 +73,10 @@ final class Commit {
   private final String url;
   private final Context context;
 
-  /**
-   * Given if its table may have a commit that the log has forgotten. A table can tell so, unless it
-   * has lost its history since, so this doubt alone seldom ends a job.
-   */
-  private final BlockingCall.@Nullable Restored restored;
+  private final boolean mayBeRestored;
+
+  /** The job of this pool that won the race to create this one's table, once that is known. */
+  private @Nullable String rival;
 
   /** The logged state that has been acted on. Nothing more is done until the log moves on. */
   private @Nullable Upload handled;
@@ -105,11 +106,7 @@ final class Commit {
     this.job = logged.id();
     this.url = logged.output();
     this.context = context;
-    boolean waits = !logged.submission().after().isEmpty();
-    restored =
-        mayBeRestored && IcebergUrl.is(url)
-            ? new BlockingCall.Restored(waits, logged.submitted().table())
-            : null;
+    this.mayBeRestored = mayBeRestored;
     if (logged.upload().publishable()) {
       note(BlockingCall.Doubt.LIVE);
     } else if (logged.upload().committing()) {
@@ -152,11 +149,25 @@ final class Commit {
   }
 
   /** Workers have written every file of a table. */
-  void written(Upload upload, WrittenFiles files) {
+  void written(LoggedJob logged, WrittenFiles files) {
+    Upload upload = logged.upload();
     if (!upload.equals(handled) && !upload.publishable()) {
       handled = upload;
-      context.run(new BlockingCall.ListFiles(job, upload.attempt(), files));
+      context.run(
+          new BlockingCall.ListFiles(
+              job, upload.attempt(), files, mayBeRestored, requestOf(logged, files)));
     }
+  }
+
+  private static @Nullable String requestOf(LoggedJob logged, WrittenFiles files) {
+    Submission job = logged.submission();
+    // A table that it reads may be its own, by another name.
+    boolean accumulates =
+        files.table().mode() == TableWrite.Mode.APPEND
+            || job.tables().values().stream().anyMatch(input -> IcebergUrl.is(input.path()));
+    return job.key() != null && accumulates
+        ? String.join(" ", logged.team(), logged.submitted().fingerprint(), job.key())
+        : null;
   }
 
   void listed(BlockingCall.FilesListed list) {
@@ -206,22 +217,39 @@ final class Commit {
   }
 
   void giveUpInDoubt() {
+    String since =
+        mayBeRestored
+            ? "a reply was lost, or every coordinator was stopped, as for a restore"
+            : "the store's reply was lost";
     context.failInDoubt(
-        """
-          The output may have been published at %s, and then removed or replaced: the store's reply \
-          was lost%s, and it keeps no trace. Find out whether it was read before you submit the job \
-          again. A bucket with versioning can always tell."""
-            .formatted(url, restored != null ? " or the pool was restored from a backup" : ""));
+        IcebergUrl.is(url)
+            ? """
+              The rows may have been committed to %s: %s, and the table has since been dropped, made \
+              by another writer, become unreadable or had snapshots expired. Look for the rows \
+              before you submit the job again."""
+                .formatted(url, since)
+            : """
+              The output may have been published at %s, and then removed or replaced: %s, and the \
+              store keeps no trace. Find out whether it was read before you submit the job again. A \
+              bucket with versioning can always tell."""
+                .formatted(url, since));
   }
 
-  /** The look that a job which may have been restored takes before it ends in any other way. */
+  /** The look that a job which may have been restored takes before it pins, commits or ends. */
   BlockingCall recall(LoggedJob logged) {
-    Blob query = restored != null && restored.pinnedLate() ? null : logged.query();
-    return new BlockingCall.Recall(job, url, query, logged.submitted().table());
+    Blob query = logged.submission().after().isEmpty() ? logged.query() : null;
+    return new BlockingCall.Recall(job, url, query, logged.submitted().table(), rival);
+  }
+
+  /** Makes the call again, now that the table's first writer is known to have rebuilt nothing. */
+  void lostRaceTo(String winner, LoggedJob logged, BlockingCall call) {
+    rival = winner;
+    note(call instanceof BlockingCall.Publish ? BlockingCall.Doubt.PAST : BlockingCall.Doubt.NONE);
+    context.run(call instanceof BlockingCall.Recall ? recall(logged) : publish(logged.upload()));
   }
 
   private BlockingCall publish(Upload upload) {
-    return new BlockingCall.Publish(job, url, upload, doubt(), restored);
+    return new BlockingCall.Publish(job, url, upload, doubt(), rival);
   }
 
   private void note(BlockingCall.Doubt call) {
@@ -239,8 +267,7 @@ final class Commit {
 
   private BlockingCall.Doubt doubt() {
     if (doubtFromMicros == null) {
-      BlockingCall.Doubt least = declined ? BlockingCall.Doubt.DECLINED : BlockingCall.Doubt.NONE;
-      return restored != null ? BlockingCall.Doubt.PAST : least;
+      return declined ? BlockingCall.Doubt.DECLINED : BlockingCall.Doubt.NONE;
     }
     return context.now().micros() < quietFromMicros
         ? BlockingCall.Doubt.LIVE

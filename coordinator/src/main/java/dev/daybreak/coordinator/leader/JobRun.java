@@ -95,11 +95,8 @@ final class JobRun implements Commit.Context {
 
   private static final long PATIENT_SWEEP_MICROS = 300_000_000;
 
-  /** After what is most likely a plain restart, a cancellation waits only so long for a look. */
-  private static final long LOOK_PATIENCE_MICROS = 10_000_000;
-
-  /** After a restore it waits longer, since the job's outcome is then unknown. */
-  private static final long RESTORED_LOOK_PATIENCE_MICROS = 20_000_000;
+  /** A cancellation waits so long for a look, and the job's outcome is then unknown. */
+  private static final long LOOK_PATIENCE_MICROS = 20_000_000;
 
   /** These take about as long. */
   private static final int MAX_REFUSED_LOOKS = 11;
@@ -138,13 +135,16 @@ final class JobRun implements Commit.Context {
   /** Whether it may have published after a backup, and has yet to look for that output. */
   private boolean mustRecall;
 
+  /** Whether it must look once more before it commits. */
+  private boolean recallsAgain;
+
   private boolean recalling;
   private int refusedLooks;
 
   /** Each proposes a cancellation, once a call has shown whether the output is in place. */
   private final List<Runnable> heldCancels = new ArrayList<>();
 
-  /** A decision to commit that came after one of those, and must not pass it. */
+  /** A decision to commit that must pass neither one of those nor the look. */
   private Change.@Nullable CommitDecided heldDecision;
 
   /** The stages that have run again for a file that was not found, since a disk was last missed. */
@@ -161,8 +161,8 @@ final class JobRun implements Commit.Context {
   /** The outline of the stage whose failure is the job's, if one's is. */
   private int failedStage = -1;
 
-  JobRun(LoggedJob job, boolean inherited, Backups backups, Context leader) {
-    this.mayBeRestored = backups.mayHaveRestored(job);
+  JobRun(LoggedJob job, boolean inherited, long restoredUpTo, Context leader) {
+    this.mayBeRestored = job.number() <= restoredUpTo;
     this.inheritedLocalTable =
         job.upload().id() != null
             && IcebergUrl.is(job.output())
@@ -179,7 +179,7 @@ final class JobRun implements Commit.Context {
     this.figures = new JobFigures(id, leader.log().ledger());
     this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, leader.now().micros());
     this.commit = new Commit(job, mayBeRestored, this);
-    this.mustRecall = inherited && backups.mayHavePutBack(job);
+    this.mustRecall = mayBeRestored;
   }
 
   LoggedJob logged() {
@@ -202,9 +202,11 @@ final class JobRun implements Commit.Context {
           ErrorCode.ACCESS_DENIED,
           "The team's grant to write %s has been revoked.".formatted(job.output()));
     }
+    if (awaitsLook()) {
+      recall(job);
+    }
     if (failure != null && !job.upload().publishable() && proposedEnd == null) {
       if (mustRecall) {
-        recall(job);
         return;
       }
       end(JobState.FAILED, failure.code(), failure.message());
@@ -214,7 +216,7 @@ final class JobRun implements Commit.Context {
     }
     Blob query = job.query();
     if (query == null) {
-      if (phase == Phase.WAITING) {
+      if (phase == Phase.WAITING && !mustRecall) {
         phase = Phase.PINNING;
         run(new BlockingCall.Pin(id, job.submission(), job.submitted().at(), grantsOf(job)));
       }
@@ -273,9 +275,7 @@ final class JobRun implements Commit.Context {
     heldCancels.add(propose);
     if (!publishable) {
       recall(job);
-      leader.later(
-          mayBeRestored ? RESTORED_LOOK_PATIENCE_MICROS : LOOK_PATIENCE_MICROS,
-          () -> release(propose));
+      leader.later(LOOK_PATIENCE_MICROS, () -> release(propose));
     }
   }
 
@@ -283,7 +283,11 @@ final class JobRun implements Commit.Context {
     if (heldCancels.remove(cancel)) {
       cancel.run();
     }
-    if (heldCancels.isEmpty() && heldDecision instanceof Change decision) {
+    releaseDecision();
+  }
+
+  private void releaseDecision() {
+    if (heldDecision instanceof Change decision) {
       heldDecision = null;
       log(decision);
     }
@@ -292,7 +296,7 @@ final class JobRun implements Commit.Context {
   /** A cancellation, which loses to a decision to commit. If that is stuck, the job fails. */
   Change cancellation(String reason) {
     boolean loses = logged().upload().committing() && !commit.isStuck();
-    if (mayBeRestored && awaitsLook() && !loses) {
+    if (awaitsLook() && !loses) {
       return new Change.Ended(
           id, leader.ending(this, JobState.FAILED, ErrorCode.OUTCOME_UNKNOWN, withoutLook(reason)));
     }
@@ -370,11 +374,12 @@ final class JobRun implements Commit.Context {
     take(call, result);
     boolean answers =
         call instanceof BlockingCall.Recall
-            ? !(mayBeRestored && awaitsLook() && result instanceof BlockingCall.Failed)
+            ? !(awaitsLook() && result instanceof BlockingCall.Failed)
             : Commit.settles(call) && !(result instanceof BlockingCall.MustAbort) && !awaitsLook();
     if (answers) {
       // They follow in the log whatever the result has led to.
       List.copyOf(heldCancels).forEach(this::release);
+      releaseDecision();
     }
   }
 
@@ -417,13 +422,17 @@ final class JobRun implements Commit.Context {
       case BlockingCall.InputSeen(String url) -> inputSeen((BlockingCall.SeeDisks) call, url);
       case BlockingCall.FilesListed list -> commit.listed(list);
       case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
-      case BlockingCall.NoneRecalled() -> mustRecall = false;
+      case BlockingCall.NoneRecalled(boolean provisional) -> {
+        mustRecall = false;
+        recalling = false;
+        recallsAgain = provisional && heldDecision == null;
+      }
       case BlockingCall.Unpublished unpublished -> {
         trouble = unpublished.cause().message();
         // The object in its way may have replaced one that an upload which is forgotten published.
         boolean overtaken =
             unpublished.etag() != null && !unpublished.etag().equals(job.upload().replaces());
-        mustRecall &= !job.upload().publishable() || (mayBeRestored && overtaken);
+        mustRecall &= !job.upload().publishable() || overtaken;
         commit.unpublished(job.upload(), unpublished, !heldCancels.isEmpty());
       }
       case BlockingCall.Unsettled unsettled -> {
@@ -431,15 +440,27 @@ final class JobRun implements Commit.Context {
         runAfterFailures(commit.afterUnsettled(job.upload(), call, unsettled), ++failures);
       }
       case BlockingCall.MustAbort mustAbort -> commit.mustAbort(mustAbort);
-      case BlockingCall.Vanished() when call instanceof BlockingCall.Recall && mayBeRestored ->
+      case BlockingCall.BegunBy(String other) when isRival(other, job) ->
+          commit.lostRaceTo(other, job, call);
+      case BlockingCall.Vanished _, BlockingCall.BegunBy _
+          when call instanceof BlockingCall.Recall ->
           commit.giveUpInDoubt();
-      case BlockingCall.Vanished() when call instanceof BlockingCall.Recall -> mustRecall = false;
-      case BlockingCall.Vanished() -> commit.vanished(job.upload());
+      case BlockingCall.Vanished _, BlockingCall.BegunBy _ -> commit.vanished(job.upload());
       case BlockingCall.Cleaned() when cleanup.sweptTooEarly() ->
           runAfter(cleanup.nextPauseMicros(leader.now().micros()), call);
       case BlockingCall.Cleaned() -> log(new Change.Cleaned(id));
       case BlockingCall.Failed failed -> callFailed(job, call, failed);
     }
+  }
+
+  /**
+   * Whether the log shows that the other job pinned its input for the same table. One that a
+   * restore has left unpinned may have read this job's rows, in the time that is forgotten.
+   */
+  private boolean isRival(String other, LoggedJob job) {
+    return leader.log().find(other) instanceof LoggedJob rival
+        && (rival.input() != null || rival.query() != null || rival.startedAt() != null)
+        && IcebergUrl.identity(rival.output()).equals(IcebergUrl.identity(job.output()));
   }
 
   /** Fails the job if it has yet to pin a table there. Links are judged only when it pins. */
@@ -505,11 +526,11 @@ final class JobRun implements Commit.Context {
 
   /** It may not look there, which is often why the job fails. */
   private void lookRefused(BlockingCall look, BlockingCall.Failed refusal) {
-    if (!mayBeRestored || !mustRecall) {
-      mustRecall = false;
-    } else if (++refusedLooks >= MAX_REFUSED_LOOKS && failure != null && awaitsLook()) {
+    boolean holdsJobUp =
+        failure != null || heldDecision != null || (admitted && phase == Phase.WAITING);
+    if (++refusedLooks >= MAX_REFUSED_LOOKS && holdsJobUp) {
       trouble = refusal.message();
-      failInDoubt(withoutLook(failure.message()));
+      failInDoubt(withoutLook(failure == null ? "" : failure.message()));
     } else {
       trouble = refusal.message();
       runAfterFailures(look, refusedLooks);
@@ -546,7 +567,7 @@ final class JobRun implements Commit.Context {
     if (plan.uploadsTo(stage, upload) && failure == null) {
       List<String> parts = summary.results().stream().map(StageSummary.Result::etag).toList();
       if (plan.table() instanceof TableOutput table) {
-        commit.written(upload, new WrittenFiles(table, parts));
+        commit.written(logged(), new WrittenFiles(table, parts));
       } else {
         commit.uploaded(upload, parts);
       }
@@ -675,7 +696,8 @@ final class JobRun implements Commit.Context {
 
   @Override
   public void log(Change change) {
-    if (change instanceof Change.CommitDecided decision && !heldCancels.isEmpty()) {
+    mustRecall |= recallsAgain && change instanceof Change.CommitDecided;
+    if (change instanceof Change.CommitDecided decision && (mustRecall || !heldCancels.isEmpty())) {
       heldDecision = decision;
     } else if (change instanceof Change.CommitDecided) {
       // A revocation may be ahead of it, on the way to the log.

@@ -57,7 +57,7 @@ public final class LeaderCore {
 
   private final long epoch;
   private final JobLog log;
-  private final Backups backups;
+  private final long restoredUpTo;
   private final Outbox outbox;
   private final LogRoom room;
   private final History history;
@@ -99,19 +99,20 @@ public final class LeaderCore {
 
   /** Takes over in a cluster's first generation. */
   public LeaderCore(String name, long epoch, JobLog log, Tuning tuning, Rates rates, Moment now) {
-    this(name, epoch, log, Backups.NONE, tuning, rates, now);
+    this(name, epoch, log, 0, tuning, rates, now);
   }
 
   /**
    * Takes over.
    *
    * @param log this leader's own copy of all that was committed before it, which the witness holds
+   * @param restoredUpTo the last version of the log that a restore may have brought back
    */
   public LeaderCore(
       String name,
       long epoch,
       JobLog log,
-      Backups backups,
+      long restoredUpTo,
       Tuning tuning,
       Rates rates,
       Moment now) {
@@ -119,7 +120,7 @@ public final class LeaderCore {
         name,
         epoch,
         log,
-        backups,
+        restoredUpTo,
         tuning,
         rates,
         PlanMemory.DEFAULT_BYTES,
@@ -131,7 +132,7 @@ public final class LeaderCore {
       String name,
       long epoch,
       JobLog log,
-      Backups backups,
+      long restoredUpTo,
       Tuning tuning,
       Rates rates,
       long planBytes,
@@ -139,7 +140,7 @@ public final class LeaderCore {
       Moment now) {
     this.epoch = epoch;
     this.log = log;
-    this.backups = backups;
+    this.restoredUpTo = restoredUpTo;
     this.now = now;
     outbox = new Outbox(epoch);
     room = new LogRoom(log, heapBytes);
@@ -325,7 +326,7 @@ public final class LeaderCore {
   }
 
   private JobRun adopt(LoggedJob job, boolean inherited) {
-    var run = new JobRun(job, inherited, backups, host);
+    var run = new JobRun(job, inherited, restoredUpTo, host);
     runs.put(job.id(), run);
     if (job.ending() == null) {
       admission.add(run);

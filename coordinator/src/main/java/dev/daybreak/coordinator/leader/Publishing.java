@@ -155,7 +155,7 @@ final class Publishing {
   BlockingCall.Result recall(BlockingCall.Recall recall) {
     return trace(recall.job(), recall.url()) instanceof BlockingCall.Published published
         ? published
-        : new BlockingCall.NoneRecalled();
+        : new BlockingCall.NoneRecalled(false);
   }
 
   /** The call that made the name may have failed to make it durable. */

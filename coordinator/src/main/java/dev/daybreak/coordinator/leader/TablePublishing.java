@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.leader;
 
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
@@ -44,17 +45,13 @@ final class TablePublishing {
     } catch (StoreException | JobException _) {
       // The commit meets the same trouble, and knows what it means.
     }
-    var commit = new TableCommit(store, catalog, publish.url(), publish.job(), outputCheck);
-    if (publish.restored() instanceof BlockingCall.Restored restored) {
-      commit.mayBeRestored();
-      if (restored.pinnedLate()) {
-        commit.mayHaveCommittedSince(restored.atSubmission());
-      }
-    }
+    var commit =
+        new TableCommit(store, catalog, publish.url(), publish.job(), outputCheck)
+            .vouchingFor(publish.rival());
     return switch (commit.publish(files, TableCommit.Doubt.valueOf(publish.doubt().name()))) {
       case TableCommit.Committed() -> new BlockingCall.Published();
       case TableCommit.Rejected(JobException cause) -> unpublished(BlockingCall.Failed.of(cause));
-      case TableCommit.Untraceable() -> new BlockingCall.Vanished();
+      case TableCommit.Untraceable lack -> untraceable(lack);
       case TableCommit.Unsettled(JobException cause, TableCommit.Doubt own) ->
           new BlockingCall.Unsettled(
               BlockingCall.Failed.of(cause), Doubt.valueOf(own.name()), false);
@@ -63,11 +60,14 @@ final class TablePublishing {
 
   BlockingCall.Result recall(
       BlockingCall.Recall recall, Supplier<TargetTable.@Nullable Version> base) {
-    var commit = new TableCommit(store, catalog, recall.url(), recall.job(), outputCheck);
+    var commit =
+        new TableCommit(store, catalog, recall.url(), recall.job(), outputCheck)
+            .vouchingFor(recall.rival());
     return switch (commit.recall(base)) {
       case TableCommit.Committed() -> new BlockingCall.Published();
-      case TableCommit.Rejected _ -> new BlockingCall.NoneRecalled();
-      case TableCommit.Untraceable() -> new BlockingCall.Vanished();
+      case TableCommit.Rejected(JobException cause) ->
+          new BlockingCall.NoneRecalled(cause.code() == ErrorCode.TABLE_NOT_FOUND);
+      case TableCommit.Untraceable lack -> untraceable(lack);
       case TableCommit.Unsettled(JobException cause, _) -> BlockingCall.Failed.of(cause);
     };
   }
@@ -85,6 +85,12 @@ final class TablePublishing {
     } else {
       sweepOf(clean.job(), clean.url()).dropStrays();
     }
+  }
+
+  private static BlockingCall.Result untraceable(TableCommit.Untraceable lack) {
+    return lack.firstWriter() instanceof String job
+        ? new BlockingCall.BegunBy(job)
+        : new BlockingCall.Vanished();
   }
 
   private static BlockingCall.Result unpublished(BlockingCall.Failed cause) {

@@ -16,9 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -32,7 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftDisk implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDisk.class);
   private static final String UUID_NAME = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
-  private static final FileTime LONG_AGO = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
 
   /** The folder of one generation. */
   private record Log(int number, UUID group, Path folder) {
@@ -46,10 +42,6 @@ public final class RaftDisk implements AutoCloseable {
   private final Path noteFolder;
   private final Path noteFile;
 
-  /** A file, and one that says when that was made. No copy keeps such a time. */
-  private final Path stamp;
-
-  private final Path stampTime;
   private final NodeCredentials credentials;
   private final FolderLock lock;
 
@@ -58,8 +50,6 @@ public final class RaftDisk implements AutoCloseable {
     this.root = dir.resolve("raft");
     this.noteFolder = root.resolve("daybreak-note");
     this.noteFile = noteFolder.resolve("note");
-    this.stamp = noteFolder.resolve("stamp");
-    this.stampTime = noteFolder.resolve("stamp-time");
     this.credentials = credentials;
     this.lock = FolderLock.take(dir, "coordinator");
   }
@@ -181,38 +171,6 @@ public final class RaftDisk implements AutoCloseable {
     try (var out = new AtomicFileOutputStream(noteFile.toFile())) {
       out.write(Stored.encode(note));
     }
-  }
-
-  /** Whether the folder is a copy of the one that was stamped. A whole disk's image is not seen. */
-  public boolean isCopy() throws IOException {
-    try {
-      return !Arrays.equals(Files.readAllBytes(stampTime), birthOfStamp());
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-  }
-
-  /** Makes it the original. A crash halfway leaves it with no stamp, which is no copy either. */
-  public void stamp() throws IOException {
-    Files.createDirectories(noteFolder);
-    Files.deleteIfExists(stampTime);
-    // A new file each time, since a copy that is written over the old one leaves its birth alone.
-    Files.deleteIfExists(stamp);
-    Files.write(stamp, new byte[1], CREATE, WRITE, SYNC);
-    Files.setLastModifiedTime(stamp, LONG_AGO);
-    try (var out = new AtomicFileOutputStream(stampTime.toFile())) {
-      out.write(birthOfStamp());
-    }
-  }
-
-  /**
-   * Where a file system keeps no such time, Java gives that of modification, which a copy can keep.
-   * The time of the last change then stands in, though a chown or a chmod moves it too.
-   */
-  private byte[] birthOfStamp() throws IOException {
-    var birth = (FileTime) Files.getAttribute(stamp, "creationTime");
-    Object time = birth.compareTo(LONG_AGO) > 0 ? birth : Files.getAttribute(stamp, "unix:ctime");
-    return time.toString().getBytes(UTF_8);
   }
 
   /** Fails unless there is room for a segment of the log, and the disk takes it. */

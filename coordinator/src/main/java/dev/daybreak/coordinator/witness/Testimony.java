@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param position how far the job log has been witnessed
  * @param checkpoint the number of the last testimony that holds the whole job log
  * @param changes a {@link Snapshot} of what has changed since the testimony before
+ * @param restoredUpTo the job log's version at the pool's last cold start, when it may have come
+ *     from a backup; null if 0.3.0 or an earlier version was the last to lead
  */
 public record Testimony(
     long number,
@@ -25,4 +27,5 @@ public record Testimony(
     Map<String, Mark> marks,
     Position position,
     long checkpoint,
-    @Nullable Blob changes) {}
+    @Nullable Blob changes,
+    @Nullable Long restoredUpTo) {}

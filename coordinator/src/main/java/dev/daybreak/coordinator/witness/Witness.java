@@ -85,18 +85,12 @@ public final class Witness {
   /** An empty object for each list of members that another has replaced. */
   private final String formerMembers;
 
-  /**
-   * An object for each generation in which what may have come from a backup is not just its base.
-   */
-  private final String continued;
-
   private volatile boolean hasSeenOwner;
   private volatile @Nullable Seen confirmed;
 
   public Witness(ObjectStore store, String stateUrl) {
     this.owner = stateUrl + "/owner";
     this.formerMembers = stateUrl + "/members/";
-    this.continued = stateUrl + "/continued/";
     this.store = store;
     this.testimonies = stateUrl + "/witness/";
     this.contents = stateUrl + "/testimonies/";
@@ -178,6 +172,15 @@ public final class Witness {
     hasSeenOwner = true;
   }
 
+  /** Fails for now if the state is nobody's yet. */
+  public void awaitOwner() {
+    if (store.head(owner).isEmpty()) {
+      throw new StoreException(
+          StoreException.Kind.TRY_AGAIN,
+          "The state names no owner yet. Start one of the coordinators that it has had.");
+    }
+  }
+
   /** A folder that has been unmounted looks empty, and takes writes that nobody will find. */
   public void requireMounted() {
     if (hasSeenOwner && ObjectStores.isLocal(owner) && !Files.exists(Path.of(owner))) {
@@ -241,7 +244,8 @@ public final class Witness {
       @Nullable Testimony last, UUID writer, @Nullable List<Member> members, int leastNumber) {
     if (last == null) {
       var first = new Generation(1, writer, 1, requireNonNull(members));
-      return new Testimony(1, first, writer, first.epoch(0), Map.of(), new Position(0, 0), 1, null);
+      return new Testimony(
+          1, first, writer, first.epoch(0), Map.of(), new Position(0, 0), 1, null, 0L);
     }
     long number = last.number() + 1;
     Generation old = last.generation();
@@ -252,7 +256,15 @@ public final class Witness {
             number,
             requireNonNullElse(members, old.members()));
     return new Testimony(
-        number, next, writer, next.epoch(0), Map.of(), last.position(), last.checkpoint(), null);
+        number,
+        next,
+        writer,
+        next.epoch(0),
+        Map.of(),
+        last.position(),
+        last.checkpoint(),
+        null,
+        last.restoredUpTo());
   }
 
   /** The job log that a generation starts from. */
@@ -284,27 +296,6 @@ public final class Witness {
     // Whoever else writes this has read the same testimonies.
     store.put(url, Stored.encode(base), Condition.ALWAYS);
     return base;
-  }
-
-  /**
-   * The last version of the job log that may have come from a backup.
-   *
-   * @param baseVersion that the generation began with
-   */
-  public long restoredUpTo(Generation generation, long baseVersion) {
-    return store
-        .get(continued + generation.group())
-        .map(note -> Stored.decode(note.bytes(), Long.class))
-        .orElse(baseVersion);
-  }
-
-  /**
-   * Only a member that ran in the generation before can note less than the base, since a restore
-   * stops them all.
-   */
-  public void noteRestoredUpTo(Generation generation, long restoredUpTo) {
-    requireMounted();
-    store.put(continued + generation.group(), Stored.encode(restoredUpTo), Condition.ALWAYS);
   }
 
   /**

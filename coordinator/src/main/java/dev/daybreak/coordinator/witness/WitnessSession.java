@@ -40,6 +40,7 @@ public final class WitnessSession {
   private final Source source;
   private final Supplier<Moment> clocks;
   private final long epoch;
+  private final long versionAtStart;
   private final UUID writer = UUID.randomUUID();
   private @Nullable Testimony last;
   private long offered;
@@ -50,7 +51,10 @@ public final class WitnessSession {
   private int jobsAtCheckpoint;
   private volatile boolean catchesUp;
 
-  public WitnessSession(Witness witness, long epoch, Supplier<Moment> clocks, Source source) {
+  /** Takes the version of the job log that the witness held when this process started. */
+  public WitnessSession(
+      Witness witness, long epoch, long versionAtStart, Supplier<Moment> clocks, Source source) {
+    this.versionAtStart = versionAtStart;
     this.witness = witness;
     this.epoch = epoch;
     this.clocks = clocks;
@@ -98,7 +102,8 @@ public final class WitnessSession {
               marks,
               position,
               checkpoint ? number : last.checkpoint(),
-              Blob.of(evidence.changes()));
+              Blob.of(evidence.changes()),
+              restoredUpTo(last, position));
       boolean firstTry = number > offered;
       offered = number;
       Moment began = clocks.get();
@@ -112,6 +117,16 @@ public final class WitnessSession {
         return Standing.LEADING;
       }
     }
+  }
+
+  /**
+   * A restore stops every coordinator, and images of their disks look just like a restart. So only
+   * a process that has seen the witness move on knows that the log has not just come from a backup.
+   */
+  private long restoredUpTo(Testimony before, Position own) {
+    boolean sawPoolRun =
+        before.writer().equals(writer) || before.position().version() > versionAtStart;
+    return sawPoolRun && before.restoredUpTo() instanceof Long earlier ? earlier : own.version();
   }
 
   /** Both clocks are asked, for the monotonic one stops while a machine is suspended. */

@@ -8,6 +8,7 @@ import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.witness.Member;
+import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.coordinator.witness.WitnessSession;
 import dev.daybreak.storage.store.ObjectStores;
@@ -56,7 +57,7 @@ class WitnessWriterTest implements WitnessWriter.Listener {
   }
 
   @Override
-  public void witnessed(long version) {
+  public void witnessed(Testimony testimony) {
     writer.stop();
   }
 
@@ -84,6 +85,7 @@ class WitnessWriterTest implements WitnessWriter.Listener {
         new WitnessSession(
             witness,
             epoch,
+            0,
             () -> new Moment(0, Instant.EPOCH),
             version -> new WitnessSession.Evidence(log.since(version), Map.of()));
     writer = new WitnessWriter(witness, session, new StorePatience(), () -> nanos, this);

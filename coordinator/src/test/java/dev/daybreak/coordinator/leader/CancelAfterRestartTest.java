@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that is not committing can be cancelled while calls to the store hang. */
 class CancelAfterRestartTest {
-  /** Longer than a cancel waits after a restart, and shorter than after a restore. */
+  /** Three quarters of the time for which a cancel waits. */
   private static final long WAIT_MICROS = 15_000_000;
 
   private static final String JOB = "older";
@@ -52,9 +52,10 @@ class CancelAfterRestartTest {
     restart();
     world.hangs = _ -> true;
     long cancel = world.askToCancel(JOB);
-    waitAWhile();
-    assertThat(world.answers).containsKey(cancel);
-    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
+    long asked = world.micros();
+    world.answerTo(cancel);
+    assertThat(world.micros() - asked).isLessThan(21_000_000);
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     world.hangs = _ -> false;
     world.settle();
   }
@@ -73,7 +74,7 @@ class CancelAfterRestartTest {
     waitAWhile();
     assertThat(world.worker.partsSent()).isPositive();
     // What a restore has forgotten may be in place, so only the look can tell how the job ends.
-    assertThat(world.answers.containsKey(cancel)).isEqualTo(!restored);
+    assertThat(world.answers).doesNotContainKey(cancel);
     world.hangs = _ -> false;
     world.settle();
     assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);

@@ -17,16 +17,21 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A copy of a pool's state and disks is put back, which its coordinators take for a restart. */
+/** A copy of a pool's state and disks is put back, which looks just like a restart. */
 class PutBackTest {
   private static final String JOB = "job";
 
   private final ObjectStore store = ObjectStores.fromEnvironment();
 
   @ParameterizedTest
-  @CsvSource({"published,SUCCEEDED", "nothing,CANCELLED", "dropped,CANCELLED"})
-  void aJobLooksForItsOutputAndIsLeftInNoDoubt(String since, JobState end, @TempDir Path root)
-      throws IOException {
+  @CsvSource({
+    "published,SUCCEEDED,",
+    "nothing,CANCELLED,CANCELLED",
+    "dropped,FAILED,OUTCOME_UNKNOWN",
+    "published and dropped,FAILED,OUTCOME_UNKNOWN"
+  })
+  void aJobIsCancelledOnlyIfItSurelyPublishedNothing(
+      String since, JobState end, String code, @TempDir Path root) throws IOException {
     String table = IcebergUrl.of(root + "/table");
     FakeTable.append(store, table, "old");
     var world = new World(store, store, root.resolve("state"));
@@ -36,17 +41,19 @@ class PutBackTest {
     world.submit(JOB, World.job(table).writing(append), null);
     world.runUntil(() -> world.backUp().jobs().getFirst().query() != null);
     Snapshot backup = world.backUp();
-    if (since.equals("published")) {
+    if (since.contains("published")) {
       world.workerIsUp(true);
       world.settle();
       world.reported.clear();
       world.workerIsUp(false);
-    } else if (since.equals("dropped")) {
+    }
+    if (since.contains("dropped")) {
       FileUtils.deleteFully(root.resolve("table"));
     }
     world.putBack(backup);
     world.answerTo(world.askToCancel(JOB));
     world.settle();
     assertThat(world.status(JOB).state()).isEqualTo(end);
+    assertThat(world.status(JOB).errorCode()).isEqualTo(code);
   }
 }

@@ -64,11 +64,16 @@ class RestoredJobTest {
             store, (method, _, real) -> method.equals("discardReceipt") ? null : real.get());
     var world = new World(bucket, store, root.resolve("state"));
     world.submit(JOB, World.job(output), null);
-    world.runUntil(() -> !world.backUp().jobs().isEmpty());
+    world.witnessesUnasked = true;
+    world.hangs = BlockingCall.Open.class::isInstance;
+    world.runUntil(() -> world.backUp().jobs().getFirst().query() != null);
+    world.hangs = _ -> false;
     Snapshot backup = world.backUp();
     assertThat(backup.jobs().getFirst().upload().id()).isNull();
     world.settle();
+    int sent = world.worker.partsSent();
     world.restore(backup);
+    world.hangs = call -> call instanceof BlockingCall.Recall && world.worker.partsSent() == sent;
     world.settle();
     assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(store.hasParts(output, world.logged(JOB).upload().id())).isFalse();
@@ -96,6 +101,23 @@ class RestoredJobTest {
     assertThat(Path.of(output)).hasContent("b");
     assertThat(world.logged(JOB).cleaned()).isTrue();
     assertThat(root.toFile().list()).isSubsetOf("out.csv", "state");
+  }
+
+  @Test
+  void anObjectThatWasConsumedIsNotPublishedAgainIfAVersionIsKept() {
+    String output = root.resolve("out.csv").toString();
+    ObjectStore bucket =
+        FaultyStore.of(
+            store, (method, _, real) -> method.equals("hasVersionOf") ? true : real.get());
+    var world = new World(bucket, store, root.resolve("state"));
+    world.submit(JOB, World.job(output), null);
+    Snapshot backup = world.backUp();
+    world.settle();
+    store.delete(output);
+    world.restore(backup);
+    world.settle();
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(Path.of(output)).doesNotExist();
   }
 
   private Submission job(String name, boolean table, String... after) {
@@ -294,6 +316,21 @@ class RestoredJobTest {
     world.settle();
     assertThat(FakeTable.jobsIn(store, table)).containsExactly("rebuilder");
     assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"monday,OUTPUT_EXISTS,1", "tuesday,,2"})
+  void aKeyThatARestoreHasFreedAddsNoRowsTwice(String key, String code, int files) {
+    var world = new World(store, store, root.resolve("state"));
+    Snapshot backup = world.backUp();
+    Submission append = job(JOB, true);
+    world.submit(JOB, append.withKey("monday"), null);
+    world.settle();
+    world.restore(backup);
+    world.submit("retry", append.withKey(key), null);
+    world.settle();
+    assertThat(world.status("retry").errorCode()).isEqualTo(code);
+    assertThat(FakeTable.jobsIn(store, append.output())).hasSize(files);
   }
 
   private ObjectStore failing(AtomicBoolean faulty, StoreException.Kind fault) {

@@ -7,12 +7,12 @@ import dev.daybreak.coordinator.FaultyStore;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.StoreException;
-import dev.daybreak.testkit.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,12 +99,13 @@ class SweepTest {
           successor.workerIsUp(true);
           successor.runUntil(() -> !lost.isEmpty());
         });
-    sweep("ended");
+    var leads = new AtomicBoolean(true);
+    after.put("listUploads", () -> leads.set(false));
+    calls.run(
+        new BlockingCall.Clean("ended", url, List.of(), null, true, null, false, false),
+        leads::get);
     successor.workerIsUp(true);
     successor.settle();
-    KnownIssue.shows(
-        "deposed-sweep-aborts-upload",
-        "OUTCOME_UNKNOWN",
-        () -> assertThat(successor.status("next").errorCode()).isNull());
+    assertThat(successor.status("next").errorCode()).isNull();
   }
 }

@@ -527,8 +527,13 @@ class TableCommitTest {
 
   /** Every coordinator stops and loses its disk, which cannot be told from a restore. */
   @ParameterizedTest
-  @EnumSource(names = {"CREATE", "APPEND"})
-  void aLostRaceToCreateLeavesNoDoubtAfterANewGeneration(Mode mode) {
+  @CsvSource({
+    "CREATE,true,OUTPUT_EXISTS",
+    "APPEND,true,",
+    "CREATE,false,OUTCOME_UNKNOWN",
+    "APPEND,false,OUTCOME_UNKNOWN"
+  })
+  void aRaceToCreateThatThePoolsOwnJobWonLeavesNoDoubt(Mode mode, boolean own, String code) {
     table = IcebergUrl.of(root.resolve("world" + worlds++).resolve("table").toString());
     var down = new AtomicBoolean(true);
     var leaderStore =
@@ -543,17 +548,20 @@ class TableCommitTest {
     var world = new World(leaderStore, store, root.resolve("world0/state"));
     submit(world, JOB, mode);
     world.runUntil(() -> filesOfJob().stream().anyMatch(url -> url.contains("-snap-")));
-    FakeTable.append(store, table, "rival");
     down.set(false);
+    if (own) {
+      world.hangs = call -> call.job().equals(JOB);
+      submit(world, "rival", mode);
+      world.runUntil(() -> world.reported.containsKey("rival"));
+      world.hangs = _ -> false;
+    } else {
+      FakeTable.append(store, table, "rival");
+    }
     world.restore(world.backUp());
     world.settle();
     assertThat(seen()).endsWith("rival").doesNotHaveDuplicates();
-    KnownIssue.shows(
-        "lost-creation-race-unknown",
-        "OUTCOME_UNKNOWN",
-        () ->
-            assertThat(world.status(JOB).errorCode())
-                .isEqualTo(mode == Mode.CREATE ? "OUTPUT_EXISTS" : null));
+    assertThat(world.status(JOB).errorCode()).isEqualTo(code);
+    assertThat(seen().contains(JOB)).isEqualTo(code == null);
   }
 
   @Test
@@ -565,10 +573,52 @@ class TableCommitTest {
 
   @Test
   void evenIfTheWholeFolderWasDeleted() {
-    var _ = rebuildAndRestore(_ -> true);
-    assertThat(seen()).contains("rebuilder");
-    KnownIssue.shows(
-        "rebuilt-new-table-doubles", JOB, () -> assertThat(seen()).containsExactly("rebuilder"));
+    World world = rebuildAndRestore(_ -> true);
+    assertThat(seen()).containsExactly("rebuilder");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  private World withNoTable() {
+    table = IcebergUrl.of(root.resolve("table").toString());
+    return new World(store, store, root.resolve("state"));
+  }
+
+  @Test
+  void evenIfAJobThatWaitedInTheBackupRebuiltIt() {
+    World world = withNoTable();
+    world.hangs = call -> call.job().equals("rebuilder");
+    submit(world, "rebuilder", Mode.APPEND);
+    submit(world, JOB, Mode.APPEND);
+    var backup = world.backUp();
+    world.runUntil(() -> world.logged(JOB).cleaned());
+    drop();
+    world.hangs = _ -> false;
+    world.settle();
+    world.reported.clear();
+    world.worker.wipe();
+    world.restore(backup);
+    world.settle();
+    assertThat(seen()).containsExactly("rebuilder");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void evenIfItIsRebuiltOnlyAfterTheRestore() {
+    World world = withNoTable();
+    submit(world, JOB, Mode.APPEND);
+    var backup = world.backUp();
+    world.settle();
+    drop();
+    world.reported.clear();
+    world.worker.wipe();
+    world.workerIsUp(false);
+    world.restore(backup);
+    world.run(100);
+    FakeTable.append(store, table, "rebuilder");
+    world.workerIsUp(true);
+    world.settle();
+    assertThat(seen()).containsExactly("rebuilder");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
   }
 
   /** The job creates its table after a backup. Someone deletes these files, and makes it anew. */

@@ -17,8 +17,11 @@ import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.Tuning;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,14 +49,14 @@ final class World {
   final Map<String, JobState> reported = new HashMap<>();
 
   private final BlockingCalls calls;
+  private final ObjectStore workerStore;
   private final Deque<Effect> pending = new ArrayDeque<>();
   private final List<Batch> batches = new ArrayList<>();
   private JobLog committed = new JobLog();
   private Snapshot witnessed = committed.since(0);
   private LeaderCore leader;
   private long epoch;
-  private long baseVersion;
-  private Instant startedAt = Instant.MIN;
+  private long restoredUpTo;
   private long micros;
   private long requests;
   private boolean workerIsUp = true;
@@ -79,6 +82,7 @@ final class World {
 
   World(BlockingCalls calls, ObjectStore workerStore) {
     this.calls = calls;
+    this.workerStore = workerStore;
     worker = new FakeWorker(workerStore);
     elect();
   }
@@ -103,7 +107,12 @@ final class World {
 
   /** Returns once the leader has answered. */
   Verdict submit(String id, Submission submission, String replaces) {
-    return propose(Change.Submitted.of(id, submission, replaces, START));
+    // As for any job that is not pinned as it is submitted.
+    var table =
+        IcebergUrl.is(submission.output())
+            ? Targets.versionAt(workerStore, Catalog.NONE, submission.output(), _ -> {})
+            : null;
+    return propose(new Change.Submitted(id, submission, "", replaces, START, false, table));
   }
 
   Verdict propose(Change change) {
@@ -162,7 +171,7 @@ final class World {
     pending.clear();
     hung.clear();
     committed = oldDisks ? JobLog.of(witnessed) : committed;
-    baseVersion = oldDisks ? witnessed.position().version() : baseVersion;
+    restoredUpTo = oldDisks ? witnessed.position().version() : restoredUpTo;
     elect();
     return left;
   }
@@ -190,7 +199,7 @@ final class World {
   /** The disks are put back with the state, so no generation begins. */
   void putBack(Snapshot backup) {
     committed = JobLog.of(backup);
-    startedAt = now().wall().plusMillis(1);
+    restoredUpTo = backup.position().version();
     crash(false);
   }
 
@@ -265,7 +274,7 @@ final class World {
             "leader",
             ++epoch,
             JobLog.of(witnessed),
-            new Backups(baseVersion, startedAt),
+            restoredUpTo,
             Tuning.DEFAULT,
             Rates.UNKNOWN,
             planBytes,

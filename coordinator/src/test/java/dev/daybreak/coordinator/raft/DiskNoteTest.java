@@ -30,19 +30,4 @@ class DiskNoteTest {
       assertThat(disk.note()).isEmpty();
     }
   }
-
-  @Test
-  void aBackupThatIsWrittenOverTheFolderIsACopy(@TempDir Path dir) throws Exception {
-    Path time = dir.resolve("raft/daybreak-note/stamp-time");
-    try (var disk = new RaftDisk(dir, NodeCredentials.generate())) {
-      disk.stamp();
-      byte[] backup = Files.readAllBytes(time);
-      // The file system's clock must have moved.
-      Thread.sleep(50);
-      disk.stamp();
-      assertThat(disk.isCopy()).isFalse();
-      Files.write(time, backup);
-      assertThat(disk.isCopy()).isTrue();
-    }
-  }
 }

@@ -54,6 +54,7 @@ class WitnessTest {
   @TempDir private Path state;
   private Witness witness;
   private Generation generation;
+  private long versionAtStart;
   private Moment now = new Moment(0, Instant.EPOCH);
 
   /** A leader with its own copy of the log. */
@@ -69,6 +70,7 @@ class WitnessTest {
           new WitnessSession(
               through,
               epoch,
+              versionAtStart,
               () -> now,
               version -> new WitnessSession.Evidence(log.since(version), Map.of()));
     }
@@ -451,7 +453,8 @@ class WitnessTest {
             Map.of(),
             next.log.position(),
             before.checkpoint(),
-            Blob.of(next.log.since(before.position().version())));
+            Blob.of(next.log.since(before.position().version())),
+            0L);
     store.put(contentOfRace("loser"), Stored.encode(loser), Condition.ALWAYS);
     witness.prune(old.witnessSession.last());
     return next;
@@ -542,5 +545,22 @@ class WitnessTest {
               return result;
             });
     return new Witness(faulty, state.toString());
+  }
+
+  @Test
+  void onlyAProcessThatHasSeenThePoolRunVouchesThatThereWasNoRestore() {
+    Leader first = elect(1, new JobLog());
+    first.weigh("a");
+    Leader follower = elect(2, first.log);
+    follower.weigh("b");
+    assertThat(follower.witnessSession.last().restoredUpTo()).isZero();
+
+    versionAtStart = 2;
+    Leader restarted = elect(3, follower.log);
+    restarted.weigh("c");
+    assertThat(restarted.witnessSession.last().restoredUpTo()).isEqualTo(2);
+
+    generation = witness.join(null, _ -> false);
+    assertThat(elect(1, restarted.log).witnessSession.last().restoredUpTo()).isEqualTo(2);
   }
 }

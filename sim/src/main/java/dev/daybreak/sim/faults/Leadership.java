@@ -62,6 +62,7 @@ final class Leadership {
         new WitnessSession(
             new Witness(store, Consensus.STATE_URL),
             epoch,
+            0,
             this::moment,
             version -> new WitnessSession.Evidence(replica.since(version), Map.of()));
   }

@@ -2,7 +2,8 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
-import dev.daybreak.storage.store.ObjectInfo;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -71,14 +72,13 @@ record JobTrace(StoreIo io, String root, String job) {
         .anyMatch(id -> id != null && table.snapshot(id) == null);
   }
 
-  /** Whether the job has left a try that was built on no snapshot of this table. */
-  boolean hasTriedOnAnotherThan(TableMetadata table) {
-    Set<String> ids = new HashSet<>();
-    table.snapshots().forEach(snapshot -> ids.add(Long.toString(snapshot.snapshotId())));
-    return io.metadataFiles(root).stream()
-        .map(ObjectInfo::url)
-        .filter(url -> isManifest(url) && url.substring(root.length()).contains("-snap-"))
-        .anyMatch(list -> !ids.contains(io.blocksOf(list).parent()));
+  /** The job that made the oldest snapshot of a table that has some; null if another engine did. */
+  static @Nullable String firstWriterOf(TableMetadata table) {
+    return NextVersion.jobOf(
+        Collections.min(
+            table.snapshots(),
+            Comparator.comparingLong(Snapshot::sequenceNumber)
+                .thenComparing(snapshot -> snapshot.parentId() != null)));
   }
 
   /** Whether the table, of whatever name, lies in the folder that the job writes to. */

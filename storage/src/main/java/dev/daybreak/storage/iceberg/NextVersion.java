@@ -10,6 +10,7 @@ import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.parquet.FileReport;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,12 @@ import org.jspecify.annotations.Nullable;
 final class NextVersion {
   /** The key, in a snapshot's summary, of the id of the job that made it. */
   static final String JOB_KEY = "daybreak.job-id";
+
+  /** The key, in a snapshot's summary, of {@link WrittenFiles#request}. */
+  private static final String REQUEST_KEY = "daybreak.request";
+
+  /** A pool remembers a job's key for so long, unless it is restored from a backup. */
+  private static final Duration KEY_KEPT_FOR = Duration.ofDays(35);
 
   /** The table's property that has the id of the job that created it. */
   static final String CREATOR_KEY = "daybreak.created-by";
@@ -90,6 +97,7 @@ final class NextVersion {
   /** Fails if other writers have left the table in a state that the job must not commit to. */
   TableHome.Next after(TableHome.@Nullable Version current, long nowMillis) {
     if (current != null) {
+      requireNoRepeat(current.metadata(), nowMillis);
       requireFit(Targets.describe(current, root, output.mode(), io));
     }
     var standIn =
@@ -123,12 +131,32 @@ final class NextVersion {
       update.scanManifestsWith(io.visit().threads);
       update.writeManifestsWith(io.visit().threads, Visit.THREADS);
       update.set(JOB_KEY, job);
+      if (written.request() instanceof String request) {
+        update.set(REQUEST_KEY, request);
+      }
       update.commit();
     } catch (ValidationException _) {
       throw changed(REPLACED);
     }
     var _ = Manifests.of(draft.current(), draft.current().currentSnapshot(), io);
     return standIn.successor(draft.current());
+  }
+
+  /** A restore frees the keys of the jobs that it forgets, and their clients then try again. */
+  private void requireNoRepeat(TableMetadata table, long nowMillis) {
+    for (Snapshot snapshot : table.snapshots()) {
+      if (written.request() instanceof String request
+          && jobOf(snapshot) instanceof String earlier
+          && request.equals(snapshot.summary().get(REQUEST_KEY))
+          && nowMillis - snapshot.timestampMillis() < KEY_KEPT_FOR.toMillis()) {
+        throw new JobException(
+            ErrorCode.OUTPUT_EXISTS,
+            """
+            Cannot commit to the table at %s: job %s, which the pool has forgotten, as in a restore, \
+            has committed this request under the same key. To write it again, use a new key."""
+                .formatted(root, earlier));
+      }
+    }
   }
 
   private void requireFit(TargetTable table) {

@@ -1,5 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -11,7 +13,6 @@ import dev.daybreak.storage.store.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -57,8 +58,13 @@ public final class TableCommit {
   /** It never has, and never will but for a later call. */
   public record Rejected(JobException cause) implements Outcome {}
 
-  /** It may have had them, and no longer shows whether it did. */
-  public record Untraceable() implements Outcome {}
+  /**
+   * It may have had them, and no longer shows whether it did.
+   *
+   * @param firstWriter if the doubt is only that the table may have been rebuilt from the job's
+   *     rows, the job that gave it its first
+   */
+  public record Untraceable(@Nullable String firstWriter) implements Outcome {}
 
   /**
    * A later call may tell.
@@ -75,9 +81,7 @@ public final class TableCommit {
   private final JobTrace trace;
   private Doubt earlier = Doubt.NONE;
   private Doubt own = Doubt.NONE;
-  private boolean restored;
-  private boolean pinnedAgain;
-  private TargetTable.@Nullable Version atSubmission;
+  private @Nullable String rival;
 
   /** Whether this call has sent a commit. Even a refusal may answer a proxy's second copy of it. */
   private boolean sent;
@@ -105,19 +109,10 @@ public final class TableCommit {
     trace = new JobTrace(io, root, job);
   }
 
-  /** For a job that may have committed after a backup, to a table that may have gone since. */
-  public void mayBeRestored() {
-    restored = true;
-  }
-
-  /**
-   * For a job in doubt that may have committed even before its base.
-   *
-   * @param earliest a version from before its submission; null if there was none, or none is known
-   */
-  public void mayHaveCommittedSince(TargetTable.@Nullable Version earliest) {
-    pinnedAgain = true;
-    atSubmission = earliest;
+  /** Takes a job whose first commit to a table is known to be no rebuilding of an earlier one. */
+  public TableCommit vouchingFor(@Nullable String firstWriter) {
+    rival = firstWriter;
+    return this;
   }
 
   /**
@@ -167,7 +162,6 @@ public final class TableCommit {
    */
   public Outcome recall(Supplier<TargetTable.@Nullable Version> base) {
     earlier = Doubt.PAST;
-    restored = true;
     try {
       return io.briefly(
           root,
@@ -181,13 +175,18 @@ public final class TableCommit {
             if (hasCommittedUnseen(before, table)) {
               return new Committed();
             }
-            return mayFollowAnother(before, table) ? new Untraceable() : new Rejected(deleted());
+            if (before == null && (table == null || table.snapshots().isEmpty())) {
+              return new Rejected(new JobException(ErrorCode.TABLE_NOT_FOUND, "It has no commit."));
+            }
+            return table != null && mayBeRebuilt(before, table)
+                ? new Untraceable(JobTrace.firstWriterOf(table))
+                : new Rejected(deleted());
           });
     } catch (JobException e) {
       if (e.code() != ErrorCode.OUTPUT_EXISTS) {
         throw e;
       }
-      return new Untraceable();
+      return new Untraceable(null);
     }
   }
 
@@ -197,7 +196,7 @@ public final class TableCommit {
       return rejectedOnceQuiet(cause);
     }
     if (isInDoubt()) {
-      return new Untraceable();
+      return new Untraceable(null);
     }
     // No reply was lost that the leader knows of, so it waits for a table that can be read.
     return unseen && cause.code() != ErrorCode.OUTPUT_EXISTS
@@ -225,11 +224,11 @@ public final class TableCommit {
     WrittenFiles written = files.get();
     TableMetadata table = current == null ? null : current.metadata();
     TargetTable.Version base = written.table().base();
-    if (hasCommittedUnseen(pinnedAgain ? atSubmission : base, table)) {
+    if (hasCommittedUnseen(base, table)) {
       return new Committed();
     }
-    if (isReplaced(base, table) || mayFollowAnother(base, table)) {
-      throw deleted();
+    if (table != null && mayBeRebuilt(base, table)) {
+      return new Untraceable(JobTrace.firstWriterOf(table));
     }
     unseen = false;
     // Of a table that the job has created, the loss of its files may be the only sign.
@@ -302,20 +301,14 @@ public final class TableCommit {
   }
 
   /**
-   * Whether a table that is younger than the job may have taken the place, and the rows, of one
-   * that it committed to. Each try on this one has a parent here, but for a creation that has just
-   * lost its race.
+   * A table that is younger than the job may have been made from the rows of one that the job
+   * created, and that has been dropped since. Its whole history then proves nothing.
    */
-  private boolean mayFollowAnother(
-      TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
-    boolean younger =
-        base == null
-            ? restored && !sent
-            : pinnedAgain && atSubmission == null && base.snapshot() != null;
-    return younger
-        && table != null
-        && table.currentSnapshot() != null
-        && trace.hasTriedOnAnotherThan(table);
+  private boolean mayBeRebuilt(TargetTable.@Nullable Version base, TableMetadata table) {
+    return base == null
+        && isInDoubt()
+        && !table.snapshots().isEmpty()
+        && (rival == null || !rival.equals(JobTrace.firstWriterOf(table)));
   }
 
   private static boolean isReplaced(
@@ -387,7 +380,8 @@ public final class TableCommit {
       return new Rejected(e);
     }
     // A creation that a restore has forgotten is made again, like any output that has been removed.
-    home.prepare(current, next, trace, restored ? UUID.randomUUID() : NextVersion.uuidOf(job));
+    home.prepare(
+        current, next, trace, requireNonNullElse(written.creationKey(), NextVersion.uuidOf(job)));
     // A worker may have found its file in place, after a write that failed to make it durable.
     io.store().syncFolder(io.urlOf(TableOutput.dataFolder(root, job)));
     // If the folder is emptied after this, the version's manifests go too, which marks it a stray.

@@ -1,16 +1,27 @@
 package dev.daybreak.storage.iceberg;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.storage.parquet.FileReport;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a job commits to a table.
  *
  * @param splits each one's files, as {@link FileReport#pack} gives them
+ * @param creationKey given if a restore may have forgotten a creation under the job's usual key
+ * @param request a digest of the job's key and request, if it has a key and must not act twice
  */
-public record WrittenFiles(TableOutput table, List<String> splits) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record WrittenFiles(
+    TableOutput table, List<String> splits, @Nullable UUID creationKey, @Nullable String request) {
+  public WrittenFiles(TableOutput table, List<String> splits) {
+    this(table, splits, null, null);
+  }
+
   Stream<FileReport> files() {
     return splits.stream().flatMap(split -> FileReport.unpack(split, table).stream());
   }

@@ -1,0 +1,51 @@
+# No proof, no commit
+
+## The problem
+
+A restore takes the pool back to a time when a job was unfinished, though it may have published since. Version 0.3.0 guessed twice.
+A coordinator guessed whether there had been a restore, from its files' times of birth, from an empty folder, and from whether the other members' ports were open.
+A job then guessed whether its table had been rebuilt, from the parents of the manifest lists that it had left. Each guess failed in both directions:
+
+| Guess | Missed | Saw what was not there |
+|---|---|---|
+| A restore | [Images of the disks](bugs/restored-image-appends-twice.md) | [A `chown`](bugs/chown-taken-for-restore.md), [a new list](bugs/new-list-taken-for-restore.md) |
+| A rebuilt table | [A folder that was deleted](bugs/rebuilt-new-table-doubles.md) | [A lost race](bugs/lost-creation-race-unknown.md) |
+
+## The rule
+
+1. **Every cold start may be a restore.** A restore stops all coordinators. So a leader whose process has seen the witness move on knows that none has just happened, and any other does not.
+   That leader records the log's version in its first testimony, and later testimonies carry it on. It takes no further call to the store.
+2. **Each job from before then looks at its output at once,** and does not pin, commit or end until it has. If it finds its output, it has succeeded.
+3. **A table proves that there was no commit** only if it is the table that the job was submitted to, with every snapshot since.
+   If there was no table then, its first snapshot must be of a job that the log shows to have pinned its input for that table.
+   A lost reply needs the same proof. Without it the job ends as `OUTCOME_UNKNOWN`.
+
+A job that finds no table looks once more before it commits, since the table may be rebuilt meanwhile.
+
+## What it costs
+
+After all coordinators have been stopped together, and so after any restart of a pool that has one, an unfinished job ends as `OUTCOME_UNKNOWN` if its table
+has been dropped, or created by an outsider, since its submission. So does one that is cancelled while its output is out of reach for 20 s.
+In 0.3.0 those were plain ends, and wrong after images. A restart of one coordinator at a time costs nothing, provided that the log grows in between.
+
+## Options that lost
+
+- **Doubt every job that is older than the leader's process.** It needs no record, but a rolling restart and each later failover would put healthy jobs in doubt.
+- **Trust the table's `daybreak.created-by`, if that job is in the log.** Properties are copied when a table is rebuilt. And a job that waited in the backup may itself have rebuilt
+  the table from the other's rows: `TableCommitTest.evenIfAJobThatWaitedInTheBackupRebuiltIt`.
+- **Keep the guess for cancels alone.** It spares a plain restart the doubt, and reports a published job as cancelled after images. A needless doubt is the lesser harm.
+- **Hold restored jobs for the operator.** Every power cut would need one.
+
+## What nothing can prevent
+
+Take two histories with the same backup. In one, something happens after it that leaves no mark outside `state` and the coordinators' folders. In the other nothing does.
+After the restore the pool reads the same bytes in both, so it acts alike in both. The manual states these as assumptions:
+
+- **A token or a grant that was revoked works again.** Refusing it would mean refusing every token after every cold start. A second record elsewhere is only a second `state`,
+  which would be lost or restored in its turn; the credentials' folder is each machine's own, and may be read-only.
+- **An output that was published and then removed without trace is published again.** Otherwise no unfinished job could publish after a power cut.
+  A bucket with versioning keeps a trace, and the first look now finds it. In 0.3.0 such a job looked only before it failed, and so published again.
+  A table that is dropped and then rebuilt by a later job of this pool is such a case too: that job cannot be told from the winner of a race.
+- **The key of a job that was submitted after the backup is free.** Only the output can remember it. An object refuses a second job by being there.
+  A table's snapshot now holds a digest of the key and the request, so a retry that would add the rows again fails, and names the first job
+  (`RestoredJobTest.aKeyThatARestoreHasFreedAddsNoRowsTwice`). Once that snapshot has expired, nothing is left to tell.
