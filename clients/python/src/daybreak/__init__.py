@@ -1,6 +1,6 @@
 """A client for Daybreak's HTTP API. The Airflow operator is in `daybreak.airflow`."""
 
 from .client import Client
-from .model import DaybreakError, Job, JobFailed, Refused, State, Table, Unreachable
+from .model import DaybreakError, Job, JobFailed, Pool, Refused, State, Table, Unreachable
 
-__all__ = ["Client", "DaybreakError", "Job", "JobFailed", "Refused", "State", "Table", "Unreachable"]
+__all__ = ["Client", "DaybreakError", "Job", "JobFailed", "Pool", "Refused", "State", "Table", "Unreachable"]

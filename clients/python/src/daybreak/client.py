@@ -15,7 +15,7 @@ from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode
 
 from .connection import LeaderConnection, read_cluster_file
-from .model import Job, State, Table, Unreachable
+from .model import Job, Pool, State, Table, Unreachable
 
 Parameter = str | int | float | bool | Decimal | date
 Location = str | os.PathLike[str]
@@ -136,6 +136,11 @@ class Client:
             yield from map(Job.from_json, page["jobs"])
             if not (before := page.get("next")):
                 return
+
+    def pool(self) -> Pool:
+        """Return the pool's size, and the size that its jobs' deadlines need."""
+        pool = self._leader.send("GET", "/v1/pool")
+        return Pool(pool["workers"], pool["needed"]["workers"], pool["needed"]["jobs_beyond_help"])
 
     def _parameters_of(self, job_id: str) -> Mapping[str, str]:
         return self._leader.send("GET", f"{_route(job_id)}/detail")["submission"].get("parameters") or {}

@@ -35,6 +35,15 @@ class Table:
 
 
 @dataclass(frozen=True)
+class Pool:
+    """`workers_needed` is 0 if no job has a deadline. `jobs_beyond_help` would be late on any pool."""
+
+    workers: int
+    workers_needed: int
+    jobs_beyond_help: int
+
+
+@dataclass(frozen=True)
 class Job:
     """A job's status at one moment. `reason` is why it failed, or what it is waiting for."""
 

@@ -72,7 +72,9 @@ export function jobPage(main, { argument: id, refresh }) {
 
 /** What only the job's team may see. @param {Element3} main */
 function details(main) {
-  const showTime = facts(section(main, "Where its time went"));
+  const spent = section(main, "Where its time went");
+  const why = spent.append("p");
+  const showTime = facts(spent);
   const showAfter = jobTable(main, "The jobs that it comes after");
   const showRedone = table(main, "What losses made it redo", (/** @type {Redo} */ redo) => redo.at + redo.text, {
     Time: (redo) => clock(redo.at),
@@ -120,7 +122,8 @@ function details(main) {
   const planned = section(main, "Plan");
   const plan = planned.append("pre");
 
-  return (/** @type {JobDetail} */ { submission, profile, after, time }) => {
+  return (/** @type {JobDetail} */ { submission, profile, after, time, findings }) => {
+    write(why, findings.join(" "));
     showTime({
       "Waiting for other jobs": seconds(time.upstream_s),
       "Queued and planned": seconds(time.queued_s),

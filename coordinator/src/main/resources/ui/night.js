@@ -9,6 +9,12 @@ const MAX_DRAWN = 100;
 /** @type {Record<string, string>} */
 const TONES = { ok: "succeeded", warning: "late", failing: "failed" };
 
+/** @param {Outlook["needed"]} needed */
+function workersNeeded({ workers, jobs_beyond_help }) {
+  const beyondHelp = jobs_beyond_help ? `. More would not help ${some(jobs_beyond_help, "late job")}` : "";
+  return workers ? count(workers) + beyondHelp : "No job has a deadline";
+}
+
 /** @type {Page} */
 export function nightPage(main, { query }) {
   const verdict = main.append("h1");
@@ -49,6 +55,7 @@ export function nightPage(main, { query }) {
       Late: { text: count(totals.missed + totals.at_risk), href: `${listed}&late=true` },
       Since: [`${clock(outlook.since)} `, { text: "start afresh", href: `#/?since=${pool.now}` }],
       "Workers up": { text: count(pool.workers), href: "#/pool" },
+      "Workers needed": workersNeeded(outlook.needed),
       "Slots in use": `${count(pool.slots_in_use)} of ${count(pool.slots)}`,
       Leader: pool.leader,
     });

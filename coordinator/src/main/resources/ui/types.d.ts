@@ -70,6 +70,7 @@ interface Redo {
 }
 
 interface JobDetail {
+  findings: string[];
   status: JobStatus;
   submission: { sql: string; tables: Record<string, { path: string }>; parameters: Record<string, string> };
   profile: { plan: string; stages: Stage[]; redone: Redo[] };
@@ -90,6 +91,7 @@ interface Outlook {
   verdict: string;
   summary: string;
   forecast: string | null;
+  needed: { workers: number; jobs_beyond_help: number };
   totals: Record<"unfinished" | "at_risk" | "missed" | "succeeded" | "failed" | "cancelled", number>;
   attention: JobStatus[];
   losses: PoolEvent[];

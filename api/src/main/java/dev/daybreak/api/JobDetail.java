@@ -8,20 +8,26 @@ import java.util.List;
  * All that is known of a job, running or finished.
  *
  * @param after the jobs that it comes after, as far as the history has them
+ * @param findings sentences that say what took most of its time
  */
 public record JobDetail(
-    JobStatus status, Submission submission, JobProfile profile, List<JobStatus> after, Time time) {
+    JobStatus status,
+    Submission submission,
+    JobProfile profile,
+    List<JobStatus> after,
+    Time time,
+    List<String> findings) {
 
   public JobDetail withAfter(List<JobStatus> jobs) {
-    return new JobDetail(status, submission, profile, jobs, time);
+    return new JobDetail(status, submission, profile, jobs, time, findings);
   }
 
   /**
    * Where the time from its submission to its end, or to now, has gone.
    *
    * @param upstreamS waiting for the jobs that it comes after
-   * @param queuedS being planned, and waiting for its team's turn, for workers or for a slot
-   * @param slotWaitS after its first task, with none running for lack of slots
+   * @param queuedS being planned, and waiting for its team's turn or for workers
+   * @param slotWaitS once it was planned, with no task running for lack of slots
    * @param runningS the rest, from its first task on
    */
   public record Time(

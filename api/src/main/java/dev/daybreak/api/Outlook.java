@@ -20,6 +20,7 @@ public record Outlook(
     Verdict verdict,
     String summary,
     @Nullable Instant forecast,
+    WorkersNeeded needed,
     Totals totals,
     List<JobStatus> attention,
     List<PoolEvent> losses) {
@@ -28,7 +29,7 @@ public record Outlook(
   public static final int MAX_LOSSES = 5;
 
   public Outlook withAttention(List<JobStatus> jobs) {
-    return new Outlook(since, verdict, summary, forecast, totals, jobs, losses);
+    return new Outlook(since, verdict, summary, forecast, needed, totals, jobs, losses);
   }
 
   /** The answer in a word. */
@@ -46,6 +47,7 @@ public record Outlook(
    *
    * @param unforecast unfinished ones that have no forecast
    * @param overrunning those whose forecast is set by a task that has run far longer than expected
+   * @param distant those with no deadline that are forecast to run for over 12 hours more
    * @param atRisk those that are forecast to miss their deadlines
    * @param missed those that have
    */
@@ -53,6 +55,7 @@ public record Outlook(
       int unfinished,
       int unforecast,
       int overrunning,
+      int distant,
       int atRisk,
       int missed,
       int succeeded,

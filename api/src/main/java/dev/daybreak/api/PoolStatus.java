@@ -30,6 +30,7 @@ public record PoolStatus(
     Account account,
     Rates rates,
     @Nullable Instant forecast,
+    WorkersNeeded needed,
     List<TeamShare> teams,
     List<PoolEvent> events) {
 
@@ -50,6 +51,7 @@ public record PoolStatus(
         account,
         rates,
         forecast,
+        needed,
         teams,
         shown);
   }

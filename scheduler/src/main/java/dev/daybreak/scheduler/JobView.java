@@ -22,6 +22,7 @@ public record JobView(
     @Nullable String waitingFor,
     @Nullable Long startedMicros,
     @Nullable Long forecastMicros,
+    Left left,
     boolean guessed,
     boolean overrunning,
     double progress,
@@ -30,6 +31,15 @@ public record JobView(
     long slotWaitMicros,
     long writtenBytes,
     List<StageView> stages) {
+
+  /**
+   * What it is expected to need still, on a pool of any size.
+   *
+   * @param workMicros the slot time of its tasks, and that which their fetches leave empty
+   * @param timedMicros the slot time of only those stages of which a task has ended
+   * @param leastMicros the time that it takes with any number of slots
+   */
+  public record Left(double workMicros, double timedMicros, double leastMicros) {}
 
   /**
    * One stage's progress.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idleMicros the slots' time in which they held no task
  * @param starvedMicros the part of that in which some split was ready to run, or waiting in a queue
+ * @param wantedSlots how many the live jobs could keep busy
  * @param forecastMicros when the live jobs are expected to have ended; null if there are none
  */
 public record PoolView(
@@ -17,6 +18,7 @@ public record PoolView(
     Use use,
     long idleMicros,
     long starvedMicros,
+    double wantedSlots,
     @Nullable Long forecastMicros,
     List<WorkerView> workers,
     List<TeamView> teams) {

@@ -9,6 +9,7 @@ import dev.daybreak.api.Outlook;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
+import dev.daybreak.api.WorkersNeeded;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
 import dev.daybreak.cli.io.AccountTable;
@@ -70,6 +71,7 @@ public final class StatusCommand implements Runnable {
     result.set("redone", Api.JSON.valueToTree(job.profile().redone()));
     result.set("after", Api.JSON.valueToTree(job.after()));
     result.set("time", Api.JSON.valueToTree(job.time()));
+    result.set("findings", Api.JSON.valueToTree(job.findings()));
     json.print(result, () -> print(job));
   }
 
@@ -77,6 +79,12 @@ public final class StatusCommand implements Runnable {
     Terminal.print(outlook.summary());
     if (outlook.forecast() != null) {
       Terminal.print("Expected end: " + Words.time(outlook.forecast()));
+    }
+    if (outlook.needed() instanceof WorkersNeeded(int workers, int beyondHelp) && workers > 0) {
+      Terminal.print("Workers that the deadlines need: " + workers);
+      if (beyondHelp > 0) {
+        Terminal.print("Late jobs that more workers would not help: " + beyondHelp);
+      }
     }
     for (PoolEvent loss : outlook.losses()) {
       Terminal.print("\n" + Words.time(loss.at()) + "  " + loss.text());
@@ -132,6 +140,7 @@ public final class StatusCommand implements Runnable {
                     Words.seconds(time.queuedS()),
                     Words.seconds(time.slotWaitS()),
                     Words.seconds(time.runningS()))));
+    job.findings().forEach(finding -> rows.add(List.of("why", finding)));
     for (JobStatus other : job.after()) {
       rows.add(List.of("after", label(other.id(), other.name()) + ": " + other.state()));
     }

@@ -142,6 +142,14 @@ final class Metrics {
             "Jobs that are past their deadline, or forecast to miss it.",
             (double) cluster.unfinished().stream().filter(JobStatus::late).count()),
         gauge(
+            "workers_needed",
+            "The fewest workers on which the deadlines are forecast to be met.",
+            pool.needed().workers()),
+        gauge(
+            "jobs_beyond_help",
+            "Unfinished jobs that would be late on a pool of any size.",
+            pool.needed().jobsBeyondHelp()),
+        gauge(
             "jobs_unforecast",
             "Unfinished jobs that have no forecast.",
             cluster.unfinished().size() - forecasts.size()),

@@ -166,10 +166,15 @@ public sealed interface BlockingCall {
     }
   }
 
+  /** Measures those of a waiting job's tables that already exist, for its forecast. */
+  record Size(String job, Submission submission, @Nullable Grants grants) implements BlockingCall {}
+
   /** What came of a call. */
   sealed interface Result {}
 
   record Pinned(Blob query, InputDigest input) implements Result {}
+
+  record Sized(Map<String, Long> tableBytes) implements Result {}
 
   record Loaded(Query query, String plan, List<PlannedStep> steps) implements Result {}
 

@@ -94,6 +94,8 @@ public final class BlockingCalls {
     try {
       return switch (call) {
         case BlockingCall.Pin pin -> pin(pin);
+        case BlockingCall.Size size ->
+            new BlockingCall.Sized(planning.tableBytes(size.submission(), size.grants()));
         case BlockingCall.Load load -> load(load);
         case BlockingCall.Advance advance -> advance(advance);
         case BlockingCall.SeeDisks see ->

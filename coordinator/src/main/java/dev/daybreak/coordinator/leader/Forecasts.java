@@ -1,10 +1,13 @@
 package dev.daybreak.coordinator.leader;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
-import dev.daybreak.api.JobState;
-import dev.daybreak.api.Submission;
-import dev.daybreak.api.TableDefinition;
+import dev.daybreak.api.WorkersNeeded;
+import dev.daybreak.coordinator.forecast.Demand;
+import dev.daybreak.coordinator.forecast.Playback;
+import dev.daybreak.coordinator.forecast.PoolSizing;
 import dev.daybreak.coordinator.log.Ending;
 import dev.daybreak.coordinator.log.Entry;
 import dev.daybreak.coordinator.log.JobLog;
@@ -13,210 +16,254 @@ import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.scheduler.JobView;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says when each unfinished job will end. The scheduler knows that of the jobs that have plans. A
- * job that waits for others has none, since its input may not exist yet, so it is taken to need
- * what its last run did. With no such run it has no forecast, and nor has any job that comes after
- * it.
+ * Says when each unfinished job will end, by playing them all forward together. A job is taken to
+ * need what its last run did, scaled by today's input, or else what the scheduler has timed. With
+ * neither it has no forecast, and nor has any job that comes after it.
  *
- * <p>Invariant: the planner's guess alone never says that a deadline will be met. Until a job's
- * tasks have been timed, the only ground is its last run.
+ * <p>Invariant: the planner's guess alone never says that a deadline will be met.
  */
 final class Forecasts {
-  private static final int MAX_LAST_RUNS = 10_000;
+  /** An answer is kept for this long, unless it lacks the job that is asked about. */
+  private static final long KEPT_MICROS = 250_000;
 
-  /** Reckoning takes time for each job, so with many an answer is kept for a while. */
-  private static final int JOBS_A_MILLISECOND = 100;
+  // With many jobs it is kept in any case, for some ten times as long as it took.
+  private static final long TRIFLING_MICROS = 10_000;
+  private static final long MICROS_A_JOB = 30;
+  private static final long MICROS_A_PLANNED_JOB = 200;
+  private static final long MICROS_A_LINK = 2;
 
-  private static final int LINKS_AS_ONE_JOB = 20;
+  private static final double FURTHEST_S = 1e10;
 
   /**
    * When a job will end.
    *
    * @param known if not, it only cannot end sooner
    */
-  record End(Instant at, boolean known) {
-    End andAfter(End other) {
-      return new End(at.isAfter(other.at) ? at : other.at, known && other.known);
+  record End(Instant at, boolean known) {}
+
+  /** How much the scheduler can tell of a job. */
+  private enum Insight {
+    UNPLANNED,
+    /** It has no worker, or the store refuses it. */
+    STALLED,
+    GUESSED,
+    TIMED;
+
+    static Insight of(JobRun run, @Nullable JobView view) {
+      if (run.trouble() == null && run.logged().steps().isEmpty()) {
+        return UNPLANNED;
+      }
+      if (run.trouble() != null || view == null || view.forecastMicros() == null) {
+        return STALLED;
+      }
+      return view.guessed() ? GUESSED : TIMED;
     }
   }
 
-  /** What makes two jobs runs of the same. The tables of one that has a name may move each day. */
-  private record Kind(String team, @Nullable String name, String sql, List<String> tables) {
-    static Kind of(LoggedJob job) {
-      Submission asked = job.submission();
-      List<String> tables =
-          asked.name() != null
-              ? List.of()
-              : asked.tables().values().stream().map(TableDefinition::path).sorted().toList();
-      return new Kind(job.team(), asked.name(), asked.sql(), tables);
-    }
-  }
+  /** What one job is taken to need, and whether there is ground for that. */
+  private record Need(Demand demand, double notBeforeS, boolean known) {}
+
+  private record Played(Insight insight, End end) {}
 
   private final JobLog log;
   private final Map<String, JobRun> runs;
   private final Pool pool;
+  private final LastRuns lastRuns;
+  private final PoolOverhead overhead;
+  final InputSizes sizes;
 
-  /** The id of each kind's last success. */
-  private final SequencedMap<Kind, String> lastRuns = new LinkedHashMap<>();
-
-  private final Map<String, End> unplanned = new HashMap<>();
-  private @Nullable Long reckonedMicros;
-  private long reckonedLinks;
+  private final Map<String, Played> played = new HashMap<>();
+  private Playback night = new Playback(List.of(), 0);
+  private @Nullable WorkersNeeded needed;
+  private long playedMicros = Long.MIN_VALUE / 2;
+  private long costMicros;
+  private boolean outdated = true;
 
   Forecasts(JobLog log, Map<String, JobRun> runs, Pool pool) {
     this.log = log;
     this.runs = runs;
     this.pool = pool;
-    log.jobs().values().forEach(this::ended);
+    lastRuns = new LastRuns(log);
+    overhead = new PoolOverhead(pool);
+    sizes = new InputSizes(log, runs, lastRuns);
+  }
+
+  /** Call it after each of the leader's steps. */
+  void tick(Moment now) {
+    overhead.sampleIfDue(now);
+  }
+
+  void stepped(String job, Moment now) {
+    overhead.started(job, now);
   }
 
   void ended(LoggedJob job) {
-    if (job.state() == JobState.SUCCEEDED) {
-      lastRuns.putLast(Kind.of(job), job.id());
-      if (lastRuns.size() > MAX_LAST_RUNS) {
-        lastRuns.pollFirstEntry();
-      }
-    }
+    lastRuns.ended(job);
+    overhead.ended(job.id());
+    sizes.ended(job.id());
+    outdated = true;
   }
 
   /** A history that has been forgotten must not be kept alive from here. */
   void forget() {
-    lastRuns.values().removeIf(id -> !(log.find(id) instanceof LoggedJob job) || job.stripped());
+    lastRuns.forget();
+  }
+
+  /** What the forecast of this job's next run will need to know of this one. */
+  Ending.Conditions conditionsOf(JobRun run) {
+    return new Ending.Conditions(Math.max(1, slots()), overhead.during(run.id()), sizes.of(run));
   }
 
   End endOf(JobRun run, @Nullable JobView view, Moment now) {
     if (run.logged().ending() != null) {
       return new End(now.wall(), true);
     }
-    if (run.trouble() != null || !run.logged().steps().isEmpty()) {
-      return endOfPlanned(run, view, now);
-    }
-    if (reckonedMicros == null) {
-      reckon(now);
-    }
-    return unplanned.getOrDefault(run.id(), new End(now.wall(), false));
-  }
-
-  private End endOfPlanned(JobRun run, @Nullable JobView view, Moment now) {
-    Instant forecast =
-        view == null || run.trouble() != null ? null : now.wallAtIfAny(view.forecastMicros());
-    End scheduled = new End(requireNonNullElse(forecast, now.wall()), forecast != null);
-    if ((view != null && !view.guessed()) || run.dueMicros() == null) {
-      return scheduled;
-    }
-    if (run.figures().inheritedStanding(view) instanceof Entry.Standing earlier) {
-      return scheduled.andAfter(new End(requireNonNullElse(earlier.lateEnd(), now.wall()), false));
-    }
-    return scheduled.andAfter(byLastRun(run, now));
-  }
-
-  /** What is left of its last run's time, by the share of that run's slot time that it has used. */
-  private End byLastRun(JobRun run, Moment now) {
-    double usedS = JobFigures.slotS(log.ledger().stagesOf(run.id())).used();
-    return lastRun(run.logged()) instanceof LoggedJob last
-            && last.ending() instanceof Ending was
-            && usedS < was.slotS().used()
-        ? new End(plus(now.wall(), tookS(last, was) * (1 - usedS / was.slotS().used())), true)
+    Insight insight = Insight.of(run, view);
+    outdated |= !(played.get(run.id()) instanceof Played last && last.insight() == insight);
+    playIfDue(now);
+    return played.get(run.id()) instanceof Played(_, End end)
+        ? new End(end.at(), end.known() && insight != Insight.STALLED)
         : new End(now.wall(), false);
-  }
-
-  private static double tookS(LoggedJob job, Ending end) {
-    return Duration.between(requireNonNullElse(job.startedAt(), end.at()), end.at()).toMillis()
-        / 1e3;
   }
 
   /** How a job that has a plan stands. */
   Entry.Standing standingOf(JobRun run, @Nullable JobView view, Moment now) {
-    Instant end = endOfPlanned(run, view, now).at();
-    boolean late = run.deadline() instanceof Instant deadline && end.isAfter(deadline);
+    Instant lateEnd =
+        run.deadline() instanceof Instant deadline
+                && endOf(run, view, now).at() instanceof Instant end
+                && end.isAfter(deadline)
+            ? end
+            : null;
     return new Entry.Standing(
-        run.id(), run.figures().progress(view), run.figures().slotWaitS(view), late ? end : null);
+        run.id(), run.figures().progress(view), run.figures().slotWaitS(view), lateEnd);
   }
 
   /** When every unfinished job will have ended; null if there is none, or that is not known. */
   @Nullable Instant endOfAll(Moment now) {
-    End all = null;
-    for (JobRun run : runs.values()) {
-      if (run.logged().ending() == null) {
-        End end = endOf(run, pool.job(run.id()), now);
-        if (!end.known()) {
-          return null;
-        }
-        all = all == null ? end : all.andAfter(end);
-      }
-    }
-    return all == null ? null : all.at();
+    List<End> ends = unfinished().map(run -> endOf(run, pool.job(run.id()), now)).toList();
+    return ends.stream().allMatch(End::known)
+        ? ends.stream().map(End::at).max(Instant::compareTo).orElse(null)
+        : null;
   }
 
-  /** Call it after each of the leader's steps. */
-  void age(Moment now) {
-    if (reckonedMicros != null
-        && now.micros() - reckonedMicros
-            >= (runs.size() + reckonedLinks / LINKS_AS_ONE_JOB) / JOBS_A_MILLISECOND * 1000L) {
-      reckonedMicros = null;
-    }
-  }
-
-  private void reckon(Moment now) {
-    reckonedMicros = now.micros();
-    reckonedLinks = 0;
-    unplanned.clear();
-    int slots = pool.shape() instanceof PoolShape shape ? shape.slots() : 0;
-    Map<String, End> ends = new HashMap<>();
-    Map<String, End> teamsFree = new HashMap<>();
-    End present = new End(now.wall(), true);
-    double backlogS = 0;
-    // Those with plans go first. Any other comes after only jobs that were submitted before it.
-    List<JobRun> unfinished =
-        runs.values().stream()
-            .filter(run -> run.logged().ending() == null)
-            .sorted(Comparator.comparing(run -> run.logged().steps().isEmpty()))
+  WorkersNeeded workersNeeded(Moment now) {
+    List<End> ends =
+        unfinished()
+            .filter(run -> run.deadline() != null)
+            .map(run -> endOf(run, pool.job(run.id()), now))
             .toList();
-    for (JobRun run : unfinished) {
-      LoggedJob job = run.logged();
-      if (run.trouble() != null || !job.steps().isEmpty()) {
-        End end = endOf(run, pool.job(run.id()), now);
-        ends.put(run.id(), end);
-        teamsFree.merge(job.team(), end, End::andAfter);
-        continue;
-      }
-      reckonedLinks += job.submission().after().size();
-      List<End> upstream =
-          job.submission().after().stream().flatMap(id -> Stream.ofNullable(ends.get(id))).toList();
-      End ready =
-          upstream.isEmpty() && !run.isAdmitted()
-              ? teamsFree.getOrDefault(job.team(), present)
-              : upstream.stream().reduce(present, End::andAfter);
-      End end = new End(ready.at(), false);
-      if (slots > 0
-          && lastRun(job) instanceof LoggedJob last
-          && last.ending() instanceof Ending was) {
-        double workS = was.slotS().used() / slots;
-        backlogS += workS;
-        end =
-            new End(plus(ready.at(), Math.max(tookS(last, was), workS)), ready.known())
-                .andAfter(new End(plus(now.wall(), backlogS), true));
-      }
-      ends.put(run.id(), end);
-      unplanned.put(run.id(), end);
+    if (ends.isEmpty() || !(pool.shape() instanceof PoolShape shape)) {
+      return WorkersNeeded.NONE.atLeast(ends.isEmpty() ? 0 : 1);
+    }
+    if (needed == null) {
+      needed = PoolSizing.of(night, shape.workers(), shape.slots());
+      costMicros *= 4;
+    }
+    return needed.atLeast(ends.stream().allMatch(End::known) ? 1 : shape.workers());
+  }
+
+  private Stream<JobRun> unfinished() {
+    return runs.values().stream().filter(run -> run.logged().ending() == null);
+  }
+
+  private int slots() {
+    return pool.shape() instanceof PoolShape shape ? shape.slots() : 0;
+  }
+
+  private void playIfDue(Moment now) {
+    long keptMicros =
+        Math.max(costMicros > TRIFLING_MICROS ? costMicros : 0, outdated ? 0 : KEPT_MICROS);
+    if (now.micros() - playedMicros >= keptMicros) {
+      play(unfinished().toList(), now);
     }
   }
 
-  private @Nullable LoggedJob lastRun(LoggedJob job) {
-    return lastRuns.get(Kind.of(job)) instanceof String id ? log.find(id) : null;
+  /** Takes the jobs in the order of their submission, so each comes after only earlier ones. */
+  private void play(List<JobRun> all, Moment now) {
+    Map<String, Long> readers =
+        all.stream()
+            .flatMap(run -> Stream.ofNullable(lastRuns.of(run.logged())))
+            .flatMap(LastRun::sharedStages)
+            .collect(groupingBy(identity(), counting()));
+    Map<String, Integer> positions = new HashMap<>();
+    List<Playback.Job> jobs = new ArrayList<>();
+    var insights = new Insight[all.size()];
+    var known = new boolean[all.size()];
+    int slots = slots();
+    costMicros = 0;
+    for (JobRun run : all) {
+      int position = jobs.size();
+      JobView view = pool.job(run.id());
+      List<String> links = run.logged().submission().after();
+      List<Integer> after =
+          links.stream().flatMap(id -> Stream.ofNullable(positions.get(id))).toList();
+      insights[position] = Insight.of(run, view);
+      Need need = needOf(run, view, readers, now);
+      known[position] = slots > 0 && need.known() && after.stream().allMatch(i -> known[i]);
+      double dueS =
+          run.deadline() instanceof Instant due ? secondsTo(due, now) : Double.POSITIVE_INFINITY;
+      jobs.add(new Playback.Job(need.demand(), after, dueS, need.notBeforeS()));
+      positions.put(run.id(), position);
+      costMicros +=
+          (view == null ? MICROS_A_JOB : MICROS_A_PLANNED_JOB) + MICROS_A_LINK * links.size();
+    }
+    night = new Playback(jobs, slots);
+    double[] ends =
+        slots > 0
+            ? night.endsOn(slots)
+            : jobs.stream().mapToDouble(job -> Math.max(0, job.notBeforeS())).toArray();
+    played.clear();
+    for (int i = 0; i < ends.length; i++) {
+      Instant at = now.wall().plusMillis((long) (Math.min(ends[i], FURTHEST_S) * 1e3));
+      played.put(all.get(i).id(), new Played(insights[i], new End(at, known[i])));
+    }
+    playedMicros = now.micros();
+    outdated = false;
+    needed = null;
   }
 
-  private static Instant plus(Instant time, double seconds) {
-    return time.plus(Duration.ofMillis((long) (seconds * 1e3)));
+  private Need needOf(JobRun run, @Nullable JobView view, Map<String, Long> readers, Moment now) {
+    Demand asLastTime =
+        lastRuns.of(run.logged()) instanceof LastRun last
+            ? last.left(
+                last.growth(sizes.of(run), run.staging() == null),
+                log.ledger().stagesOf(run.id()),
+                readers)
+            : null;
+    Insight insight = Insight.of(run, view);
+    // A job that the last leader found late stays so until this one has timed it.
+    double lateS =
+        insight != Insight.TIMED
+                && run.figures().inheritedStanding(view) instanceof Entry.Standing earlier
+                && earlier.lateEnd() instanceof Instant end
+            ? secondsTo(end, now)
+            : 0;
+    if (view == null
+        || insight == Insight.STALLED
+        || !(view.forecastMicros() instanceof Long end)) {
+      return asLastTime == null
+          ? new Need(Demand.NONE, lateS, false)
+          : new Need(asLastTime, lateS, insight == Insight.UNPLANNED);
+    }
+    JobView.Left left = view.left();
+    if (asLastTime != null && left.timedMicros() / 1e6 <= asLastTime.workS()) {
+      return new Need(asLastTime, lateS, true);
+    }
+    return new Need(
+        Demand.of(left.workMicros() / 1e6, left.leastMicros() / 1e6),
+        Math.max(lateS, (end - now.micros()) / 1e6),
+        insight == Insight.TIMED || run.deadline() == null);
+  }
+
+  private static double secondsTo(Instant time, Moment now) {
+    return Duration.between(now.wall(), time).toMillis() / 1e3;
   }
 }

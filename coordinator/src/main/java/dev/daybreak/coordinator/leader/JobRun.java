@@ -406,6 +406,7 @@ final class JobRun implements Commit.Context {
       trouble = null;
     }
     switch (result) {
+      case BlockingCall.Sized _ -> throw new IllegalArgumentException("Sizes go to the forecast");
       case BlockingCall.Pinned(Blob query, var input) ->
           leader.propose(new Change.Pinned(id, query, input), granted);
       case BlockingCall.Loaded loaded -> start(job, loaded);

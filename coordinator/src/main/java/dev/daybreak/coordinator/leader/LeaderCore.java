@@ -187,7 +187,8 @@ public final class LeaderCore {
       effects.add(heldAnswers.removeFirst().answer());
     }
     shown.witnessed(witnessed);
-    forecasts.age(now);
+    forecasts.tick(now);
+    forecasts.sizes.due(now).ifPresent(this::start);
     recorder.due(now).forEach(host::propose);
     // Whoever sees the last job end reads the pool's figures as final, so they go with that end.
     if (pool.isOpen()
@@ -225,6 +226,8 @@ public final class LeaderCore {
       case Input.CancelAsked cancel -> cancel(cancel);
       case Input.Appended() -> outbox.committed().forEach(this::apply);
       case Input.Witnessed(long version) -> witnessed(version);
+      case Input.CallDone(BlockingCall.Size size, var result) ->
+          forecasts.sizes.done(size.job(), result, now);
       case Input.CallDone(BlockingCall call, BlockingCall.Result result) -> {
         JobRun run = requireNonNull(runs.get(call.job()));
         if (result instanceof BlockingCall.Failed failed) {
@@ -340,6 +343,9 @@ public final class LeaderCore {
   private void jobChanged(JobRun run, Change.OfJob change, boolean accepted) {
     run.applied(change, accepted);
     toDrive.add(run);
+    if (accepted && change instanceof Change.Stepped) {
+      forecasts.stepped(run.id(), now);
+    }
     if (accepted && change instanceof Change.Ended) {
       pool.tell(new Event.JobEnded(run.id()));
       forecasts.ended(run.logged());

@@ -5,6 +5,7 @@ import dev.daybreak.api.JobState;
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Outlook;
 import dev.daybreak.api.PoolEvent;
+import dev.daybreak.api.WorkersNeeded;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -39,16 +40,23 @@ final class Outlooks {
    */
   static Outlook of(
       Instant since,
+      Instant now,
       List<JobStatus> jobs,
       @Nullable Instant forecast,
+      WorkersNeeded needed,
       int workers,
       boolean awaitsWorkers,
       List<PoolEvent> events) {
+    Instant horizon = now.plus(Outlook.DEFAULT_SPAN);
+    Predicate<JobStatus> distant =
+        job ->
+            job.deadline() == null && job.forecast() instanceof Instant end && end.isAfter(horizon);
     var totals =
         new Outlook.Totals(
             count(jobs, UNFINISHED),
             count(jobs, UNFORECAST),
             count(jobs, JobStatus::overrunning),
+            count(jobs, distant),
             count(jobs, AT_RISK),
             count(jobs, MISSED),
             count(jobs, job -> job.state() == JobState.SUCCEEDED),
@@ -56,7 +64,12 @@ final class Outlooks {
             count(jobs, job -> job.state() == JobState.CANCELLED));
     List<JobStatus> attention =
         Stream.<Predicate<JobStatus>>of(
-                FAILED, MISSED.and(FAILED.negate()), AT_RISK, JobStatus::overrunning, UNFORECAST)
+                FAILED,
+                MISSED.and(FAILED.negate()),
+                AT_RISK,
+                JobStatus::overrunning,
+                distant,
+                UNFORECAST)
             .flatMap(kind -> jobs.stream().filter(kind).limit(Outlook.MAX_JOBS))
             .distinct()
             .toList();
@@ -78,6 +91,7 @@ final class Outlooks {
         verdict,
         summary(totals, workers, awaitsWorkers, verdict),
         forecast,
+        needed,
         totals,
         attention,
         losses);
@@ -93,6 +107,7 @@ final class Outlooks {
     say(text, "Failed: %s.", totals.failed());
     say(text, "Missed the deadline: %s.", totals.missed());
     say(text, "Will be late: %s.", totals.atRisk());
+    say(text, "Will not end within 12 hours: %s.", totals.distant());
     say(text, "Cannot be forecast: %s.", totals.unforecast());
     say(text, "Taking far longer than expected: %s.", totals.overrunning());
     say(text, "Unfinished: %s.", totals.unfinished());

@@ -9,6 +9,7 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.storage.iceberg.Catalog;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ public interface Planning {
    * @param grants all that it may read; null for an operator's job
    */
   Query compile(Submission submission, Instant at, @Nullable Grants grants);
+
+  /** The sizes of those of a job's tables that could be pinned now. */
+  default Map<String, Long> tableBytes(Submission submission, @Nullable Grants grants) {
+    return Map.of();
+  }
 
   Stager stager();
 

@@ -131,7 +131,7 @@ final class Pool {
 
   PoolView view() {
     return scheduler == null
-        ? new PoolView(SlotTime.NONE, Use.NONE, 0, 0, null, List.of(), List.of())
+        ? new PoolView(SlotTime.NONE, Use.NONE, 0, 0, 0, null, List.of(), List.of())
         : scheduler.pool();
   }
 

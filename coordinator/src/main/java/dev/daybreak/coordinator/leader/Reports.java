@@ -196,7 +196,9 @@ public final class Reports {
             ? profile(requireNonNull(runs.get(job.id())))
             : Profiles.ended(profileOf(ending), ending.state(), _ -> false);
     List<JobStatus> after = upstreamOf(job).map(this::status).toList();
-    return new JobDetail(status(job), job.submission(), profile, after, timeOf(job, profile));
+    JobDetail.Time time = timeOf(job, profile);
+    List<String> findings = Findings.of(time, profile, status(job).slotS());
+    return new JobDetail(status(job), job.submission(), profile, after, time, findings);
   }
 
   private static JobProfile profileOf(Ending ending) {
@@ -234,9 +236,10 @@ public final class Reports {
             .mapToDouble(other -> Math.min(startS, secondsBetween(submitted, endOf(other))))
             .max()
             .orElse(0);
-    double slotWaitS = Math.min(profile.slotWaitS(), totalS - startS);
+    double plannedS = Math.clamp(secondsBetween(submitted, planned), upstreamS, startS);
+    double slotWaitS = Math.min(startS - plannedS + profile.slotWaitS(), totalS - plannedS);
     return new JobDetail.Time(
-        upstreamS, startS - upstreamS, slotWaitS, totalS - startS - slotWaitS);
+        upstreamS, plannedS - upstreamS, slotWaitS, totalS - plannedS - slotWaitS);
   }
 
   private Instant endOf(LoggedJob job) {
@@ -269,7 +272,8 @@ public final class Reports {
         needed(last).stream().mapToLong(StageProfile::splits).sum(),
         needed(last).stream().mapToLong(StageProfile::splitsDone).sum(),
         run.figures().slotS(run.staging(), pool.job(run.id()), true, now),
-        profile);
+        profile,
+        state == JobState.SUCCEEDED ? forecasts.conditionsOf(run) : null);
   }
 
   JobProfile profile(JobRun run) {
@@ -299,6 +303,7 @@ public final class Reports {
         requireNonNull(tally.account()),
         pool.rates(),
         forecasts.endOfAll(now),
+        forecasts.workersNeeded(now),
         shares(view, lasting),
         events());
   }
@@ -339,8 +344,10 @@ public final class Reports {
             .toList();
     return Outlooks.of(
         since,
+        now.wall(),
         jobs,
         forecasts.endOfAll(now),
+        forecasts.workersNeeded(now),
         usable(pool.view()).size(),
         awaitsWorkers(),
         events());

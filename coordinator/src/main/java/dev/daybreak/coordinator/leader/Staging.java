@@ -103,7 +103,10 @@ final class Staging {
   /** Whether the stager has yet to hear of something. */
   private boolean hasNews;
 
+  private final Map<String, Long> tableBytes = new TreeMap<>();
+
   Staging(String job, Blob queryBlob, BlockingCall.Loaded loaded) {
+    loaded.query().tables().forEach((name, table) -> tableBytes.put(name, table.sumOfSizes()));
     this.job = job;
     this.query = queryBlob.plainBytes() == 0 ? ofFirstVersion(loaded.query()) : loaded.query();
     this.plan = loaded.plan();
@@ -374,6 +377,10 @@ final class Staging {
   /** Null if the output is one object. */
   @Nullable TableOutput table() {
     return query.output();
+  }
+
+  Map<String, Long> tableBytes() {
+    return tableBytes;
   }
 
   String plan() {

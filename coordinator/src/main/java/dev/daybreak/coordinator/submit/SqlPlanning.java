@@ -7,6 +7,7 @@ import dev.daybreak.api.Submission;
 import dev.daybreak.coordinator.leader.PlanSize;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.log.Stored;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
@@ -29,6 +30,7 @@ import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Room;
+import dev.daybreak.storage.store.StoreException;
 import dev.daybreak.storage.table.Tables;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -81,6 +83,22 @@ public final class SqlPlanning implements Planning {
         Stored.digest(team + " " + job.sql() + new TreeMap<>(job.parameters())),
         pinned.values(),
         () -> plan(job.sql(), pinned, target, environment));
+  }
+
+  @Override
+  public Map<String, Long> tableBytes(Submission job, @Nullable Grants grants) {
+    String team = requireNonNull(job.team());
+    Map<String, Long> bytes = new TreeMap<>();
+    for (var table : job.tables().entrySet()) {
+      try {
+        Room.OF_PROCESS
+            .keeping(team, () -> pinning.pin(team, Map.ofEntries(table), grants))
+            .forEach((name, pinned) -> bytes.put(name, pinned.sumOfSizes()));
+      } catch (JobException | StoreException _) {
+        // A job that this one waits for may have yet to write it. If not, its own pin will say so.
+      }
+    }
+    return bytes;
   }
 
   private Optional<TargetTable> look(

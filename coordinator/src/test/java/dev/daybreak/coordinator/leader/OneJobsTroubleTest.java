@@ -222,7 +222,20 @@ class OneJobsTroubleTest {
 
   @Test
   void aSharedStageThatAnEarlierLeaderSawFinishIsChargedToNoJob() {
-    var view = new JobView(null, null, null, false, false, 0, 0, SlotTime.NONE, 0, 0, List.of());
+    var view =
+        new JobView(
+            null,
+            null,
+            null,
+            new JobView.Left(0, 0, 0),
+            false,
+            false,
+            0,
+            0,
+            SlotTime.NONE,
+            0,
+            0,
+            List.of());
     Function<String, String> excess =
         shared -> {
           var stage =

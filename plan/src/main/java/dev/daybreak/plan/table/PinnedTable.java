@@ -22,6 +22,10 @@ public record PinnedTable(
     this(schema, files, rows, stats, "");
   }
 
+  public long sumOfSizes() {
+    return files.stream().mapToLong(PinnedFile::size).sum();
+  }
+
   public PinnedTable with(TableSchema other) {
     return new PinnedTable(other, files, rows, stats, layout);
   }

@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler.forecast;
 
+import dev.daybreak.scheduler.JobView;
 import dev.daybreak.scheduler.Tuning;
 
 /** What {@link Forecast} expects of one job. */
@@ -31,6 +32,15 @@ public final class Estimate {
 
   /** Whether these figures were worked out before enough of it had been timed. */
   public boolean guessed = true;
+
+  /** What it needs on a pool of any size. */
+  public JobView.Left left = new JobView.Left(0, 0, 0);
+
+  /** The part of its slot time that is in stages of which a task has ended. */
+  double timedMicros;
+
+  /** The longest split of each stage that it has yet to run, added up. */
+  double leastMicros;
 
   /** When it should end. */
   public long forecastMicros;

@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler.forecast;
 
+import dev.daybreak.scheduler.JobView;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Attempt;
@@ -33,10 +34,12 @@ public final class Forecast {
     double doubtful = later - job.estimate.laterMicros(job.laterCostMicros);
     double longestSplit = 0;
     double meanSplit = 0;
+    double timed = 0;
     for (StageState stage : job.stages.values()) {
       if (!stage.satisfied()) {
         double missing = stage.micros(stage.splits.missingCost()) + stage.overdue.micros;
         remaining += missing;
+        timed += stage.pace.tasks() > 0 ? missing - stage.overdue.micros : 0;
         span += missing / Math.min(pool.slots(), (long) StageWidth.width(stage, slots) * slots);
         longestSplit = Math.max(longestSplit, stage.micros(stage.maxSplitCost));
         meanSplit = Math.max(meanSplit, stage.micros(stage.meanSplitCost()));
@@ -55,6 +58,8 @@ public final class Forecast {
     job.estimate.remainingMicros = remaining;
     job.estimate.barriers = job.laterCostMicros > 0 ? 1 + Tuning.LATER_STAGES : 1;
     job.estimate.spanMicros = span + job.estimate.barriers * longestSplit;
+    job.estimate.timedMicros = timed;
+    job.estimate.leastMicros = job.estimate.barriers * longestSplit;
     job.estimate.drainingMicros = job.estimate.barriers * meanSplit / 2;
   }
 
@@ -90,7 +95,10 @@ public final class Forecast {
     for (Job job : jobs) {
       Estimate estimate = job.estimate;
       double fetching = state.fetchCost.micros(bytesToFetch(job));
-      before += estimate.likelyMicros + fetching;
+      estimate.left =
+          new JobView.Left(
+              estimate.likelyMicros + fetching, estimate.timedMicros, estimate.leastMicros);
+      before += estimate.left.workMicros();
       double alone = estimate.busyMicros * (1 + fetching / (estimate.likelyMicros + 1));
       double micros = Math.max(before / state.pool.slots(), alone) + estimate.drainingMicros;
       estimate.forecastMicros = state.now + (long) micros;

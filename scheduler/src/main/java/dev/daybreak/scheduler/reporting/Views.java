@@ -60,6 +60,7 @@ public final class Views {
         waitingFor,
         job.stats.startedMicros,
         forecast,
+        left(job),
         job.estimate.guessed || Forecast.isGuessed(job),
         overrun != null,
         adoption.holdsBack(job) ? 0 : done / Math.max(1, done + job.estimate.remainingMicros),
@@ -85,9 +86,19 @@ public final class Views {
 
   /** More slots do not shorten a task that is overdue. */
   private long forecast(Job job) {
-    long overdue =
-        numbers(job).mapToLong(number -> overdueMicros(job.stage(number))).max().orElse(0);
-    return Math.max(job.estimate.forecastMicros, state.now + overdue);
+    return Math.max(job.estimate.forecastMicros, state.now + overdueMicros(job));
+  }
+
+  private JobView.Left left(Job job) {
+    JobView.Left left = job.estimate.left;
+    return new JobView.Left(
+        left.workMicros(),
+        left.timedMicros(),
+        Math.max(left.leastMicros(), (double) overdueMicros(job)));
+  }
+
+  private long overdueMicros(Job job) {
+    return numbers(job).mapToLong(number -> overdueMicros(job.stage(number))).max().orElse(0);
   }
 
   /** A task that has been duplicated still counts, since the duplicate may take as long. */
@@ -214,6 +225,10 @@ public final class Views {
         accounts.poolUse(),
         accounts.poolTime.idleMicros(),
         accounts.starvedMicros(),
+        state.jobs.all().stream()
+            .map(this::left)
+            .mapToDouble(left -> left.workMicros() / (left.leastMicros() + 1))
+            .sum(),
         state.jobs.all().stream()
             .filter(this::hasForecast)
             .map(this::forecast)

@@ -1,0 +1,48 @@
+"""Keeps a pool at the size that its deadlines need, by starting and stopping workers.
+
+    autoscale.py MOST daybreak worker --config pool.json --name {name} --dir /var/tmp/{name}
+
+It runs the command for each worker that it adds, up to MOST of them, and ends one with SIGTERM, which drains it.
+In a cloud, set the size of a group of machines instead.
+"""
+
+import signal
+import subprocess
+import sys
+import time
+import uuid
+from collections import deque
+from contextlib import suppress
+
+from daybreak import Client, Unreachable
+
+EVERY_S = 1
+# It grows at once, and shrinks only to the most that any of this many readings asked for.
+READINGS = 5
+
+
+def follow(most: int, command: list[str], added: list[subprocess.Popen[bytes]]) -> None:
+    client = Client.from_file()
+    permanent = client.pool().workers
+    asked: deque[int] = deque(maxlen=READINGS)
+    while True:
+        with suppress(Unreachable):
+            asked.append(client.pool().workers_needed)
+        wanted = min(most, max([permanent, *asked]) - permanent)
+        added[:] = [worker for worker in added if worker.poll() is None]
+        while len(added) < wanted:
+            name = f"added-{uuid.uuid4().hex[:8]}"
+            added.append(subprocess.Popen([word.replace("{name}", name) for word in command]))
+        while len(added) > wanted:
+            added.pop().terminate()
+        time.sleep(EVERY_S)
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    workers: list[subprocess.Popen[bytes]] = []
+    try:
+        follow(int(sys.argv[1]), sys.argv[2:], workers)
+    finally:
+        for each in workers:
+            each.terminate()

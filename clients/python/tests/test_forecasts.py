@@ -1,0 +1,113 @@
+"""Whether the night page tells the truth about jobs that have run before. Deadlines follow from measured times."""
+
+import os
+import subprocess
+import sys
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from browsing import Tab
+from conftest import DAYBREAK, until
+from test_ui import AMBER, ENDLESS, Night, browser, night, pool, soon, tab, used
+from tls_pool import SLOTS, WORKERS
+
+__all__ = ["browser", "night", "pool", "tab"]
+
+# Each row takes the square of its size, which no planner can see.
+COSTLY = "SELECT sum(levenshtein(repeat('a', size), repeat('b', size + id % 2))) AS n FROM t"
+FILES = 24
+POOL_SLOTS = SLOTS * len(WORKERS)
+
+
+def table(night: Night, sizes: Sequence[int]) -> Path:
+    """A file for each size, large enough to be a split of its own, with a hundred rows of that size."""
+    folder = night.pool.folder / str(uuid.uuid4())
+    folder.mkdir()
+    ids = pa.array(range(400_000))
+    for number, size in enumerate(sizes):
+        column = pa.concat_arrays([pa.repeat(size, 100), pa.repeat(0, len(ids) - 100)])
+        pq.write_table(pa.table({"id": ids, "size": column}), folder / f"{number}.parquet")
+    return folder
+
+
+def submit(night: Night, name: str, source: Path, **options: Any) -> str:
+    output = night.pool.folder / "out" / f"{uuid.uuid4()}.csv"
+    return night.client.submit(COSTLY, tables={"t": source}, output=output, name=name, **options).id
+
+
+def slot_seconds(night: Night, name: str, source: Path) -> float:
+    return used(night.job(night.client.wait(submit(night, name, source)).check().id))
+
+
+def outlook(night: Night) -> Any:
+    return night.pool.api(f"/v1/outlook?since={night.since}")
+
+
+def test_jobs_that_each_fit_alone_are_late_together(night: Night, tab: Tab) -> None:
+    small, large = table(night, [900] * FILES), table(night, [2000] * FILES)
+    large_s = slot_seconds(night, "large", large) / POOL_SLOTS
+    chain_s = 5 * slot_seconds(night, "small", small) / POOL_SLOTS
+    due = soon(seconds=max(chain_s, large_s) + min(chain_s, large_s) / 2)
+    chain = [submit(night, "small", small)]
+    for _ in range(4):
+        chain.append(submit(night, "small", small, after=chain[-1:], deadline=due))
+    submit(night, "large", large, deadline=due)
+
+    assert tab.verdict("Will be late") == AMBER
+    assert int(tab.fact("Workers needed")) > len(WORKERS)
+
+
+def test_one_long_task_is_late_on_any_pool_and_its_page_says_why(night: Night, tab: Tab) -> None:
+    skewed = table(night, [6000] + [0] * (FILES - 1))
+    first = night.client.wait(submit(night, "skewed", skewed)).check().id
+    longest_s = max(stage["max_task_s"] for stage in night.pool.api(f"/v1/jobs/{first}/detail")["profile"]["stages"])
+    submit(night, "skewed", skewed, deadline=soon(seconds=longest_s * 0.7))
+
+    said = outlook(night)
+    assert (said["totals"]["at_risk"], said["needed"]["jobs_beyond_help"]) == (1, 1)
+    tab.sees("More would not help 1 late job")
+    tab.open(f"#/job/{first}")
+    tab.sees("One task of stage", "so more workers would not have helped")
+    assert "One task of stage" in night.pool.command("status", first)
+
+
+def test_a_waiting_job_is_forecast_by_the_input_that_is_already_there(night: Night, tab: Tab) -> None:
+    usual, grown = table(night, [4000]), table(night, [4000] * 39)
+    due = soon(seconds=slot_seconds(night, "first", usual) + 6 * slot_seconds(night, "grows", usual))
+    before = submit(night, "first", usual)
+    larger = submit(night, "grows", grown, after=[before], deadline=due)
+
+    job = until(lambda: (job := night.job(larger))["deadline_state"] == "at_risk" and job)
+    assert job["state"] == "waiting"
+    assert tab.verdict("Will be late: 1 job.") == AMBER
+
+
+def test_a_job_that_will_run_for_days_is_a_warning_without_a_deadline(night: Night, tab: Tab) -> None:
+    night.submit("cross join", ENDLESS)
+    assert tab.verdict("Will not end within 12 hours: 1 job.") == AMBER
+
+
+def test_the_example_autoscaler_grows_for_a_deadline_and_shrinks_again(night: Night) -> None:
+    pool = night.pool
+    pool.kill(*WORKERS[1:])
+    until(lambda: night.client.pool().workers == 1)
+    source = table(night, [1000] * FILES)
+    took_s = slot_seconds(night, "scaled", source) / SLOTS
+    worker = [DAYBREAK, "worker", "--host=127.0.0.1", f"--config={pool.config}", "--name={name}"]
+    example = Path(__file__).parents[1] / "examples" / "autoscale.py"
+    command = [sys.executable, example, 2, *worker, f"--dir={pool.folder}/{{name}}"]
+    environment = os.environ | {"DAYBREAK_CLUSTER": str(pool.file), "AWS_EC2_METADATA_DISABLED": "true"}
+    with subprocess.Popen(list(map(str, command)), env=environment) as autoscaler:
+        try:
+            due = soon(seconds=25 * took_s)
+            for _ in range(50):
+                submit(night, "scaled", source, deadline=due)
+            until(lambda: night.client.pool().workers > 1)
+            night.cancel_all()
+            until(lambda: night.client.pool().workers == 1)
+        finally:
+            autoscaler.terminate()

@@ -1,0 +1,82 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.api.JobDetail;
+import dev.daybreak.api.JobProfile;
+import dev.daybreak.api.SlotSeconds;
+import dev.daybreak.api.StageProfile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/** Says in words what took most of a job's time. */
+final class Findings {
+  /** A cause is named if it took this part of the whole, and at least a second. */
+  private static final double NOTABLE = 0.25;
+
+  /** A task held its stage up if it took this part of all the stage's slot time, */
+  private static final double MOST_OF_STAGE = 0.6;
+
+  /** or this many times the median. */
+  private static final double UNEVEN = 4;
+
+  private Findings() {}
+
+  static List<String> of(JobDetail.Time time, JobProfile profile, SlotSeconds slotS) {
+    double totalS = time.upstreamS() + time.queuedS() + time.slotWaitS() + time.runningS();
+    double notableS = Math.max(1, NOTABLE * totalS);
+    List<String> found = new ArrayList<>();
+    if (time.upstreamS() >= notableS) {
+      found.add(
+          "It waited %s for the jobs that it comes after."
+              .formatted(part(time.upstreamS(), totalS)));
+    }
+    if (time.queuedS() >= notableS) {
+      found.add("It was queued or being planned for %s.".formatted(part(time.queuedS(), totalS)));
+    }
+    if (time.slotWaitS() >= notableS) {
+      found.add("It waited %s for a free slot.".formatted(part(time.slotWaitS(), totalS)));
+    }
+    profile.stages().stream()
+        .filter(stage -> stage.maxTaskS() >= notableS && isLopsided(stage))
+        .max(Comparator.comparingDouble(StageProfile::maxTaskS))
+        .map(
+            stage ->
+                "One task of stage %d took %s, so more workers would not have helped."
+                    .formatted(stage.id(), part(stage.maxTaskS(), totalS)))
+        .or(
+            () ->
+                profile.stages().stream()
+                    .filter(stage -> tookS(stage) >= notableS && time.runningS() >= notableS)
+                    .max(Comparator.comparingDouble(Findings::tookS))
+                    .map(
+                        stage ->
+                            "Stage %d took %s.".formatted(stage.id(), part(tookS(stage), totalS))))
+        .ifPresent(found::add);
+    double wastedS = slotS.recomputed() + slotS.discarded();
+    if (wastedS >= Math.max(1, NOTABLE * slotS.used())) {
+      found.add(
+          "Work that was lost or done twice took %s of slot time."
+              .formatted(part(wastedS, slotS.used())));
+    }
+    return found;
+  }
+
+  private static boolean isLopsided(StageProfile stage) {
+    return stage.maxTaskS() >= MOST_OF_STAGE * stage.slotS()
+        || (stage.medianTaskS() > 0
+            && stage.maxTaskS()
+                >= Math.max(UNEVEN * stage.medianTaskS(), MOST_OF_STAGE * tookS(stage)));
+  }
+
+  private static double tookS(StageProfile stage) {
+    return stage.startedAt() == null || stage.finishedAt() == null
+        ? 0
+        : Duration.between(stage.startedAt(), stage.finishedAt()).toMillis() / 1e3;
+  }
+
+  private static String part(double seconds, double wholeS) {
+    return String.format(Locale.ROOT, "%,.0f of its %,.0f s", Math.min(seconds, wholeS), wholeS);
+  }
+}

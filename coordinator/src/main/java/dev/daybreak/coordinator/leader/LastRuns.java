@@ -1,0 +1,68 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.api.JobState;
+import dev.daybreak.api.Submission;
+import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.log.Ending;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds each job's last success in the history. */
+final class LastRuns {
+  private static final int MAX_KINDS = 10_000;
+
+  /** What makes two jobs runs of the same. The tables of one that has a name may move each day. */
+  private record Kind(String team, @Nullable String name, String sql, List<String> tables) {
+    static Kind of(LoggedJob job) {
+      Submission asked = job.submission();
+      List<String> tables =
+          asked.name() != null
+              ? List.of()
+              : asked.tables().values().stream().map(TableDefinition::path).sorted().toList();
+      return new Kind(job.team(), asked.name(), asked.sql(), tables);
+    }
+  }
+
+  private final JobLog log;
+  private final SequencedMap<Kind, String> ids = new LinkedHashMap<>();
+
+  /** By the id of the run. Decoding a profile is too slow to do for every forecast. */
+  private final Map<String, LastRun> decoded = new HashMap<>();
+
+  LastRuns(JobLog log) {
+    this.log = log;
+    log.jobs().values().forEach(this::ended);
+  }
+
+  void ended(LoggedJob job) {
+    if (job.state() == JobState.SUCCEEDED) {
+      decoded.remove(ids.putLast(Kind.of(job), job.id()));
+      if (ids.size() > MAX_KINDS) {
+        decoded.remove(ids.sequencedValues().removeFirst());
+      }
+    }
+    if (log.unfinished() == 0) {
+      decoded.clear();
+    }
+  }
+
+  /** A history that has been forgotten must not be kept alive from here. */
+  void forget() {
+    ids.values().removeIf(id -> !(log.find(id) instanceof LoggedJob job) || job.stripped());
+    decoded.keySet().removeIf(id -> log.find(id) == null);
+  }
+
+  @Nullable LastRun of(LoggedJob job) {
+    return ids.get(Kind.of(job)) instanceof String id
+            && log.find(id) instanceof LoggedJob last
+            && last.ending() instanceof Ending end
+        ? decoded.computeIfAbsent(id, _ -> LastRun.of(last, end))
+        : null;
+  }
+}
