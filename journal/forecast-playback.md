@@ -1,0 +1,35 @@
+# The forecast plays the night forward
+
+## The problem
+
+Running jobs were forecast by the scheduler, and waiting ones by the wall time of their last runs.
+Neither knew of the other, so a chain and a long job that could not both fit were green for 18 s.
+A running job forgot its last run once a few tasks had been timed, which hid a skewed join's one
+long task. And wall time says nothing of another size of pool or input.
+
+## The design
+
+Each job becomes a graph of stages, each with slot time and a least time. `Playback` runs all jobs
+on one machine as fast as the pool, and ends a job no sooner than its longest chain of stages. That
+takes n log n for n jobs, so the fewest workers that meet the deadlines is a binary search over it.
+
+- **Least time** is a stage's mean split, or its longest task if that was over 1.5 times a slot's
+  fair part. The longest task alone would not do: tasks are cut to the pool, so an even stage would
+  seem unable to use a larger one.
+- **Slot time understates a night,** since slots stand empty at barriers and while tasks fetch.
+  `PoolOverhead` measures the factor while a job runs, and it is logged with the job's end. Slots
+  that no job wanted are left out, or one long task would seem to fill the pool.
+- **A shared stage** is in each reader's chain, but its work is divided among them.
+- **Growth** is the ratio of the tables' whole sizes. It is right for a folder of one day, and near
+  1 for a table that holds all days, where it misses one unusually large day.
+
+## Not chosen
+
+- Running the real scheduler under the simulator would honour every tier, but takes far too long
+  for the leader's loop.
+- Slots shared out among all ready jobs at each event is quadratic in the jobs.
+
+## What it does not know
+
+Teams' weights, and whether today's workers are warmer or faster than last time. A job that is
+slower is noticed only once the timed work that is left exceeds what its last run had left.
