@@ -33,10 +33,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <aws.version>2.59.7</aws.version>
-    <calcite.version>1.42.0</calcite.version>
+    <antlr.version>4.13.2</antlr.version>
     <ratis.version>3.3.0</ratis.version>
     <!-- "map.get(key) instanceof Value value" is our way to test for null and name the value. -->
-    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:BadInstanceof:OFF</errorprone>
+    <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:BadInstanceof:OFF</errorprone>
     <nullaway>-Xep:NullAway:ERROR -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:JSpecifyJDKModels=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin</nullaway>
   </properties>
 
@@ -216,16 +216,6 @@
         <version>1.9.3</version>
       </dependency>
       <dependency>
-        <groupId>org.apache.calcite</groupId>
-        <artifactId>calcite-babel</artifactId>
-        <version>${calcite.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.apache.calcite</groupId>
-        <artifactId>calcite-core</artifactId>
-        <version>${calcite.version}</version>
-      </dependency>
-      <dependency>
         <groupId>org.apache.parquet</groupId>
         <artifactId>parquet-format-structures</artifactId>
         <version>1.18.2</version>
@@ -271,7 +261,7 @@
         <artifactId>guava</artifactId>
         <version>33.4.8-jre</version>
       </dependency>
-      <!-- Calcite asks for an older one than the bzip2 decoder can run with. -->
+      <!-- The bzip2 decoder cannot run with an older one. -->
       <dependency>
         <groupId>commons-io</groupId>
         <artifactId>commons-io</artifactId>

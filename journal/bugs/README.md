@@ -193,6 +193,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [1.200 between semicolons was compared as 1.2](number-beside-doubtful-text.md)
 - [A number parameter missed 09 in other text than folders of one width](number-parameter-is-text.md)
 - [The text 999 exceeded the parameter 1000](long-parameter-is-ordered-as-text.md)
+- [A parameter of digits in parentheses was compared as text](parameter-in-parentheses.md)
 - [Parentheses in a chain of `AND` decided whether it was a key](regrouped-and-under-rollup.md)
 - [A number as a parameter was compared as text with folders such as month=09](number-parameter-misses-month-folders.md)
 - [strptime read +530 as 53 hours](offset.md)
@@ -446,7 +447,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A chain of 1,000 terms was refused, and a shorter one could fill the stack](long-chain-refused.md)
 - [A stream of short jobs kept a long one from its turn at the disks](long-job-never-gets-turn.md)
 - [A table of groups doubled its text unforeseen](long-keys.md)
-- [A chain of some hundreds of `LIKE`, `BETWEEN` or `::` terms is refused](long-like-chain-refused.md) (open)
+- [A chain of some hundreds of `LIKE`, `BETWEEN` or `::` terms is refused](long-like-chain-refused.md)
 - [A plain query of long texts failed as "Planning could not be stopped"](long-texts-fail-planning.md)
 - [Aggregates of values of 10 MiB killed workers](long-values-aggregate-exhausts-heap.md)
 - [Coordinators that brought a lost state up to date could not bring back its plans](lost-state-loses-plans.md) (open)

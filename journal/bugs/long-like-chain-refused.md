@@ -2,8 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the later fixes to SQL
-- **Test:** `LongChainsTest.theParsingOfAChainOfLikesCanBeStopped`, which shows that parsing cannot be stopped, and not how slow it is
-- **Open:** not tried
+- **Test:** `LongChainsTest.theParsingOfAChainOfLikesCanBeStopped`
 
 ## How it showed
 
@@ -18,4 +17,4 @@ so the first attempt cannot be stopped, and the query is not given the longer se
 
 ## Fix
 
-None yet. A chain could be split at `AND` and `OR` before Calcite builds its tree.
+[Daybreak's own grammar](../own-grammar.md) reads a chain in a loop, and looks at the budget as it enters each rule.

@@ -86,7 +86,7 @@ class ArchitectureTest {
   @Test
   void bigLibrariesStayInTheirModules() {
     Map.of(
-            "org.apache.calcite..", List.of("sql"),
+            "org.antlr..", List.of("sql"),
             "org.apache.ratis..", List.of("coordinator"),
             "software.amazon..", List.of("storage", "testkit", "bench"),
             "org.apache.iceberg..", List.of("storage", "bench"),

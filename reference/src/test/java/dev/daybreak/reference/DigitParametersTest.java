@@ -167,6 +167,7 @@ class DigitParametersTest {
       strings = {
         "month = $m",
         "$m = month",
+        "month = ($m)",
         "month <> $m",
         "month > $m",
         "month BETWEEN $m AND $last",

@@ -9,12 +9,12 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.Unusable;
 import dev.daybreak.sql.bind.ValuelessColumns;
+import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SqlText;
 import java.time.LocalDateTime;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.apache.calcite.sql.SqlNode;
 
 /**
  * A name that no table seems to have may mean an alias, an outer query's column, or a null of UNION
@@ -26,7 +26,7 @@ final class CapturedNames {
 
   /** Each sampled table that lacks such a name has it as an unusable column. */
   static Map<String, PinnedTable> guard(
-      SqlNode query, SqlText text, Map<String, PinnedTable> tables, Environment environment) {
+      Query query, SqlText text, Map<String, PinnedTable> tables, Environment environment) {
     Map<String, TableSchema> schemas = Maps.transformValues(tables, PinnedTable::schema);
     LocalDateTime now = LocalDateTime.ofInstant(environment.now(), environment.zone());
     SetMultimap<String, String> names =

@@ -4,14 +4,14 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TableNames;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.util.SqlBasicVisitor;
 
 /**
  * Refuses a query of a CSV file whose first line may be a record, which would be lost. That line is
@@ -20,7 +20,7 @@ import org.apache.calcite.sql.util.SqlBasicVisitor;
 final class DoubtfulHeaders {
   private DoubtfulHeaders() {}
 
-  static void check(SqlNode query, SqlText text, Map<String, TableSchema> tables) {
+  static void check(Query query, SqlText text, Map<String, TableSchema> tables) {
     if (tables.values().stream().allMatch(table -> table.text().headerDoubt() == null)) {
       return;
     }
@@ -41,15 +41,9 @@ final class DoubtfulHeaders {
         });
   }
 
-  private static Set<String> namesIn(SqlNode query) {
+  private static Set<String> namesIn(Query query) {
     Set<String> names = new TreeSet<>(NameCase.ORDER);
-    query.accept(
-        new SqlBasicVisitor<Boolean>() {
-          @Override
-          public Boolean visit(SqlIdentifier name) {
-            return names.addAll(name.names);
-          }
-        });
+    SyntaxTrees.find(query, Name.class).forEach(name -> names.addAll(name.parts()));
     return names;
   }
 }

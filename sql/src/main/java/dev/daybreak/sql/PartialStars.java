@@ -2,17 +2,15 @@ package dev.daybreak.sql;
 
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema.Origin;
+import dev.daybreak.sql.syntax.Expression.Star;
 import dev.daybreak.sql.syntax.Parser;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Source;
 import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.Syntax;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlStarExclude;
-import org.apache.calcite.sql.SqlStarReplace;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of all of a table's columns fails when it meets one that the sample missed. A star with
@@ -29,8 +27,8 @@ public final class PartialStars {
       return tables;
     }
     SqlText text = new SqlText(sql);
-    SqlNode query = Parser.parse(text, environment.parameters());
-    if (!holdsOne(query)) {
+    Query query = Parser.parse(text, environment.parameters());
+    if (SyntaxTrees.find(query, Syntax.class).noneMatch(PartialStars::isPartial)) {
       return CapturedNames.guard(query, text, tables, environment);
     }
     Map<String, PinnedTable> marked = new TreeMap<>(tables);
@@ -51,13 +49,11 @@ public final class PartialStars {
     return table.schema().origin() == Origin.SAMPLED;
   }
 
-  private static boolean holdsOne(@Nullable SqlNode node) {
+  private static boolean isPartial(Syntax node) {
     return switch (node) {
-      case SqlStarExclude _, SqlStarReplace _ -> true;
-      case SqlJoin join when join.isNatural() -> true;
-      case SqlCall call -> call.getOperandList().stream().anyMatch(PartialStars::holdsOne);
-      case SqlNodeList list -> list.stream().anyMatch(PartialStars::holdsOne);
-      case null, default -> false;
+      case Star star -> !star.excluded().isEmpty() || !star.replaced().isEmpty();
+      case Source.Join join -> join.natural();
+      default -> false;
     };
   }
 }

@@ -6,17 +6,17 @@ import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.syntax.Parser;
+import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
 import java.time.LocalDateTime;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
-import org.apache.calcite.sql.SqlNode;
 
 /**
- * The way into this module. Calcite parses the text; names, types and subqueries are resolved here,
- * by DuckDB's rules. Whatever is wrong with a query is thrown as a {@link SqlException}.
+ * The way into this module. It parses the text, and resolves names, types and subqueries by
+ * DuckDB's rules. Whatever is wrong with a query is thrown as a {@link SqlException}.
  */
 public final class SqlCompiler {
   private SqlCompiler() {}
@@ -53,7 +53,7 @@ public final class SqlCompiler {
       Environment environment,
       ToIntFunction<Select> misfits) {
     SqlText text = new SqlText(sql);
-    SqlNode query = Parser.parse(text, environment.parameters());
+    Query query = Parser.parse(text, environment.parameters());
     LocalDateTime now = LocalDateTime.ofInstant(environment.now(), environment.zone());
     try {
       Select select = new ValuelessColumns(query, text, tables, now, misfits).bind();

@@ -6,14 +6,14 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.Unusable;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.util.SqlBasicVisitor;
 
 /**
  * Finds the real cause when a query that names an unusable column cannot be bound. Such a column
@@ -26,7 +26,7 @@ final class UnusableColumns {
 
   /** Throws why a column that the query names is unusable, if that may explain the failure. */
   static void blame(
-      SqlException failure, SqlNode query, SqlText text, Collection<TableSchema> tables) {
+      SqlException failure, Query query, SqlText text, Collection<TableSchema> tables) {
     Map<String, Unusable> unusable = new TreeMap<>(NameCase.ORDER);
     tables.forEach(table -> unusable.putAll(table.unusable()));
     if (failure.code() == ErrorCode.TYPE_MISMATCH
@@ -41,31 +41,24 @@ final class UnusableColumns {
     if (unusable.isEmpty()) {
       return;
     }
-    query.accept(
-        new SqlBasicVisitor<Boolean>() {
-          @Override
-          public Boolean visit(SqlIdentifier name) {
-            for (String part : suspects(name, failure)) {
-              Unusable why = unusable.get(part);
-              if (why != null) {
-                throw text.error(why.code(), name, why.reason());
-              }
-            }
-            return false;
-          }
-        });
+    for (Name name : SyntaxTrees.find(query, Name.class).toList()) {
+      for (String part : suspects(name, failure, text)) {
+        if (unusable.get(part) instanceof Unusable why) {
+          throw text.error(why.code(), name, why.reason());
+        }
+      }
+    }
   }
 
   /** The parts of a name that would explain the failure if they were unusable columns. */
-  private static List<String> suspects(SqlIdentifier name, SqlException failure) {
+  private static List<String> suspects(Name name, SqlException failure, SqlText text) {
     if (failure.code() == ErrorCode.UNKNOWN_NAME) {
-      boolean unknown =
-          name.getParserPosition().getLineNum() == failure.line()
-              && name.getParserPosition().getColumnNum() == failure.column();
-      return unknown ? name.names.subList(0, name.names.size() - 1) : List.of();
+      return text.pointsAt(failure, name)
+          ? name.parts().subList(0, name.parts().size() - 1)
+          : List.of();
     }
     return failure.code() == ErrorCode.SYNTAX_ERROR || failure.code() == ErrorCode.LIMIT_EXCEEDED
         ? List.of()
-        : name.names;
+        : name.parts();
   }
 }

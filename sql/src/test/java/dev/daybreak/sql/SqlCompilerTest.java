@@ -77,7 +77,7 @@ class SqlCompilerTest {
       SELECT sum(max(charge)) FROM scans | SYNTAX_ERROR | 12 | another aggregate
       SELECT 1 FROM scans JOIN shipments | SYNTAX_ERROR | 21 | write CROSS JOIN
       SELECT (1 FROM scans | SYNTAX_ERROR | 8 | never closed
-      SELECT 1 FROM scans GROUP charge | SYNTAX_ERROR | 21 | near "GROUP"
+      SELECT 1 FROM scans GROUP charge | SYNTAX_ERROR | 27 | near "charge"
       SELECT 1; SELECT 2 | SYNTAX_ERROR | 9 | near ";"
       DROP TABLE scans | SYNTAX_ERROR | 1 | one SELECT
       SELECT 'open | SYNTAX_ERROR | 8 | Syntax error
@@ -89,7 +89,8 @@ class SqlCompilerTest {
       SELECT INTERVAL 1 MONTH | NOT_SUPPORTED | 8 | Add it to a date
       SELECT 1 /* a /* b */ + 1 | SYNTAX_ERROR | 10 | left open
       SELECT sum(charge) BY shipment_id FROM scans | SYNTAX_ERROR | 23 | near "shipment_id"
-      SELECT true IS DISTINCT FROM 2 > 1 | NOT_SUPPORTED | 16 | without parentheses
+      SELECT 1 LIMIT -1 | INVALID_ARGUMENT | 16 | 0 or more
+      SELECT 1 + | SYNTAX_ERROR | 11 | ends too early
       SELECT array_agg(charge ORDER BY 1) FROM scans | NOT_SUPPORTED | 8 | array_to_string
       SELECT [1, 2] | NOT_SUPPORTED | 8 | list
       WITH RECURSIVE r AS (FROM r) SELECT * FROM r | NOT_SUPPORTED | 16 | reads itself
@@ -128,6 +129,15 @@ class SqlCompilerTest {
         "SELECT " + "CASE ".repeat(60) + "1" + " WHEN 1 THEN 2 WHEN 2 THEN 1 END".repeat(60),
         "SELECT 1" + " + 1".repeat(20_000),
         "SELECT 1" + " + 1".repeat(300),
+        "SELECT " + "- ".repeat(20_000) + "a",
+        "SELECT a" + "[1]".repeat(20_000),
+        "SELECT a" + " = NOT a".repeat(990),
+        "SELECT a" + " IS NULL".repeat(20_000),
+        "SELECT 1::INT" + "[]".repeat(20_000),
+        "SELECT 1::" + "ARRAY<".repeat(20_000),
+        "SELECT " + "CASE WHEN t.end THEN ".repeat(5000),
+        "SELECT " + "(".repeat(60) + "1" + (" + 1".repeat(900) + ")").repeat(60),
+        "FROM scans" + ", scans".repeat(20_000),
         "SELECT " + "NOT ".repeat(20_000) + "true",
         "SELECT 1" + ", 1".repeat(Limits.COLUMNS),
         "SELECT " + "nullif(".repeat(60) + "1" + ", 2)".repeat(60),

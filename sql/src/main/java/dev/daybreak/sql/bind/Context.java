@@ -10,6 +10,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.SqlText;
 import java.time.LocalDateTime;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.calcite.sql.SqlIdentifier;
 
 /** What all parts of one statement share while it is bound. */
 final class Context {
@@ -54,8 +54,8 @@ final class Context {
   }
 
   /** Notes a name that is resolved in the scope. */
-  void resolving(SqlIdentifier name, Scope scope) {
-    lateColumns.note(scope.tablesPassedBy(name), name.names.getLast(), scope.isOuter(name));
+  void resolving(Name name, Scope scope) {
+    lateColumns.note(scope.tablesPassedBy(name), name.last(), scope.isOuter(name));
   }
 
   long size() {

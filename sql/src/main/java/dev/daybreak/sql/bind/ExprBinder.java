@@ -1,7 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Sets;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
@@ -11,6 +9,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
@@ -21,29 +20,41 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.TimeFunctions;
 import dev.daybreak.sql.syntax.Advice;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.Case;
+import dev.daybreak.sql.syntax.Expression.Cast;
+import dev.daybreak.sql.syntax.Expression.Constant;
+import dev.daybreak.sql.syntax.Expression.EveryColumn;
+import dev.daybreak.sql.syntax.Expression.Exists;
+import dev.daybreak.sql.syntax.Expression.In;
+import dev.daybreak.sql.syntax.Expression.LikeAny;
+import dev.daybreak.sql.syntax.Expression.Member;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.NamedArgument;
+import dev.daybreak.sql.syntax.Expression.Null;
+import dev.daybreak.sql.syntax.Expression.Numeral;
+import dev.daybreak.sql.syntax.Expression.Quantified;
+import dev.daybreak.sql.syntax.Expression.Row;
+import dev.daybreak.sql.syntax.Expression.Star;
+import dev.daybreak.sql.syntax.Expression.Subquery;
+import dev.daybreak.sql.syntax.Expression.Text;
+import dev.daybreak.sql.syntax.Expression.Truth;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Names;
-import dev.daybreak.sql.syntax.Operators;
-import dev.daybreak.sql.syntax.OrderItem;
+import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.Syntax;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlFunction;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.fun.SqlCase;
-import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +63,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExprBinder {
 
-  private static final Set<String> SPECIAL_FUNCTIONS =
-      Set.of("cast", "try_cast", "grouping", "grouping_id");
+  private static final Set<String> SPECIAL_FUNCTIONS = Set.of("grouping", "grouping_id");
+
+  private static final Set<String> COMPARE_ROWS =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "<=>", "is distinct from", "is not distinct from");
 
   final Aggregation aggregation;
   final Windows windows;
@@ -71,7 +84,7 @@ final class ExprBinder {
   private record Alias(Expr value, Expr perRow) {}
 
   /** Where each column was first named outside an aggregate. */
-  private final Map<Expr, SqlIdentifier> mentions = new HashMap<>();
+  private final Map<Expr, Name> mentions = new HashMap<>();
 
   private boolean mayUnnest;
   private @Nullable Table unnested;
@@ -120,11 +133,11 @@ final class ExprBinder {
     afterGrouping = aggregation.isNeeded();
   }
 
-  Optional<SqlIdentifier> mentionOf(Symbol column) {
+  Optional<Name> mentionOf(Symbol column) {
     return Optional.ofNullable(mentions.get(column));
   }
 
-  Expr bind(SqlNode node) {
+  Expr bind(Expression node) {
     Expr expr = bindOperand(node);
     if (Intervals.hasMonths(expr)) {
       throw text.error(
@@ -136,11 +149,11 @@ final class ExprBinder {
   }
 
   /** Binds an expression of a place that sees single rows. */
-  Expr bindPerRow(SqlNode node, String place) {
+  Expr bindPerRow(Expression node, String place) {
     return requirePerRow(bind(node), node, place);
   }
 
-  Expr requirePerRow(Expr expr, SqlNode node, String place) {
+  Expr requirePerRow(Expr expr, Syntax node, String place) {
     if (usesAggregate(expr)) {
       throw text.error(
           ErrorCode.SYNTAX_ERROR, node, "An aggregate cannot stand in %s.".formatted(place));
@@ -148,7 +161,7 @@ final class ExprBinder {
     return requireNoWindow(expr, node, place);
   }
 
-  Expr requireNoWindow(Expr expr, SqlNode node, String place) {
+  Expr requireNoWindow(Expr expr, Syntax node, String place) {
     if (usesWindow(expr)) {
       throw text.error(
           ErrorCode.SYNTAX_ERROR,
@@ -158,11 +171,11 @@ final class ExprBinder {
     return expr;
   }
 
-  Expr bindWindowInput(SqlNode node) {
+  Expr bindWindowInput(Expression node) {
     return requireNoWindow(bind(node), node, "another window function");
   }
 
-  Expr bindCondition(SqlNode node) {
+  Expr bindCondition(Expression node) {
     return text.at(node, () -> Coercion.condition(bind(node)));
   }
 
@@ -186,7 +199,7 @@ final class ExprBinder {
   }
 
   /** The result may be an interval with months. */
-  Expr bindOperand(SqlNode node) {
+  Expr bindOperand(Expression node) {
     return aggregation.keys().keepingNullUntyped(bindKeyOrOperand(node));
   }
 
@@ -202,8 +215,8 @@ final class ExprBinder {
   }
 
   /** A call that repeats a key is that key, whatever aliases have the names in it. */
-  private Expr bindKeyOrOperand(SqlNode node) {
-    if (node instanceof SqlCall && seesKeys()) {
+  private Expr bindKeyOrOperand(Expression node) {
+    if (!(node instanceof Name || node instanceof Constant) && seesKeys()) {
       Optional<Expr> key = text.at(node, () -> aggregation.keys().withShape(shapes.of(node)));
       if (key.isPresent()) {
         context.charge(key.get());
@@ -217,24 +230,7 @@ final class ExprBinder {
         text.at(
             node,
             () -> {
-              Expr bound =
-                  switch (node) {
-                    case SqlIdentifier name -> column(name);
-                    case SqlLiteral literal -> literal(literal);
-                    case SqlCase choice ->
-                        Functions.choose(
-                            tests.conditions(Invocation.items(choice.getWhenOperands())),
-                            Nodes.concat(
-                                    Invocation.items(choice.getThenOperands()),
-                                    List.of(Objects.requireNonNull(choice.getElseOperand())))
-                                .stream()
-                                .map(this::bindOperand)
-                                .toList());
-                    case SqlCall query when query.isA(SqlKind.QUERY) ->
-                        context.subqueries.scalar(subquery(query));
-                    case SqlCall call -> call(call);
-                    default -> throw text.unsupported(node, "This expression");
-                  };
+              Expr bound = bindParts(node);
               context.charge(bound);
               return bound;
             });
@@ -243,14 +239,12 @@ final class ExprBinder {
     return expr;
   }
 
-  List<Expr> bindAll(List<SqlNode> nodes) {
+  List<Expr> bindAll(List<Expression> nodes) {
     return nodes.stream().map(this::bind).toList();
   }
 
-  private Expr column(SqlIdentifier name) {
-    if (name.isStar()) {
-      throw text.error(ErrorCode.SYNTAX_ERROR, name, "A star cannot stand inside an expression.");
-    }
+  private Expr column(Name name) {
+
     String folded = Names.fold(name.toString());
     Optional<Expr> alias =
         Optional.ofNullable(name.isSimple() ? aliases.get(folded) : null).map(this::valueOf);
@@ -299,116 +293,116 @@ final class ExprBinder {
     return aggregateDepth == 0 ? alias.value : alias.perRow;
   }
 
-  private Expr literal(SqlLiteral literal) {
-    return switch (literal.getTypeName()) {
-      case NULL -> Literals.NULL;
-      case BOOLEAN -> Literal.of(literal.booleanValue());
-      case CHAR -> string(literal);
-      case DECIMAL -> Literals.exact(literal.getValueAs(BigDecimal.class));
-      case DOUBLE -> Build.real(literal.getValueAs(BigDecimal.class).doubleValue());
-      default -> throw text.unsupported(literal, "This kind of literal");
+  private Expr bindParts(Expression node) {
+    return switch (node) {
+      case Name name -> column(name);
+      case Null _ -> Literals.NULL;
+      case Truth truth -> Literal.of(truth.value());
+      case Numeral number -> number(number.written());
+      case Text string -> string(string);
+      case Invocation call -> call(call);
+      case Cast cast ->
+          Coercion.written(
+              cast.lenient() ? Function.TRY_CAST : Function.CAST,
+              bindOperand(cast.value()),
+              cast.type().toString());
+      case Case choice ->
+          Functions.choose(
+              tests.conditions(choice),
+              Nodes.concat(choice.thens(), List.of(choice.otherwise())).stream()
+                  .map(this::bindOperand)
+                  .toList());
+      case Subquery value -> context.subqueries.scalar(subquery(value.query()));
+      case Exists test -> context.subqueries.exists(subquery(test.query()).node());
+      case In test -> test.negated() ? Build.not(tests.in(test)) : tests.in(test);
+      case Quantified test -> tests.quantified(test);
+      case LikeAny test -> tests.like(test);
+      case Row _ ->
+          throw text.unsupported(node, "A row of values outside IN, a comparison and COUNT");
+      case Member _ -> throw text.unsupported(node, "A field of a struct");
+      case Expression.Lambda _ -> throw misplaced(node, "A lambda cannot stand here.");
+      case Aliased _, NamedArgument _ ->
+          throw misplaced(node, "This value cannot be given a name here.");
+      case Star _ -> throw misplaced(node, "A star cannot stand inside an expression.");
+      case EveryColumn _ -> throw misplaced(node, "ALL cannot stand here.");
     };
   }
 
-  private Literal string(SqlLiteral literal) {
-    String value = literal.getValueAs(String.class);
-    // Calcite turns each escape into one UTF-16 unit, and does not check that they pair up.
-    if (!UTF_8.newEncoder().canEncode(value)) {
-      throw text.error(
-          ErrorCode.SYNTAX_ERROR, literal, "An escape here is not a whole Unicode character.");
-    }
-    Literal string = Literal.of(value);
-    if (NumberParameters.isDecimal(value) && text.isParameter(literal)) {
+  private SqlException misplaced(Expression node, String message) {
+    return text.error(ErrorCode.SYNTAX_ERROR, node, message);
+  }
+
+  static Expr number(String written) {
+    // Adding zero takes the sign from -0e0.
+    return Names.fold(written).contains("e")
+        ? Build.real(Double.parseDouble(written) + 0.0)
+        : Literals.exact(new BigDecimal(written));
+  }
+
+  private Literal string(Text written) {
+    Literal string = Literal.of(written.value());
+    if (written.parameter() && NumberParameters.isDecimal(written.value())) {
       context.numberParameters.add(string);
     }
     return string;
   }
 
-  private Expr call(SqlCall call) {
-    return switch (call.getKind()) {
-      case AND, OR ->
-          Functions.call(
-              Names.fold(call.getOperator().getName()),
-              // A part of the chain is no key of GROUP BY, even in parentheses.
-              Invocation.chain(call, call.getKind()).stream()
-                  .map(term -> term.getKind() == call.getKind() ? call((SqlCall) term) : bind(term))
-                  .toList());
-      case EXISTS -> context.subqueries.exists(subquery(call.operand(0)).node());
-      case IN -> tests.in(call.operand(0), call.operand(1));
-      case NOT_IN -> Build.not(tests.in(call.operand(0), call.operand(1)));
-      case SOME -> tests.any(call, ((SqlQuantifyOperator) call.getOperator()).comparisonKind);
-      case ALL ->
-          Build.not(
-              tests.any(
-                  call,
-                  ((SqlQuantifyOperator) call.getOperator()).comparisonKind.negateNullSafe()));
-      case EQUALS,
-          NOT_EQUALS,
-          LESS_THAN,
-          LESS_THAN_OR_EQUAL,
-          GREATER_THAN,
-          GREATER_THAN_OR_EQUAL,
-          IS_DISTINCT_FROM,
-          IS_NOT_DISTINCT_FROM ->
-          call.operand(0).getKind() == SqlKind.ROW
-              ? Comparisons.ofRows(
-                  Invocation.of(call).name(),
-                  tests.row(call.operand(0)),
-                  tests.row(call.operand(1)))
-              : invoke(call, Invocation.of(call));
-      case LIKE -> tests.like(call);
-      case ROW ->
-          throw text.unsupported(call, "A row of values outside IN, a comparison and COUNT");
-
-      default -> invoke(call, Invocation.of(call));
-    };
+  private Expr call(Invocation call) {
+    List<Expression> args = call.args();
+    if (call.isConnective()) {
+      // A part of the chain is no key of GROUP BY, even in parentheses.
+      return Functions.call(
+          call.name(),
+          args.stream()
+              .map(
+                  term ->
+                      term instanceof Invocation part && part.name().equals(call.name())
+                          ? call(part)
+                          : bind(term))
+              .toList());
+    }
+    return call.isOperator() && COMPARE_ROWS.contains(call.name()) && args.getFirst() instanceof Row
+        ? Comparisons.ofRows(call.name(), tests.row(args.getFirst()), tests.row(args.getLast()))
+        : invoke(call);
   }
 
-  Expr invoke(SqlCall call, Invocation invocation) {
-    if (invocation.name().equals(Operators.KEPT_GROUP)) {
-      return bindOperand(invocation.args().getFirst());
-    }
-    Optional<Expr> ofList = new Lists(this).bind(call, invocation);
+  Expr invoke(Invocation call) {
+    Optional<Expr> ofList = new Lists(this).bind(call);
     if (ofList.isPresent()) {
       return ofList.get();
     }
-    if (TableFunctions.unnests(invocation) && mayUnnest) {
+    if (TableFunctions.unnests(call) && mayUnnest) {
       mayUnnest = false;
       Table items = new TableFunctions(context).bind(call, scope);
       unnested = items;
       return items.values().getFirst();
     }
-    Optional<String> advice = Advice.forFunction(invocation.name());
+    Optional<String> advice = Advice.forFunction(call.name());
     if (advice.isPresent()) {
       throw text.error(ErrorCode.NOT_SUPPORTED, call, advice.get());
     }
-    String name = invocation.name();
-    List<SqlNode> args = invocation.args();
-    if (invocation.ignoreNulls() && invocation.window() == null) {
+    String name = call.name();
+    List<Expression> args = call.args();
+    if (call.ignoreNulls() && call.window() == null) {
       throw text.unsupported(call, "IGNORE NULLS outside a window function");
     }
-    if (invocation.window() != null) {
-      return windowBinder.bind(invocation, invocation.window());
+    if (call.window() != null) {
+      return windowBinder.bind(call, call.window());
     }
     if (Aggregates.names().contains(name)) {
-      return aggregate(invocation);
+      return aggregate(call);
     }
     if (WindowBinder.FUNCTIONS.contains(name)) {
       throw text.error(ErrorCode.SYNTAX_ERROR, call, name + " needs an OVER clause.");
     }
     Optional<Expr> clock = TimeFunctions.clock(name, context.now).filter(_ -> args.isEmpty());
     if (clock.isEmpty() && !Functions.names().contains(name) && !SPECIAL_FUNCTIONS.contains(name)) {
-      throw call.getOperator() instanceof SqlFunction || invocation.hasAggregateClauses()
-          ? text.unknown(call, "function", name, functionNames())
-          : text.unsupported(call, "The operator " + call.getOperator().getName());
+      throw call.isOperator()
+          ? text.unsupported(call, "The operator " + name.toUpperCase(Locale.ROOT))
+          : text.unknown(call, "function", name, functionNames());
     }
-    invocation.requirePlain();
-    if (name.equals("cast") || name.equals("try_cast")) {
-      return Coercion.written(
-          name.equals("cast") ? Function.CAST : Function.TRY_CAST,
-          bindOperand(args.getFirst()),
-          Invocation.typeName(args.get(1)));
-    }
+    call.requirePlain();
+
     if (name.equals("age") && args.size() == 1) {
       return Functions.call(
           name,
@@ -440,8 +434,8 @@ final class ExprBinder {
     // Spark's way to ask for a value that is not null.
     if (call.name().equals("first")
         && call.args().size() == 2
-        && call.args().getLast() instanceof SqlLiteral skip
-        && Boolean.TRUE.equals(skip.getValue())) {
+        && call.args().getLast() instanceof Truth skip
+        && skip.value()) {
       return aggregate(call.with("any_value", call.args().subList(0, 1)));
     }
     aggregateDepth++;
@@ -450,7 +444,6 @@ final class ExprBinder {
         call.args().stream().map(arg -> bindPerRow(arg, "another aggregate")).toList();
     List<Ordering> order =
         call.order().stream()
-            .map(OrderItem::of)
             .map(
                 key ->
                     new Ordering(
@@ -494,7 +487,7 @@ final class ExprBinder {
     }
   }
 
-  Table subquery(SqlNode query) {
+  Table subquery(Query query) {
     Keys keys = aggregation.keys();
     List<Column> named =
         aliases.entrySet().stream()

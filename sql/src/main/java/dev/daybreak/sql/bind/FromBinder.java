@@ -19,9 +19,12 @@ import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Literals;
-import dev.daybreak.sql.syntax.Dialect;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Source;
+import dev.daybreak.sql.syntax.Source.JoinType;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
 import java.util.ArrayDeque;
@@ -34,15 +37,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.JoinConditionType;
-import org.apache.calcite.sql.JoinType;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlPivot;
-import org.apache.calcite.sql.SqlUnpivot;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause: tables, subqueries and joins. */
@@ -59,7 +53,7 @@ final class FromBinder {
   }
 
   /** The table under an alias, with new names for its first columns. */
-  static Table aliased(Table table, String alias, List<SqlNode> columnNames, SqlText text) {
+  static Table aliased(Table table, String alias, List<Name> columnNames, SqlText text) {
     List<Column> visible =
         table.columns().stream().filter(column -> !column.qualifiedOnly()).toList();
     if (columnNames.size() > visible.size()) {
@@ -72,10 +66,7 @@ final class FromBinder {
         Names.distinct(
             IntStream.range(0, visible.size())
                 .mapToObj(
-                    i ->
-                        i < columnNames.size()
-                            ? ((SqlIdentifier) columnNames.get(i)).getSimple()
-                            : visible.get(i).name())
+                    i -> i < columnNames.size() ? columnNames.get(i).last() : visible.get(i).name())
                 .toList());
     return new Table(
         table.node(),
@@ -87,25 +78,25 @@ final class FromBinder {
         table.order());
   }
 
-  Table bind(SqlNode from, Scope scope) {
-    // Calcite gives a comma the precedence of JOIN, but it binds less tightly.
-    Deque<SqlJoin> joins = new ArrayDeque<>();
-    SqlNode first = from;
-    for (; first instanceof SqlJoin join; first = join.getLeft()) {
+  Table bind(Source from, Scope scope) {
+    // The tree gives a comma the precedence of JOIN, but it binds less tightly.
+    Deque<Source.Join> joins = new ArrayDeque<>();
+    Source first = from;
+    for (; first instanceof Source.Join join; first = join.left()) {
       joins.addFirst(join);
     }
     Table done = null;
     Table item = item(first, scope);
     // How many of the item's columns are of tables before a comma, which a lateral item drew in.
     int drawnIn = 0;
-    for (SqlJoin join : joins) {
-      boolean comma = join.getJoinType() == JoinType.COMMA;
+    for (Source.Join join : joins) {
+      boolean comma = join.type() == JoinType.COMMA;
       // A subquery may use the columns before it, with or without LATERAL.
       Table before = cross(done, item);
       Table right =
           item(
-              join.getRight(),
-              join.getRight() instanceof SqlIdentifier ? scope : scope.nested(before.columns()));
+              join.right(),
+              join.right() instanceof Source.Named ? scope : scope.nested(before.columns()));
       boolean lateral =
           !Collections.disjoint(Trees.freeSymbols(right.node()), before.node().outputs());
       if (comma && !lateral) {
@@ -120,7 +111,7 @@ final class FromBinder {
         done = lateral ? null : done;
         Table joined = text.at(join, () -> join(left, apart, right, lateral, join, scope));
         item =
-            join.getJoinType() == JoinType.RIGHT
+            join.type() == JoinType.RIGHT
                 ? inOrder(joined, right, left)
                 : inOrder(joined, left, right);
       }
@@ -152,35 +143,25 @@ final class FromBinder {
         order.stream().allMatch(key -> given.contains(key.symbol())) ? order : leading.order());
   }
 
-  private Table item(SqlNode item, Scope scope) {
-    List<SqlNode> parts = Invocation.items(item);
-    return switch (item.getKind()) {
-      case IDENTIFIER ->
-          aliased(table((SqlIdentifier) item, scope), item.toString(), List.of(), text);
-      case AS ->
-          aliased(
-              item(parts.getFirst(), scope),
-              ((SqlIdentifier) parts.get(1)).getSimple(),
-              parts.subList(2, parts.size()),
-              text);
-      case JOIN -> bind(item, scope);
-      case LATERAL, COLLECTION_TABLE -> item(parts.getFirst(), scope);
-      case PIVOT ->
-          text.at(
-              item,
-              () ->
-                  new Pivots(context).pivot(item(parts.getFirst(), scope), (SqlPivot) item, scope));
-      case UNPIVOT ->
-          text.at(
-              item,
-              () -> new Pivots(context).unpivot(item(parts.getFirst(), scope), (SqlUnpivot) item));
-      case OTHER_FUNCTION ->
-          text.at(item, () -> new TableFunctions(context).bind((SqlCall) item, scope));
-      default -> aliased(new QueryBinder(context).bind(item, scope), "", List.of(), text);
+  private Table item(Source item, Scope scope) {
+    return switch (item) {
+      case Source.Named(var _, var name) ->
+          aliased(table(name, scope), name.toString(), List.of(), text);
+      case Source.Renamed(var _, var source, var alias, var columns) ->
+          aliased(item(source, scope), alias.last(), columns, text);
+      case Source.Join join -> bind(join, scope);
+      case Source.Pivot pivot ->
+          text.at(item, () -> new Pivots(context).pivot(item(pivot.source(), scope), pivot, scope));
+      case Source.Unpivot unpivot ->
+          text.at(item, () -> new Pivots(context).unpivot(item(unpivot.source(), scope), unpivot));
+      case Source.Generated(var _, var call) ->
+          text.at(item, () -> new TableFunctions(context).bind(call, scope));
+      case Source.Derived(var _, var query) ->
+          aliased(new QueryBinder(context).bind(query, scope), "", List.of(), text);
     };
   }
 
-  private Table table(SqlIdentifier name, Scope scope) {
+  private Table table(Name name, Scope scope) {
     WithQuery named = scope.withQueries().get(Names.fold(name.toString()));
     if (named != null) {
       return text.at(name, named::use);
@@ -216,16 +197,15 @@ final class FromBinder {
    *     this join
    */
   private Table join(
-      Table left, int apart, Table right, boolean lateral, SqlJoin join, Scope scope) {
+      Table left, int apart, Table right, boolean lateral, Source.Join join, Scope scope) {
     JoinKind kind =
-        switch (join.getJoinType()) {
+        switch (join.type()) {
           case INNER, CROSS, COMMA -> JoinKind.INNER;
           case LEFT -> JoinKind.LEFT;
           case RIGHT -> JoinKind.RIGHT;
           case FULL -> JoinKind.FULL;
-          case LEFT_SEMI_JOIN -> JoinKind.SEMI;
-          case LEFT_ANTI_JOIN -> JoinKind.ANTI;
-          default -> throw text.unsupported(join, "This kind of join");
+          case SEMI -> JoinKind.SEMI;
+          case ANTI -> JoinKind.ANTI;
         };
 
     if (lateral && !kind.mayCopyRight()) {
@@ -235,41 +215,29 @@ final class FromBinder {
       throw text.unsupported(
           join, "A RIGHT or FULL join after a LATERAL item that follows a comma (use CROSS JOIN)");
     }
-    if (join.isNatural() && join.getCondition() != null) {
-      throw text.error(ErrorCode.SYNTAX_ERROR, join, "A NATURAL JOIN takes no ON or USING.");
-    }
-    if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
+    if (join.natural() || !join.using().isEmpty()) {
       Table own = new Table(left.node(), left.columns().subList(apart, left.columns().size()));
       Table joined =
-          using(
-              kind,
-              own,
-              right,
-              join.isNatural()
-                  ? commonNames(own, right, join)
-                  : Invocation.items(join.getCondition()));
+          using(kind, own, right, join.natural() ? commonNames(own, right, join) : join.using());
       return new Table(
           joined.node(), Nodes.concat(left.columns().subList(0, apart), joined.columns()));
     }
     List<Column> columns = Nodes.concat(left.columns(), right.columns());
-    SqlNode on = join.getCondition();
-    if (on == null
-        && join.getJoinType() != JoinType.CROSS
-        && join.getJoinType() != JoinType.COMMA) {
+    Expression on = join.on();
+    if (on == null && join.type() != JoinType.CROSS && join.type() != JoinType.COMMA) {
       throw text.error(
           ErrorCode.SYNTAX_ERROR,
           join,
           "This join needs ON or USING. To pair all rows, write CROSS JOIN.");
     }
     ExprBinder exprs = new ExprBinder(context, scope.nested(columns));
-    List<SqlNode> written = on == null ? List.of() : Invocation.chain(on, SqlKind.AND);
-    boolean asOf = written.stream().anyMatch(Dialect::isAsOf);
+    List<Expression> written = on == null ? List.of() : Invocation.terms(on, "and");
+    boolean asOf = join.asOf();
     if (asOf && lateral) {
       throw text.unsupported(join, "An ASOF join whose right side reads the left");
     }
     List<Expr> conditions =
         written.stream()
-            .filter(part -> !Dialect.isAsOf(part))
             .flatMap(
                 part ->
                     Exprs.operands(
@@ -321,12 +289,12 @@ final class FromBinder {
     return rows.node();
   }
 
-  private List<SqlNode> commonNames(Table left, Table right, SqlJoin join) {
-    List<SqlNode> names =
+  private List<Name> commonNames(Table left, Table right, Source.Join join) {
+    List<Name> names =
         left.columns().stream()
             .filter(column -> !column.qualifiedOnly())
             .filter(column -> right.names().stream().anyMatch(NameCase.sameAs(column.name())))
-            .<SqlNode>map(column -> new SqlIdentifier(column.name(), join.getParserPosition()))
+            .map(column -> new Name(join.at(), column.name()))
             .toList();
     if (names.isEmpty()) {
       throw text.error(
@@ -336,13 +304,9 @@ final class FromBinder {
   }
 
   /** Each pair of columns becomes one, which stands where the left one did. */
-  private Table using(JoinKind kind, Table left, Table right, List<SqlNode> names) {
+  private Table using(JoinKind kind, Table left, Table right, List<Name> names) {
     Map<Column, Column> pairs = new LinkedHashMap<>();
-    names.forEach(
-        name ->
-            pairs.put(
-                column(left, (SqlIdentifier) name, text),
-                column(right, (SqlIdentifier) name, text)));
+    names.forEach(name -> pairs.put(column(left, name, text), column(right, name, text)));
     List<Expr> conditions =
         pairs.entrySet().stream()
             .map(pair -> Comparisons.equal(pair.getKey().value(), pair.getValue().value()))
@@ -376,7 +340,7 @@ final class FromBinder {
     return new Table(rows.node(), columns);
   }
 
-  static Column column(Table table, SqlIdentifier name, SqlText text) {
+  static Column column(Table table, Name name, SqlText text) {
     return Scope.EMPTY
         .nested(table.columns())
         .findLocal(name, text)

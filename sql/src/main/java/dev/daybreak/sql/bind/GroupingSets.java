@@ -4,50 +4,49 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.sql.bind.Keys.Key;
-import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Row;
+import dev.daybreak.sql.syntax.GroupingItem;
 import dev.daybreak.sql.syntax.Limits;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 
 /** Writes out a GROUP BY clause as the list of its sets of keys. */
 final class GroupingSets {
-  private final Function<SqlNode, Key> bindKey;
+  private final Function<Expression, Key> bindKey;
 
-  GroupingSets(Function<SqlNode, Key> bindKey) {
+  GroupingSets(Function<Expression, Key> bindKey) {
     this.bindKey = bindKey;
   }
 
-  List<Set<Key>> of(List<SqlNode> items) {
+  List<Set<Key>> of(List<? extends GroupingItem> items) {
     List<Set<Key>> sets = List.of(Set.of());
-    for (SqlNode item : items) {
+    for (GroupingItem item : items) {
       sets = product(sets, setsOf(item));
     }
     return sets;
   }
 
-  private List<Set<Key>> setsOf(SqlNode item) {
-    List<SqlNode> parts = Invocation.items(item);
-    return switch (item.getKind()) {
-      case GROUPING_SETS -> parts.stream().flatMap(part -> setsOf(part).stream()).toList();
-      case ROLLUP ->
+  private List<Set<Key>> setsOf(GroupingItem item) {
+    return switch (item) {
+      case GroupingItem.Alternatives(var _, var parts) ->
+          parts.stream().flatMap(part -> setsOf(part).stream()).toList();
+      case GroupingItem.Rollup(var _, var parts) ->
           IntStream.rangeClosed(0, parts.size())
               .mapToObj(count -> of(parts.subList(0, count)).getFirst())
               .toList();
-      case CUBE -> {
+      case GroupingItem.Cube(var _, var parts) -> {
         List<Set<Key>> sets = List.of(Set.of());
-        for (SqlNode part : parts) {
+        for (GroupingItem part : parts) {
           sets = product(sets, List.of(setsOf(part).getFirst(), Set.of()));
         }
         yield sets;
       }
-      case GROUP_BY_DISTINCT -> of(parts).stream().distinct().toList();
-      case ROW -> of(parts);
-      default -> item instanceof SqlNodeList ? of(parts) : List.of(Set.of(bindKey.apply(item)));
+      case Row row -> of(row.items());
+      case Expression key -> List.of(Set.of(bindKey.apply(key)));
     };
   }
 

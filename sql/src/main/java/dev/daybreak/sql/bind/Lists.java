@@ -16,18 +16,15 @@ import dev.daybreak.sql.scalar.ForeignTextFunctions;
 import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Parts;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Subquery;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Operators;
+import dev.daybreak.sql.syntax.OrderItem;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlFunctionCategory;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,17 +59,15 @@ final class Lists {
   }
 
   /** The items of a list that is written out, or null for any other node. */
-  static @Nullable List<SqlNode> written(SqlNode node) {
-    return node instanceof SqlCall call && isWritten(Invocation.of(call))
-        ? Invocation.of(call).args()
-        : null;
+  static @Nullable List<Expression> written(Expression node) {
+    return node instanceof Invocation call && isWritten(call) ? call.args() : null;
   }
 
   /** In DuckDB {@code ARRAY(query)} has the query's rows, and in Spark its one value. */
   private static boolean isWritten(Invocation list) {
     if (list.name().equals("array")
         && list.args().size() == 1
-        && list.args().getFirst().isA(SqlKind.QUERY)) {
+        && list.args().getFirst() instanceof Subquery) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "ARRAY of a subquery is not supported. Aggregate in the subquery, or use it with IN or in FROM.");
@@ -81,27 +76,25 @@ final class Lists {
   }
 
   /** The call's value, if it uses a list in one of the ways that work. */
-  Optional<Expr> bind(SqlCall node, Invocation call) {
+  Optional<Expr> bind(Invocation call) {
     // Spark's concat_ws joins a list too.
-    List<SqlNode> args = call.name().equals("concat_ws") ? call.args().reversed() : call.args();
+    List<Expression> args = call.name().equals("concat_ws") ? call.args().reversed() : call.args();
     Use use = useOf(call.name(), args.size());
-    if (use == Use.OTHER || !(args.getFirst() instanceof SqlCall maker)) {
+    if (use == Use.OTHER || !(args.getFirst() instanceof Invocation list)) {
       return Optional.empty();
     }
-    Invocation list = Invocation.of(maker);
+
     if (isWritten(list) && use != Use.JOIN) {
       return Optional.of(ofWritten(use, call.requirePlain(), list.requirePlain()));
     }
     if (SPLITTERS.contains(list.name()) && use != Use.JOIN) {
-      return parts(maker, call.requirePlain()).map(parts -> ofParts(use, parts, args.getLast()));
+      return parts(list, call.requirePlain()).map(parts -> ofParts(use, parts, args.getLast()));
     }
     boolean inSpark = SPARK_ONLY.contains(call.name()) || isSparks(list);
     Optional<Invocation> collector =
         collector(list, use, inSpark || call.name().equals("cardinality"));
     Optional<Expr> value =
-        collector
-            .flatMap(made -> ofGroup(use, made, args.getLast(), inSpark))
-            .map(aggregate -> exprs.invoke(node, aggregate));
+        collector.flatMap(made -> ofGroup(use, made, args.getLast(), inSpark)).map(exprs::invoke);
     if (value.isEmpty()) {
       return value;
     }
@@ -117,9 +110,10 @@ final class Lists {
     }
     Expr rows =
         exprs.invoke(
-            node,
             new Invocation(
+                call.at(),
                 "count",
+                false,
                 List.of(),
                 false,
                 false,
@@ -131,10 +125,10 @@ final class Lists {
   }
 
   /** The parts that a node makes, if it splits a text for this call. */
-  Optional<Parts> parts(SqlNode node, Invocation user) {
+  Optional<Parts> parts(Expression node, Invocation user) {
     return Optional.of(node)
-        .filter(SqlCall.class::isInstance)
-        .map(call -> Invocation.of((SqlCall) call))
+        .filter(Invocation.class::isInstance)
+        .map(Invocation.class::cast)
         .filter(call -> SPLITTERS.contains(call.name()) && call.args().size() == 2)
         .map(
             call ->
@@ -147,16 +141,16 @@ final class Lists {
     return SPARK_ONLY.contains(list.name())
         || (!COLLECTORS.contains(list.name())
             && list.args().size() == 1
-            && list.args().getFirst() instanceof SqlCall inner
-            && isSparks(Invocation.of(inner)));
+            && list.args().getFirst() instanceof Invocation inner
+            && isSparks(inner));
   }
 
   /** Such a list has no nulls, so it may be empty although its group is not. */
   private static boolean isDeduplicated(Invocation list) {
     return DEDUPLICATORS.contains(list.name())
         || (SORTERS.contains(list.name())
-            && list.args().getFirst() instanceof SqlCall inner
-            && isDeduplicated(Invocation.of(inner)));
+            && list.args().getFirst() instanceof Invocation inner
+            && isDeduplicated(inner));
   }
 
   /** Unlike IN with parentheses, it takes no notice of null items. */
@@ -198,7 +192,7 @@ final class Lists {
     return Functions.choose(conditions, Nodes.concat(items, List.of(Literals.NULL)));
   }
 
-  private Expr ofParts(Use use, Parts parts, SqlNode argument) {
+  private Expr ofParts(Use use, Parts parts, Expression argument) {
     return switch (use) {
       case COUNT -> parts.count();
       case SEARCH -> parts.contain(exprs.bind(argument));
@@ -220,25 +214,25 @@ final class Lists {
     }
     boolean sorts = SORTERS.contains(list.name());
     if (!(sorts || DEDUPLICATORS.contains(list.name()))
-        || !(list.requirePlain().args().getFirst() instanceof SqlCall inner)) {
+        || !(list.requirePlain().args().getFirst() instanceof Invocation inner)) {
       return Optional.empty();
     }
     boolean keepsOrder = use != Use.COUNT && list.name().equals("array_distinct");
-    return collector(Invocation.of(inner), use, foreign)
+    return collector(inner, use, foreign)
         .map(
             made ->
                 sorts
-                    ? made.orderedBy(made.args())
+                    ? made.orderedBy(List.of(new OrderItem(made.args().getFirst(), false, false)))
                     : made.with(foreign ? made.name() : "collect_set", made.args())
                         .ofDistinctValues()
                         .orderedBy(keepsOrder ? made.order() : List.of()));
   }
 
   private Optional<Invocation> ofGroup(
-      Use use, Invocation list, SqlNode argument, boolean inSpark) {
+      Use use, Invocation list, Expression argument, boolean inSpark) {
     boolean skipsNulls = inSpark || list.name().startsWith("collect_");
     if (use == Use.JOIN) {
-      SqlNode item = list.args().getFirst();
+      Expression item = list.args().getFirst();
       return Optional.of(list.with("string_agg", List.of(inSpark ? joined(item) : item, argument)));
     }
     if (use == Use.COUNT) {
@@ -253,11 +247,8 @@ final class Lists {
         : Optional.empty();
   }
 
-  private static SqlNode joined(SqlNode item) {
-    var name = new SqlIdentifier(ForeignTextFunctions.JOINED_ITEM, item.getParserPosition());
-    return new SqlUnresolvedFunction(
-            name, null, null, null, null, SqlFunctionCategory.USER_DEFINED_FUNCTION)
-        .createCall(item.getParserPosition(), item);
+  private static Expression joined(Expression item) {
+    return Invocation.function(item.at(), ForeignTextFunctions.JOINED_ITEM, List.of(item));
   }
 
   private static Expr position(Expr value) {

@@ -3,36 +3,42 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.ForeignTextFunctions;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Case;
+import dev.daybreak.sql.syntax.Expression.In;
+import dev.daybreak.sql.syntax.Expression.LikeAny;
+import dev.daybreak.sql.syntax.Expression.Quantified;
+import dev.daybreak.sql.syntax.Expression.Row;
+import dev.daybreak.sql.syntax.Expression.Subquery;
+import dev.daybreak.sql.syntax.Expression.Text;
 import dev.daybreak.sql.syntax.Invocation;
-import dev.daybreak.sql.syntax.Operators;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlCharStringLiteral;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 
 /** Binds the tests of a value, or a row of values, against several: IN, ANY and LIKE ANY. */
 final class Memberships {
-  private static final Map<SqlKind, Function> COMPARISONS =
+  private static final Map<String, Function> COMPARISONS =
       Map.of(
-          SqlKind.EQUALS,
+          "=",
           Function.EQUAL,
-          SqlKind.NOT_EQUALS,
+          "<>",
           Function.NOT_EQUAL,
-          SqlKind.LESS_THAN,
+          "<",
           Function.LESS,
-          SqlKind.LESS_THAN_OR_EQUAL,
+          "<=",
           Function.LESS_EQUAL,
-          SqlKind.GREATER_THAN,
+          ">",
           Function.GREATER,
-          SqlKind.GREATER_THAN_OR_EQUAL,
+          ">=",
           Function.GREATER_EQUAL);
+
+  /** For each comparison, the one that is its negation. */
+  static final Map<String, String> OPPOSITES =
+      Map.of("=", "<>", "<>", "=", "<", ">=", "<=", ">", ">", "<=", ">=", "<");
 
   private final Context context;
   private final ExprBinder exprs;
@@ -42,82 +48,86 @@ final class Memberships {
     this.exprs = exprs;
   }
 
-  Expr in(SqlNode left, SqlNode right) {
-    List<Expr> values = row(left);
-    if (!(right instanceof SqlNodeList)) {
+  /** Leaves any NOT to the caller. */
+  Expr in(In test) {
+    List<Expr> values = row(test.value());
+    if (test.among() instanceof Subquery(var _, var query)) {
       return values.size() == 1
-          ? context.subqueries.any(Function.EQUAL, values.getFirst(), exprs.subquery(right))
-          : context.subqueries.in(values, exprs.subquery(right));
+          ? context.subqueries.any(Function.EQUAL, values.getFirst(), exprs.subquery(query))
+          : context.subqueries.in(values, exprs.subquery(query));
     }
-    List<SqlNode> list =
-        Invocation.items(right).size() == 1
-            ? Lists.written(Invocation.items(right).getFirst())
-            : null;
+    List<Expression> items = Row.itemsOf(test.among());
+    List<Expression> list = items.size() == 1 ? Lists.written(items.getFirst()) : null;
     if (list != null && values.size() == 1) {
       return Lists.contain(exprs.bindAll(list), values.getFirst());
     }
+    if (!(test.among() instanceof Row)) {
+      return exprs.invoke(
+          Invocation.function(test.at(), "contains", List.of(test.among(), test.value())));
+    }
     if (values.size() == 1) {
-      return Comparisons.in(values.getFirst(), exprs.bindAll(Invocation.items(right)));
+      return Comparisons.in(values.getFirst(), exprs.bindAll(items));
     }
     return Exprs.connect(
         Function.OR,
-        Invocation.items(right).stream()
+        items.stream()
             .map(item -> context.text.at(item, () -> Comparisons.ofRows("=", values, row(item))))
             .toList());
   }
 
-  /** With ANY or ALL, one test for each pattern. */
-  Expr like(SqlCall call) {
-    Invocation like = Invocation.of(call);
-    Invocation patterns = call.operand(1) instanceof SqlCall list ? Invocation.of(list) : like;
-    if (!Set.of(Operators.ANY_PATTERN, Operators.ALL_PATTERNS).contains(patterns.name())) {
-      return exprs.invoke(call, like);
-    }
-    Expr value = exprs.bind(call.operand(0));
-    Expr escape = call.operandCount() > 2 ? exprs.bind(call.operand(2)) : null;
+  /** One test for each pattern. */
+  Expr like(LikeAny test) {
+    Expr value = exprs.bind(test.value());
+    Expr escape = test.escape() == null ? null : exprs.bind(test.escape());
     return Exprs.connect(
-        patterns.name().equals(Operators.ANY_PATTERN) ? Function.OR : Function.AND,
-        exprs.bindAll(patterns.args()).stream()
-            .map(pattern -> ForeignTextFunctions.like(like.name(), value, pattern, escape))
+        test.all() ? Function.AND : Function.OR,
+        exprs.bindAll(test.patterns()).stream()
+            .map(pattern -> ForeignTextFunctions.like(test.operator(), value, pattern, escape))
             .toList());
   }
 
-  /** The conditions of a CASE. Calcite writes {@code CASE 'a' WHEN x} as {@code WHEN 'a' = x}. */
-  List<Expr> conditions(List<SqlNode> whens) {
-    List<SqlNode> first = Invocation.items(whens.getFirst());
-    if (!whens.stream()
-        .allMatch(
-            when ->
-                when.getKind() == SqlKind.EQUALS
-                    && Invocation.items(when).getFirst() instanceof SqlCharStringLiteral text
-                    && text.getParserPosition().equals(first.getFirst().getParserPosition()))) {
-      return exprs.bindAll(whens);
+  /**
+   * The conditions of a CASE. In {@code CASE '9' WHEN x}, the text has one type for all branches.
+   */
+  List<Expr> conditions(Case choice) {
+    if (!(choice.subject() instanceof Text subject)) {
+      return exprs.bindAll(choice.conditions());
     }
-    Expr value = exprs.bind(first.getFirst());
-    List<Expr> items =
-        whens.stream().map(when -> exprs.bindOperand(Invocation.items(when).getLast())).toList();
+    Expr value = exprs.bind(subject);
+    List<Expr> items = choice.whens().stream().map(exprs::bindOperand).toList();
     return Comparisons.typedAlike(Function.EQUAL, value, items).stream()
         .map(item -> Comparisons.equal(value, item))
         .toList();
   }
 
-  List<Expr> row(SqlNode node) {
-    return exprs.bindAll(node.getKind() == SqlKind.ROW ? Invocation.items(node) : List.of(node));
+  List<Expr> row(Expression node) {
+    return exprs.bindAll(Row.itemsOf(node));
   }
 
-  Expr any(SqlCall call, SqlKind comparison) {
+  /** A comparison holds for all if its opposite holds for none. */
+  Expr quantified(Quantified test) {
+    String opposite = OPPOSITES.get(test.comparison());
+    if (opposite == null) {
+      throw context.text.unsupported(test, "ALL after this operator");
+    }
+    return test.all() ? Build.not(any(test, opposite)) : any(test, test.comparison());
+  }
+
+  private Expr any(Quantified test, String comparison) {
     Function function = Objects.requireNonNull(COMPARISONS.get(comparison));
-    Expr value = exprs.bind(call.operand(0));
-    List<SqlNode> items =
-        call.operand(1) instanceof SqlNodeList list && list.size() == 1
-            ? Lists.written(list.getFirst())
-            : null;
-    return items == null
-        ? context.subqueries.any(function, value, exprs.subquery(call.operand(1)))
-        : Exprs.connect(
-            Function.OR,
-            Comparisons.typedAlike(function, value, exprs.bindAll(items)).stream()
-                .map(item -> Comparisons.compare(function, value, item))
-                .toList());
+    Expr value = exprs.bind(test.value());
+    if (test.among() instanceof Subquery(var _, var query)) {
+      return context.subqueries.any(function, value, exprs.subquery(query));
+    }
+    List<Expression> items = Lists.written(test.among());
+    if (items == null) {
+      throw context.text.unsupported(
+          test.among(), "ANY or ALL of anything but a query or a written list");
+    }
+    return Exprs.connect(
+        Function.OR,
+        Comparisons.typedAlike(function, value, exprs.bindAll(items)).stream()
+            .map(item -> Comparisons.compare(function, value, item))
+            .toList());
   }
 }

@@ -11,27 +11,23 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.syntax.ColumnNames;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.Row;
+import dev.daybreak.sql.syntax.Expression.Text;
+import dev.daybreak.sql.syntax.Expression.Truth;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Position;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Source;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlCharStringLiteral;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlPivot;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlUnpivot;
-import org.apache.calcite.sql.fun.SqlStdOperatorTable;
-import org.apache.calcite.sql.parser.SqlParserPos;
-import org.apache.calcite.sql.type.SqlTypeName;
 
 /** PIVOT, which is a grouping with a filter for each new column, and UNPIVOT. */
 final class Pivots {
@@ -42,61 +38,63 @@ final class Pivots {
   }
 
   /** Groups by the columns that the clause does not name. */
-  Table pivot(Table source, SqlPivot pivot, Scope scope) {
-    SqlParserPos at = pivot.getParserPosition();
+  Table pivot(Table source, Source.Pivot pivot, Scope scope) {
+    Position at = pivot.at();
+    List<Name> axes = pivot.axes();
     Set<String> used =
-        pivot.usedColumnNames().stream().map(Names::fold).collect(Collectors.toSet());
-    List<SqlNode> keys =
+        Stream.concat(axes.stream(), pivot.aggregates().stream().map(Pivots::unnamed))
+            .flatMap(part -> SyntaxTrees.find(part, Name.class))
+            .map(name -> Names.fold(name.last()))
+            .collect(Collectors.toSet());
+    List<Name> keys =
         source.names().stream()
             .filter(name -> !used.contains(Names.fold(name)))
-            .<SqlNode>map(name -> new SqlIdentifier(name, at))
+            .map(name -> new Name(at, name))
             .toList();
-    List<SqlNode> axes = Invocation.items(pivot.axisList);
-    List<SqlNode> items = new ArrayList<>(keys);
-    for (SqlNode entry : Invocation.items(pivot.inList)) {
-      List<SqlNode> values = valuesOf(entry, axes.size());
+    List<Expression> items = new ArrayList<>(keys);
+    for (Expression entry : pivot.entries()) {
+      List<Expression> values = valuesOf(entry, axes.size());
       values.forEach(value -> requireNoColumn(value, source));
-      SqlNode matches =
-          IntStream.range(0, axes.size())
-              .<SqlNode>mapToObj(
-                  i ->
-                      SqlStdOperatorTable.IS_NOT_DISTINCT_FROM.createCall(
-                          at, axes.get(i), values.get(i)))
-              .reduce((a, b) -> SqlStdOperatorTable.AND.createCall(at, a, b))
-              .orElseThrow();
-      for (SqlNode aggregate : Invocation.items(pivot.aggList)) {
-        String name = nameOf(entry, values);
-        if (aggregate.getKind() == SqlKind.AS || pivot.aggList.size() > 1) {
-          name += "_" + nameOf(aggregate, List.of(aggregate));
+      List<Expression> tests =
+          Streams.<Name, Expression, Expression>zip(
+                  axes.stream(),
+                  values.stream(),
+                  (axis, value) ->
+                      Invocation.operator(at, "is not distinct from", List.of(axis, value)))
+              .toList();
+      Expression matches =
+          tests.size() == 1 ? tests.getFirst() : Invocation.operator(at, "and", tests);
+      for (Expression aggregate : pivot.aggregates()) {
+        if (!(unnamed(aggregate) instanceof Invocation call) || call.isOperator()) {
+          throw context.text.error(
+              ErrorCode.SYNTAX_ERROR, aggregate, "PIVOT takes calls of aggregates only.");
         }
-        items.add(
-            SqlStdOperatorTable.AS.createCall(
-                at,
-                SqlStdOperatorTable.FILTER.createCall(at, unnamed(aggregate), matches),
-                new SqlIdentifier(name, at)));
+        String name = nameOf(entry);
+        if (aggregate instanceof Aliased || pivot.aggregates().size() > 1) {
+          name += "_" + nameOf(aggregate);
+        }
+        context.count(1);
+        items.add(new Aliased(at, call.filteredBy(matches), new Name(at, name)));
       }
     }
-    SqlSelect select =
-        new SqlSelect(
+    var select =
+        new Query.Block(
             at,
-            null,
-            new SqlNodeList(items, at),
-            null,
-            null,
-            new SqlNodeList(keys, at),
+            false,
+            List.of(),
+            items,
             null,
             null,
+            new Query.GroupBy(keys, false, false),
             null,
-            null,
-            null,
-            null,
+            List.of(),
             null);
     return new SelectBinder(context, source, scope).bind(select, null);
   }
 
   /** To DuckDB a name in the list is text, even if a column has it. */
-  private void requireNoColumn(SqlNode value, Table source) {
-    if (value instanceof SqlIdentifier name
+  private void requireNoColumn(Expression value, Table source) {
+    if (value instanceof Name name
         && !Scope.EMPTY.nested(source.columns()).matching(name).isEmpty()) {
       throw context.text.error(
           ErrorCode.SYNTAX_ERROR,
@@ -106,18 +104,17 @@ final class Pivots {
   }
 
   /** Gives each row once for every column in the list. */
-  Table unpivot(Table source, SqlUnpivot unpivot) {
-    if (unpivot.measureList.size() != 1 || unpivot.axisList.size() != 1) {
-      throw context.text.unsupported(unpivot, "UNPIVOT into several columns of values");
-    }
-    List<Column> turned = new ArrayList<>();
-    List<String> labels = new ArrayList<>();
-    for (SqlNode entry : Invocation.items(unpivot.inList)) {
-      Column column =
-          FromBinder.column(source, (SqlIdentifier) valuesOf(entry, 1).getFirst(), context.text);
-      turned.add(column);
-      labels.add(entry.getKind() == SqlKind.AS ? nameOf(entry, List.of()) : column.name());
-    }
+  Table unpivot(Table source, Source.Unpivot unpivot) {
+    List<Column> turned =
+        unpivot.columns().stream()
+            .map(name -> FromBinder.column(source, name, context.text))
+            .toList();
+    List<String> labels =
+        Streams.zip(
+                unpivot.labels().stream(),
+                turned.stream(),
+                (label, column) -> label.map(Pivots::nameOf).orElse(column.name()))
+            .toList();
     List<Column> kept =
         source.columns().stream()
             .filter(column -> !column.qualifiedOnly() && !turned.contains(column))
@@ -138,15 +135,13 @@ final class Pivots {
     context.count((long) projections.size() * projections.getFirst().size());
     List<Symbol> outputs = context.symbolsLike(projections.getFirst());
     Node node = new Node.Expand(rows.node(), outputs, projections);
-    if (!unpivot.includeNulls) {
+    if (!unpivot.includeNulls()) {
       node = Nodes.filter(node, List.of(Build.isNotNull(outputs.get(kept.size() + 1))));
     }
     List<String> names =
         Nodes.concat(
             kept.stream().map(Column::name).toList(),
-            Stream.of(unpivot.axisList, unpivot.measureList)
-                .map(list -> list.getFirst().toString())
-                .toList());
+            List.of(unpivot.axis().toString(), unpivot.measure().toString()));
     // The source's order lasts, and within each of its rows that of the list counts.
     List<SortKey> order =
         Streams.zip(
@@ -159,11 +154,8 @@ final class Pivots {
         .beside(Column.tablesBeside(source.columns()));
   }
 
-  private List<SqlNode> valuesOf(SqlNode entry, int count) {
-    List<SqlNode> values =
-        unnamed(entry) instanceof SqlNodeList list
-            ? Invocation.items(list)
-            : List.of(unnamed(entry));
+  private List<Expression> valuesOf(Expression entry, int count) {
+    List<Expression> values = Row.itemsOf(unnamed(entry));
     if (values.size() != count) {
       throw context.text.error(
           ErrorCode.SYNTAX_ERROR, entry, "This entry must have %d value(s).".formatted(count));
@@ -171,26 +163,17 @@ final class Pivots {
     return values;
   }
 
-  private static SqlNode unnamed(SqlNode entry) {
-    return entry.getKind() == SqlKind.AS ? ((SqlCall) entry).operand(0) : entry;
+  private static Expression unnamed(Expression entry) {
+    return entry instanceof Aliased named ? named.value() : entry;
   }
 
-  private static String nameOf(SqlNode entry, List<SqlNode> values) {
-    List<SqlNode> parts =
-        entry.getKind() == SqlKind.AS ? Invocation.items(entry).subList(1, 2) : values;
-    return parts.stream()
-        .flatMap(
-            part ->
-                part instanceof SqlNodeList list
-                    ? Invocation.items(list).stream()
-                    : Stream.of(part))
-        .map(
-            part ->
-                part instanceof SqlCharStringLiteral text
-                    ? text.getValueAs(String.class)
-                    : part instanceof SqlLiteral truth && truth.getTypeName() == SqlTypeName.BOOLEAN
-                        ? Names.fold(truth.toString())
-                        : ColumnNames.of(part))
-        .collect(Collectors.joining("_"));
+  private static String nameOf(Expression entry) {
+    return switch (entry) {
+      case Aliased named -> named.name().last();
+      case Row row -> row.items().stream().map(Pivots::nameOf).collect(Collectors.joining("_"));
+      case Text text -> text.value();
+      case Truth truth -> Boolean.toString(truth.value());
+      default -> ColumnNames.of(entry);
+    };
   }
 }

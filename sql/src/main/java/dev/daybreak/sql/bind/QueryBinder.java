@@ -13,9 +13,10 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Unrounded;
-import dev.daybreak.sql.syntax.Dialect;
-import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Query.SetOperator;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
 import java.util.ArrayDeque;
@@ -24,14 +25,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlSetOperator;
-import org.apache.calcite.sql.SqlWith;
-import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a query: a SELECT, VALUES or a set operation, with its WITH and its ORDER BY. */
@@ -45,7 +38,7 @@ public final class QueryBinder {
   }
 
   /** Binds the query that a job runs. */
-  static Select bindStatement(SqlNode query, Context context) {
+  static Select bindStatement(Query query, Context context) {
     return context.text.at(
         query,
         () -> {
@@ -79,105 +72,98 @@ public final class QueryBinder {
   }
 
   /** Whether the order is the query's own, and not that of a subquery. */
-  private static boolean hasOrderBy(SqlNode query) {
+  private static boolean hasOrderBy(Query query) {
     return switch (query) {
-      case SqlOrderBy ordered -> !ordered.orderList.isEmpty();
-      case SqlWith with -> hasOrderBy(with.body);
+      case Query.Ordered ordered -> !ordered.order().isEmpty();
+      case Query.With with -> hasOrderBy(with.body());
       default -> false;
     };
   }
 
-  Table bind(SqlNode query, Scope scope) {
+  Table bind(Query query, Scope scope) {
     return bind(query, null, scope);
   }
 
-  private Table bind(SqlNode query, @Nullable SqlOrderBy tail, Scope scope) {
+  private Table bind(Query query, Query.@Nullable Ordered tail, Scope scope) {
     return text.at(
         query,
         () ->
             switch (query) {
-              case SqlWith with -> bind(with.body, tail, declare(with, scope));
-              case SqlSelect select ->
+              case Query.With with -> bind(with.body(), tail, declare(with, scope));
+              case Query.Block select ->
                   new SelectBinder(context, from(select, scope), scope).bind(select, tail);
-              case SqlNode _ when tail != null -> {
+              case Query _ when tail != null -> {
                 Table source = bind(query, scope);
                 yield new SelectBinder(context, source, scope).bindOrder(tail, source.synonyms());
               }
-              case SqlOrderBy ordered -> bind(ordered.query, ordered, scope);
-              case SqlCall call when call.getOperator() instanceof SqlSetOperator operator ->
-                  setOperation(call, operator.isAll(), scope);
-              case SqlCall call when call.getKind() == SqlKind.VALUES ->
-                  values(Invocation.items(call).stream().map(Invocation::items).toList(), scope);
-              default ->
-                  throw text.error(
-                      ErrorCode.NOT_SUPPORTED,
-                      query,
-                      "Only a table's name or a query is supported here.");
+              case Query.Ordered ordered -> bind(ordered.query(), ordered, scope);
+              case Query.SetOperation operation -> setOperation(operation, scope);
+              case Query.Values values -> values(values.rows(), scope);
             });
   }
 
-  private Table from(SqlSelect select, Scope scope) {
-    return select.getFrom() == null || Dialect.isNoTable(select.getFrom())
+  private Table from(Query.Block select, Scope scope) {
+    return select.from() == null
         ? new Table(FromBinder.ONE_ROW, List.of())
-        : new FromBinder(context).bind(select.getFrom(), scope);
+        : new FromBinder(context).bind(select.from(), scope);
   }
 
-  private Scope declare(SqlWith with, Scope scope) {
+  private Scope declare(Query.With with, Scope scope) {
     Scope declared = scope;
-    for (SqlWithItem item : TableNames.items(with, text)) {
-      String name = item.name.getSimple();
-      boolean repeated = TableNames.timesRead(with, name) > 1;
-      declared = declared.with(name, new WithQuery(context, item, declared, repeated));
+    for (Query.Definition item : TableNames.items(with, text)) {
+      boolean repeated = TableNames.timesRead(with, item.name()) > 1;
+      declared = declared.with(item.name(), new WithQuery(context, item, declared, repeated));
     }
     return declared;
   }
 
-  private Table setOperation(SqlCall call, boolean all, Scope scope) {
+  private Table setOperation(Query.SetOperation last, Scope scope) {
     // Binding recurses for each, and each is at least a union over a projection.
-    Trees.requireDepth(2 * operationsInChain(call));
+    Trees.requireDepth(2 * operationsInChain(last));
     SetOperations sets = new SetOperations(context);
-    List<Table> inputs = new ArrayList<>();
-    boolean byName = false;
-    for (SqlNode operand : operands(call)) {
-      if (byName) {
+    Deque<Query.SetOperation> links = links(last);
+    List<Table> inputs = new ArrayList<>(List.of(bind(links.getFirst().left(), scope)));
+    for (Query.SetOperation link : links) {
+      if (link.byName()) {
         Table left =
-            inputs.size() == 1 ? inputs.getFirst() : sets.combine(SqlKind.UNION, all, inputs);
-        inputs = new ArrayList<>(sets.alignedByName(List.of(left, bind(operand, scope))));
-      } else if (!Dialect.isByName(operand)) {
-        inputs.add(bind(operand, scope));
+            inputs.size() == 1
+                ? inputs.getFirst()
+                : sets.combine(SetOperator.UNION, last.all(), inputs);
+        inputs = new ArrayList<>(sets.alignedByName(List.of(left, bind(link.right(), scope))));
+      } else {
+        inputs.add(bind(link.right(), scope));
       }
-      byName = Dialect.isByName(operand);
     }
-    return sets.combine(call.getKind(), all, inputs);
+    return sets.combine(last.operator(), last.all(), inputs);
   }
 
-  private static int operationsInChain(SqlCall last) {
+  private static int operationsInChain(Query last) {
     int count = 0;
-    for (SqlNode left = last;
-        left instanceof SqlCall operation && operation.isA(SqlKind.SET_QUERY);
-        left = operands(operation).getFirst()) {
+    for (Query left = last;
+        left instanceof Query.SetOperation operation;
+        left = links(operation).getFirst().left()) {
       count++;
     }
     return count;
   }
 
-  /** A chain of UNIONs of one kind is one operation. */
-  private static List<SqlNode> operands(SqlCall operation) {
-    Deque<SqlNode> operands = new ArrayDeque<>(Invocation.items(operation));
-    while (operation.getKind() == SqlKind.UNION
-        && operands.getFirst() instanceof SqlCall left
-        && left.getOperator().equals(operation.getOperator())) {
-      operands.removeFirst();
-      Invocation.items(left).reversed().forEach(operands::addFirst);
+  /** A chain of UNIONs of one kind is one operation. Its links are in written order. */
+  private static Deque<Query.SetOperation> links(Query.SetOperation last) {
+    Deque<Query.SetOperation> links = new ArrayDeque<>(List.of(last));
+    while (last.operator() == SetOperator.UNION
+        && links.getFirst().left() instanceof Query.SetOperation left
+        && left.operator() == SetOperator.UNION
+        && left.all() == last.all()) {
+      links.addFirst(left);
     }
-    return List.copyOf(operands);
+    return links;
   }
 
-  Table values(List<List<SqlNode>> rowNodes, Scope scope) {
+  Table values(List<List<Expression>> rowNodes, Scope scope) {
     ExprBinder exprs = new ExprBinder(context, scope.nested(List.of()));
     int width = rowNodes.getFirst().size();
     List<List<Expr>> rows = new ArrayList<>();
-    for (List<SqlNode> row : rowNodes) {
+    for (List<Expression> row : rowNodes) {
       rows.add(row.stream().map(value -> exprs.bindPerRow(value, "VALUES")).toList());
       if (rows.getLast().size() != width) {
         throw text.error(

@@ -3,6 +3,7 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.SqlText;
 import java.util.HashMap;
@@ -14,7 +15,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,7 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
   }
 
   /** The column of the innermost FROM that the name means. */
-  Optional<Column> findLocal(SqlIdentifier name, SqlText text) {
+  Optional<Column> findLocal(Name name, SqlText text) {
     List<Column> found = matching(name);
     if (found.size() > 1) {
       throw text.error(
@@ -66,19 +66,19 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
   }
 
   /** The columns of the innermost FROM that the name may mean. */
-  List<Column> matching(SqlIdentifier name) {
-    return columns.stream().filter(column -> matches(column, name.names)).toList();
+  List<Column> matching(Name name) {
+    return columns.stream().filter(column -> matches(column, name.parts())).toList();
   }
 
   /** The column that the name means, in the nearest query that has one. */
-  Optional<Column> find(SqlIdentifier name, SqlText text) {
+  Optional<Column> find(Name name, SqlText text) {
     Optional<Column> local = findLocal(name, text);
     return local.isPresent() || outer == null ? local : outer.find(name, text);
   }
 
   /** The sampled tables that the search for a name passes, and that would end it if they had it. */
-  Set<String> tablesPassedBy(SqlIdentifier name) {
-    String table = String.join(".", name.names.subList(0, name.names.size() - 1));
+  Set<String> tablesPassedBy(Name name) {
+    String table = name.qualifier();
     Set<String> passed = new HashSet<>();
     for (Scope each = this; each != null && each.matching(name).isEmpty(); each = each.outer) {
       passed.addAll(
@@ -91,7 +91,7 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
   }
 
   /** Whether some query around this one has such a column. */
-  boolean isOuter(SqlIdentifier name) {
+  boolean isOuter(Name name) {
     return outer != null && (!outer.matching(name).isEmpty() || outer.isOuter(name));
   }
 

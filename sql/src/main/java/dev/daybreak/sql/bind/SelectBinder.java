@@ -16,8 +16,12 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
-import dev.daybreak.sql.syntax.Dialect;
-import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.EveryColumn;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.Star;
+import dev.daybreak.sql.syntax.OrderItem;
+import dev.daybreak.sql.syntax.Query;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,11 +36,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlWindow;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT, and stacks their operators in the order that SQL gives them. */
@@ -72,36 +71,35 @@ final class SelectBinder {
   }
 
   /** The source's rows as they are, under an ORDER BY. */
-  Table bindOrder(SqlOrderBy tail, List<Column> synonyms) {
+  Table bindOrder(Query.Ordered tail, List<Column> synonyms) {
     synonyms.forEach(column -> exprs.addAlias(column.name(), column.value(), column.value()));
-    outputs.add(SqlIdentifier.star(tail.getParserPosition()));
-    List<Ordering> order = outputs.order(Invocation.items(tail.orderList));
-    order.forEach(key -> exprs.requirePerRow(key.value(), tail.orderList, "this ORDER BY"));
+    outputs.add(new Star(tail.at(), null, List.of(), List.of()));
+    List<Ordering> order = outputs.order(tail.order());
+    order.forEach(
+        key -> exprs.requirePerRow(key.value(), tail.order().getFirst(), "this ORDER BY"));
     return finish(order, UnaryOperator.identity(), false, tail);
   }
 
-  Table bind(SqlSelect select, @Nullable SqlOrderBy tail) {
-    List<SqlNode> distinctOn =
-        Dialect.distinctOnKeys(Invocation.items(select.getSelectList()).getFirst());
-    Table unnested = bindList(select, !distinctOn.isEmpty());
-    SqlNode where = select.getWhere();
+  Table bind(Query.Block select, Query.@Nullable Ordered tail) {
+    List<OrderItem> distinctOn =
+        select.distinctOn().stream().map(key -> new OrderItem(key, false, false)).toList();
+    Table unnested = bindList(select);
+    Expression where = select.where();
     rows.where(
         where == null
             ? Exprs.TRUE
             : exprs.requirePerRow(exprs.bindCondition(where), where, "WHERE"));
-    SqlNode having = select.getHaving();
-    List<SqlNode> written = Invocation.items(select.getGroup());
-    List<SqlNode> groupBy = written.stream().filter(key -> !Dialect.isHasRows(key)).toList();
-    List<Set<Key>> sets = groupingSets(groupBy);
+    Expression having = select.having();
+    Query.GroupBy groupBy = select.groupBy();
+    List<Set<Key>> sets = groupBy == null ? List.of(Set.of()) : groupingSets(groupBy);
     // An ALL that finds no key groups nothing, in DuckDB.
-    boolean groups =
-        select.getGroup() != null && !(isEveryColumn(groupBy) && sets.getFirst().isEmpty());
+    boolean groups = groupBy != null && !(isEveryColumn(groupBy) && sets.getFirst().isEmpty());
     if (sets.size() > 1) {
       // Only now are the keys known that the list may read, which are not their values.
       exprs = new ExprBinder(context, scope, fromOrder, exprs.shapes);
       exprs.aggregation.groupBy(Keys.of(sets, context));
       outputs = new SelectList(context.text, from, exprs, outputs);
-      bindList(select, !distinctOn.isEmpty());
+      bindList(select);
     } else if (groups || having != null) {
       exprs.aggregation.groupBy(Keys.of(sets, context));
     }
@@ -110,7 +108,7 @@ final class SelectBinder {
         having == null
             ? null
             : exprs.requireNoWindow(exprs.bindCondition(having), having, "HAVING");
-    if (groupBy.size() < written.size()) {
+    if (groupBy != null && groupBy.needsRows()) {
       Expr count =
           exprs.aggregation.accumulator(false).aggregate(AggregateFunction.COUNT, List.of());
       groupFilter =
@@ -118,9 +116,8 @@ final class SelectBinder {
               Comparisons.compare(Function.GREATER, count, Build.bigint(0)),
               groupFilter == null ? Exprs.TRUE : groupFilter);
     }
-    Expr qualify = select.getQualify() == null ? null : exprs.bindCondition(select.getQualify());
-    List<Ordering> order =
-        outputs.order(tail == null ? List.of() : Invocation.items(tail.orderList));
+    Expr qualify = select.qualify() == null ? null : exprs.bindCondition(select.qualify());
+    List<Ordering> order = outputs.order(tail == null ? List.of() : tail.order());
 
     List<Expr> distinctKeys = outputs.order(distinctOn).stream().map(Ordering::value).toList();
 
@@ -158,17 +155,13 @@ final class SelectBinder {
       first.addTo(rows, List.of(), perGroup);
       rows.filter(Comparisons.equal(number, Build.bigint(1)));
     }
-    return finish(order, perGroup, select.isDistinct(), tail);
+    return finish(order, perGroup, select.distinct(), tail);
   }
 
   /** Binds the output columns, and gives the items of their UNNEST, if they have one. */
-  private @Nullable Table bindList(SqlSelect select, boolean hasDistinctOn) {
-    Invocation.items(select.getWindowList())
-        .forEach(window -> exprs.windowBinder.declare((SqlWindow) window));
-    List<SqlNode> items = Invocation.items(select.getSelectList());
-    Table unnested =
-        exprs.allowingUnnest(
-            () -> items.subList(hasDistinctOn ? 1 : 0, items.size()).forEach(outputs::add));
+  private @Nullable Table bindList(Query.Block select) {
+    select.windows().forEach(exprs.windowBinder::declare);
+    Table unnested = exprs.allowingUnnest(() -> select.items().forEach(outputs::add));
     if (outputs.columns().isEmpty()) {
       throw context.text.error(
           ErrorCode.SYNTAX_ERROR, select, "EXCLUDE leaves this SELECT no columns.");
@@ -176,25 +169,27 @@ final class SelectBinder {
     return unnested;
   }
 
-  private static boolean isEveryColumn(List<SqlNode> items) {
-    return items.size() == 1 && Dialect.isEveryColumn(items.getFirst());
+  private static boolean isEveryColumn(Query.GroupBy groupBy) {
+    return groupBy.items().size() == 1 && groupBy.items().getFirst() instanceof EveryColumn;
   }
 
-  private List<Set<Key>> groupingSets(List<SqlNode> items) {
-    if (isEveryColumn(items)) {
+  private List<Set<Key>> groupingSets(Query.GroupBy groupBy) {
+    if (isEveryColumn(groupBy)) {
       return List.of(
           IntStream.range(0, outputs.columns().size())
               .filter(this::isKeyOfAll)
               .mapToObj(outputs::key)
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
-    return new GroupingSets(
-            item -> {
-              Key key = outputs.key(item);
-              exprs.requirePerRow(key.value(), item, "GROUP BY");
-              return key;
-            })
-        .of(items);
+    List<Set<Key>> sets =
+        new GroupingSets(
+                item -> {
+                  Key key = outputs.key(item);
+                  exprs.requirePerRow(key.value(), item, "GROUP BY");
+                  return key;
+                })
+            .of(groupBy.items());
+    return groupBy.distinct() ? sets.stream().distinct().toList() : sets;
   }
 
   private boolean isKeyOfAll(int output) {
@@ -205,7 +200,7 @@ final class SelectBinder {
   }
 
   /** Groups the rows, and gives what turns an expression over rows into one over groups. */
-  private UnaryOperator<Expr> group(SqlSelect select) {
+  private UnaryOperator<Expr> group(Query.Block select) {
     Set<Symbol> ungrouped = new HashSet<>(rows.node().outputs());
     Map<Expr, Expr> values = exprs.aggregation.addTo(rows);
     fromOrder.forEach(key -> values.put(key.value(), new Literal.Null(key.value().type())));
@@ -215,7 +210,7 @@ final class SelectBinder {
       Expr replaced = context.subqueries.replace(expr, values);
       for (Symbol symbol : context.subqueries.inputsOf(replaced)) {
         if (ungrouped.contains(symbol)) {
-          Optional<SqlIdentifier> mention = exprs.mentionOf(symbol);
+          Optional<Name> mention = exprs.mentionOf(symbol);
           throw context.text.error(
               ErrorCode.UNKNOWN_NAME,
               mention.isPresent() ? mention.get() : select,
@@ -231,7 +226,7 @@ final class SelectBinder {
       List<Ordering> order,
       UnaryOperator<Expr> perGroup,
       boolean distinct,
-      @Nullable SqlOrderBy tail) {
+      Query.@Nullable Ordered tail) {
     List<Expr> values =
         outputs.columns().stream().map(column -> perGroup.apply(column.value())).toList();
     List<Symbol> symbols = rows.compute(values);
@@ -254,7 +249,7 @@ final class SelectBinder {
               .allMatch(key -> visible.containsAll(context.subqueries.inputsOf(key.value())))) {
         throw context.text.error(
             ErrorCode.UNKNOWN_NAME,
-            tail.orderList,
+            tail.order().getFirst(),
             "With SELECT DISTINCT, ORDER BY may use the output columns only.");
       }
     }
@@ -267,10 +262,13 @@ final class SelectBinder {
             Stream.concat(visible.stream(), sortKeys.stream().map(SortKey::symbol))
                 .distinct()
                 .toList());
-    if (tail != null && (tail.offset != null || tail.fetch != null)) {
+    if (tail != null && (tail.offset() != null || tail.limit() != null)) {
       node =
           new Node.Sort(
-              node, sortKeys, rowCount(tail.offset, 0), rowCount(tail.fetch, Node.Sort.NO_LIMIT));
+              node,
+              sortKeys,
+              rowCount(tail.offset(), 0),
+              rowCount(tail.limit(), Node.Sort.NO_LIMIT));
     }
     List<Column> columns =
         IntStream.range(0, values.size())
@@ -283,9 +281,20 @@ final class SelectBinder {
     return new Table(node, columns, sortKeys).beside(Column.tablesBeside(outputs.columns()));
   }
 
-  private long rowCount(@Nullable SqlNode node, long otherwise) {
-    return node == null
-        ? otherwise
-        : context.text.at(node, () -> Literals.whole(exprs.bind(node), "A number of rows"));
+  private long rowCount(@Nullable Expression node, long otherwise) {
+    if (node == null) {
+      return otherwise;
+    }
+    long count =
+        context.text.at(
+            node,
+            () ->
+                Literals.whole(
+                    new ExprBinder(context, Scope.EMPTY).bind(node), "A number of rows"));
+    if (count < 0) {
+      throw context.text.error(
+          ErrorCode.INVALID_ARGUMENT, node, "A number of rows must be 0 or more.");
+    }
+    return count;
   }
 }

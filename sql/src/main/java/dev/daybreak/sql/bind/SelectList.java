@@ -6,12 +6,17 @@ import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.bind.Keys.Key;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.ColumnNames;
-import dev.daybreak.sql.syntax.Dialect;
-import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.EveryColumn;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.Numeral;
+import dev.daybreak.sql.syntax.Expression.Row;
+import dev.daybreak.sql.syntax.Expression.Star;
+import dev.daybreak.sql.syntax.Expression.Text;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.SqlText;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,14 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlCharStringLiteral;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNumericLiteral;
-import org.apache.calcite.sql.SqlStarExclude;
-import org.apache.calcite.sql.SqlStarReplace;
 import org.jspecify.annotations.Nullable;
 
 /** The output columns of one SELECT, with stars written out. */
@@ -65,32 +62,27 @@ final class SelectList {
     return ofColumns.get(output);
   }
 
-  void add(SqlNode item) {
+  void add(Expression item) {
     int first = columns.size();
     if (exprs.namesColumn(() -> bind(item))) {
       ofColumns.set(first, columns.size());
     }
   }
 
-  private void bind(SqlNode item) {
-    List<SqlNode> parts = Invocation.items(item);
+  private void bind(Expression item) {
     switch (item) {
-      case SqlIdentifier star when star.isStar() -> expand(star).forEach(this::pass);
-      case SqlStarExclude _ -> {
-        List<Column> kept = new ArrayList<>(expand((SqlIdentifier) parts.getFirst()));
-        Invocation.items(parts.get(1)).forEach(name -> kept.remove(indexIn(kept, name)));
-        kept.forEach(this::pass);
+      case Star star -> {
+        List<Column> kept = new ArrayList<>(expand(star));
+        star.excluded().forEach(name -> kept.remove(indexIn(kept, name)));
+        replace(kept, star.replaced());
       }
-      case SqlStarReplace _ ->
-          replace(expand((SqlIdentifier) parts.getFirst()), Invocation.items(parts.get(1)));
-      case SqlCall alias when alias.getKind() == SqlKind.AS -> {
-        String name = ((SqlIdentifier) parts.get(1)).getSimple();
+      case Aliased(var _, var written, var alias) -> {
+        String name = alias.last();
         aliased.set(columns.size());
         renamed.set(
             columns.size(),
-            !(parts.getFirst() instanceof SqlIdentifier column
-                && NameCase.same(column.names.getLast(), name)));
-        Expr value = put(Column.of(name, exprs.bind(parts.getFirst())), parts.getFirst());
+            !(written instanceof Name column && NameCase.same(column.last(), name)));
+        Expr value = put(Column.of(name, exprs.bind(written)), written);
         exprs.addAlias(name, value, perRow(value));
         exprs.shapes.addAlias(name, shapes.getLast());
       }
@@ -117,20 +109,19 @@ final class SelectList {
     }
   }
 
-  private void replace(List<Column> all, List<SqlNode> replacements) {
-    Map<Integer, List<SqlNode>> pairs = new HashMap<>();
-    for (SqlNode replacement : replacements) {
-      List<SqlNode> pair = Invocation.items(replacement);
-      if (pairs.put(indexIn(all, pair.get(1)), pair) != null) {
-        throw text.error(ErrorCode.SYNTAX_ERROR, pair.get(1), "This column is replaced twice.");
+  private void replace(List<Column> all, List<Aliased> replacements) {
+    Map<Integer, Aliased> byPlace = new HashMap<>();
+    for (Aliased replacement : replacements) {
+      if (byPlace.put(indexIn(all, replacement.name()), replacement) != null) {
+        throw text.error(
+            ErrorCode.SYNTAX_ERROR, replacement.name(), "This column is replaced twice.");
       }
     }
     for (int i = 0; i < all.size(); i++) {
-      List<SqlNode> pair = pairs.get(i);
-      if (pair == null) {
-        pass(all.get(i));
+      if (byPlace.get(i) instanceof Aliased(var _, var value, var name)) {
+        put(Column.of(name.last(), exprs.bind(value)), value);
       } else {
-        put(Column.of(pair.get(1).toString(), exprs.bind(pair.getFirst())), pair.getFirst());
+        pass(all.get(i));
       }
     }
   }
@@ -140,7 +131,7 @@ final class SelectList {
     put(column.with(exprs.valueOf(column)), exprs.shapes.of(column));
   }
 
-  private Expr put(Column column, SqlNode written) {
+  private Expr put(Column column, Expression written) {
     return put(column, exprs.shapes.of(written));
   }
 
@@ -161,7 +152,7 @@ final class SelectList {
   }
 
   /** Binds a key of GROUP BY. One that repeats an output column is that column. */
-  Key key(SqlNode node) {
+  Key key(Expression node) {
     int output = position(node);
     if (output >= 0) {
       return key(output);
@@ -186,11 +177,11 @@ final class SelectList {
   }
 
   /** The place of the output column that a number stands for, or -1 for any other node. */
-  private int position(SqlNode node) {
-    if (!(node instanceof SqlNumericLiteral number) || !number.isInteger()) {
+  private int position(Expression node) {
+    if (!(node instanceof Numeral number) || !number.isInteger()) {
       return -1;
     }
-    double position = number.getValueAs(BigDecimal.class).doubleValue();
+    double position = Double.parseDouble(number.written());
     if (position < 1 || position > columns.size()) {
       throw text.error(
           ErrorCode.UNKNOWN_NAME,
@@ -201,25 +192,23 @@ final class SelectList {
   }
 
   /** The places of the output columns that a bare name may mean. */
-  private IntStream named(SqlNode node) {
-    return node instanceof SqlIdentifier name && name.isSimple()
+  private IntStream named(Expression node) {
+    return node instanceof Name name && name.isSimple()
         ? IntStream.range(0, columns.size())
-            .filter(i -> NameCase.same(columns.get(i).name(), name.getSimple()))
+            .filter(i -> NameCase.same(columns.get(i).name(), name.last()))
         : IntStream.empty();
   }
 
   /** The keys of an ORDER BY, in which a bare name means an output column if it can. */
-  List<Ordering> order(List<SqlNode> items) {
+  List<Ordering> order(List<OrderItem> items) {
     List<Ordering> order = new ArrayList<>();
-    for (SqlNode node : items) {
-      OrderItem item = OrderItem.of(node);
-      if (node.getKind() == SqlKind.ROW) {
-        Invocation.items(node)
-            .forEach(value -> order.add(new Ordering(exprs.bind(value), false, false)));
+    for (OrderItem item : items) {
+      if (item.value() instanceof Row row && !item.descending() && !item.nullsFirst()) {
+        row.items().forEach(value -> order.add(new Ordering(exprs.bind(value), false, false)));
         continue;
       }
       List<Expr> values =
-          Dialect.isEveryColumn(item.value())
+          item.value() instanceof EveryColumn
               ? columns.stream().map(Column::value).toList()
               : List.of(byName(item.value()));
       values.forEach(value -> order.add(new Ordering(value, item.descending(), item.nullsFirst())));
@@ -227,7 +216,7 @@ final class SelectList {
     return order;
   }
 
-  private Expr byName(SqlNode node) {
+  private Expr byName(Expression node) {
     // An alias wins over a column, and as in DuckDB over an earlier alias.
     OptionalInt alias = named(node).filter(aliased::get).max();
     List<Integer> meant = (alias.isPresent() ? alias.stream() : named(node)).boxed().toList();
@@ -239,7 +228,7 @@ final class SelectList {
           "\"%s\" is ambiguous, since several output columns have that name. Write its table's name before it, or give its position."
               .formatted(node));
     }
-    if (node instanceof SqlCharStringLiteral) {
+    if (node instanceof Text) {
       throw text.error(
           ErrorCode.SYNTAX_ERROR, node, "A string orders nothing. A name takes double quotes.");
     }
@@ -247,8 +236,13 @@ final class SelectList {
     return output < 0 ? exprs.bind(node) : columns.get(output).value();
   }
 
-  private List<Column> expand(SqlIdentifier star) {
-    String table = String.join(".", star.names.subList(0, star.names.size() - 1));
+  private List<Column> expand(Star star) {
+    String table =
+        switch (star.owner()) {
+          case null -> "";
+          case Name name -> name.toString();
+          default -> throw text.unsupported(star, "A star after a value");
+        };
     List<Column> found =
         from.stream()
             .filter(column -> table.isEmpty() ? !column.qualifiedOnly() : column.isIn(table))
@@ -262,8 +256,7 @@ final class SelectList {
     return found;
   }
 
-  private int indexIn(List<Column> among, SqlNode node) {
-    SqlIdentifier name = (SqlIdentifier) node;
+  private int indexIn(List<Column> among, Name name) {
     List<Column> named =
         among.stream()
             .map(

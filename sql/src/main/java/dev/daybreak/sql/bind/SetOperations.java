@@ -20,12 +20,12 @@ import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Unrounded;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Query.SetOperator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlKind;
 
 /** UNION, INTERSECT and EXCEPT. All are a union, which the last two then group and count. */
 final class SetOperations {
@@ -35,7 +35,7 @@ final class SetOperations {
     this.context = context;
   }
 
-  Table combine(SqlKind kind, boolean all, List<Table> inputs) {
+  Table combine(SetOperator kind, boolean all, List<Table> inputs) {
     int width = inputs.getFirst().columns().size();
     if (inputs.stream().anyMatch(input -> input.columns().size() != width)) {
       throw new JobException(
@@ -49,10 +49,10 @@ final class SetOperations {
     List<Type> types = columns.stream().map(values -> Coercion.common(values, true)).toList();
     List<Node> nodes = inputs.stream().map(input -> conform(input, types)).toList();
     Node node =
-        kind == SqlKind.UNION
+        kind == SetOperator.UNION
             ? union(nodes)
             : compare(kind, all ? nodes.stream().map(this::numberDuplicates).toList() : nodes);
-    if (kind == SqlKind.UNION && !all) {
+    if (kind == SetOperator.UNION && !all) {
       node = Trees.distinct(node, node.outputs());
     }
     List<Symbol> outputs = node.outputs();
@@ -141,7 +141,7 @@ final class SetOperations {
   }
 
   /** The distinct rows that are on the left, and that are (INTERSECT) or are not on the right. */
-  private Node compare(SqlKind kind, List<Node> sides) {
+  private Node compare(SetOperator kind, List<Node> sides) {
     Node tagged =
         union(List.of(tag(sides.getFirst(), Exprs.FALSE), tag(sides.getLast(), Exprs.TRUE)));
     List<Symbol> side = List.of(tagged.outputs().getLast());
@@ -157,7 +157,7 @@ final class SetOperations {
             false);
     return Nodes.filter(
         groups,
-        kind == SqlKind.INTERSECT
+        kind == SetOperator.INTERSECT
             ? List.of(onRight, Build.not(onlyRight))
             : List.of(Build.not(onRight)));
   }

@@ -1,23 +1,35 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.Case;
+import dev.daybreak.sql.syntax.Expression.Cast;
+import dev.daybreak.sql.syntax.Expression.Constant;
+import dev.daybreak.sql.syntax.Expression.EveryColumn;
+import dev.daybreak.sql.syntax.Expression.Exists;
+import dev.daybreak.sql.syntax.Expression.In;
+import dev.daybreak.sql.syntax.Expression.LikeAny;
+import dev.daybreak.sql.syntax.Expression.Member;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.NamedArgument;
+import dev.daybreak.sql.syntax.Expression.Numeral;
+import dev.daybreak.sql.syntax.Expression.Quantified;
+import dev.daybreak.sql.syntax.Expression.Row;
+import dev.daybreak.sql.syntax.Expression.Star;
+import dev.daybreak.sql.syntax.Expression.Subquery;
+import dev.daybreak.sql.syntax.Expression.Text;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
-import dev.daybreak.sql.syntax.Operators;
+import dev.daybreak.sql.syntax.SyntaxTrees;
+import dev.daybreak.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlCharStringLiteral;
-import org.apache.calcite.sql.SqlDataTypeSpec;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.util.Litmus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the expressions of one SELECT, so that two have one number if they are written alike once
@@ -28,9 +40,8 @@ final class Shapes {
   private final Context context;
   private final Scope scope;
   private final Map<Object, Integer> numbers = new HashMap<>();
-  private final IdentityHashMap<SqlNode, Integer> known = new IdentityHashMap<>();
+  private final IdentityHashMap<Expression, Integer> known = new IdentityHashMap<>();
   private final Map<String, Integer> aliases = new HashMap<>();
-  private final List<SqlNode> subqueries = new ArrayList<>();
 
   Shapes(Context context, Scope scope) {
     this.context = context;
@@ -47,26 +58,45 @@ final class Shapes {
     return number(List.of(column.value(), Names.fold(column.name())));
   }
 
-  int of(SqlNode node) {
+  int of(Expression node) {
     Integer shape = known.get(node);
     if (shape == null) {
       shape =
           switch (node) {
-            case SqlIdentifier name -> ofName(name);
-            case SqlCharStringLiteral text -> number("'" + text.getValueAs(String.class));
-            case SqlLiteral literal -> number(literal.getTypeName() + " " + literal.getValue());
-            case SqlDataTypeSpec type -> ofType(Invocation.typeName(type));
-            case SqlNodeList list -> ofParts("list", Invocation.items(list));
-            case SqlCall query when query.isA(SqlKind.QUERY) -> ofSubquery(query);
-            case SqlCall call -> ofCall(call);
-            default -> number(node);
+            case Name name -> ofName(name);
+            case Text text -> number("'" + text.value());
+            case Numeral number -> number(ExprBinder.number(number.written()));
+            case Constant _, Subquery _, Exists _ -> number(node);
+            case Cast cast ->
+                ofParts(List.of(cast.lenient(), typeOf(cast.type())), List.of(cast.value()));
+            case Case choice ->
+                ofParts(
+                    "case",
+                    Nodes.concat(
+                        Nodes.concat(choice.conditions(), choice.thens()),
+                        List.of(choice.otherwise())));
+            case Row row -> ofParts("row", row.items());
+            case Member member ->
+                ofParts("field " + Names.fold(member.name()), List.of(member.owner()));
+            case Aliased item -> ofParts("as " + item.name(), List.of(item.value()));
+            case NamedArgument item -> ofParts("as " + item.name(), List.of(item.value()));
+            case Expression.Lambda lambda -> ofParts(lambda.parameters(), List.of(lambda.body()));
+            case In in -> ofParts("in " + in.negated(), List.of(in.value(), in.among()));
+            case Quantified test ->
+                ofParts(test.comparison() + test.all(), List.of(test.value(), test.among()));
+            case LikeAny test ->
+                ofParts(
+                    List.of(test.operator(), test.all(), test.patterns().size()),
+                    SyntaxTrees.children(test).stream().map(Expression.class::cast).toList());
+            case Invocation call -> ofCall(call);
+            case Star _, EveryColumn _ -> unique();
           };
       known.put(node, shape);
     }
     return shape;
   }
 
-  private int ofName(SqlIdentifier name) {
+  private int ofName(Name name) {
     String folded = Names.fold(name.toString());
     if (name.isSimple() && scope.matching(name).isEmpty() && aliases.containsKey(folded)) {
       context.resolving(name, scope);
@@ -75,52 +105,52 @@ final class Shapes {
     for (Scope each = scope; each != null; each = each.outer()) {
       List<Column> found = each.matching(name);
       if (!found.isEmpty()) {
-        return found.size() == 1 ? of(found.getFirst()) : number(name);
+        return found.size() == 1 ? of(found.getFirst()) : unique();
       }
     }
     return number("name " + folded);
   }
 
-  private int ofType(String name) {
-    return number(name.contains("(") ? name.replace(" ", "") : Coercion.named(name));
+  private static Object typeOf(TypeName type) {
+    return type instanceof TypeName.Simple(var words) && !words.contains("(")
+        ? Coercion.named(words)
+        : type;
   }
 
-  private int ofSubquery(SqlNode query) {
-    subqueries.add(query);
-    return number(
-        subqueries.stream()
-            .filter(other -> other.equalsDeep(query, Litmus.IGNORE))
-            .findFirst()
-            .orElse(query));
-  }
-
-  private int ofCall(SqlCall node) {
-    Invocation call = Invocation.of(node);
+  private int ofCall(Invocation call) {
     if (call.window() != null || call.hasAggregateClauses() || call.ignoreNulls()) {
-      return number(node);
+      return unique();
     }
-    if (node.getKind() == SqlKind.AND || node.getKind() == SqlKind.OR) {
-      return ofChain(node);
+    if (call.isOperator()
+        && call.name().equals("not")
+        && opposite(call.args().getFirst()) instanceof Expression test) {
+      return of(test);
     }
-    return call.name().equals(Operators.KEPT_GROUP)
-        ? of(call.args().getFirst())
-        : ofParts("call " + call.name().replace("!=", "<>"), call.args());
+    return ofParts(
+        "call " + call.name(),
+        call.isConnective() ? Invocation.terms(call, call.name()) : call.args());
   }
 
-  /** Parentheses within a chain make no difference. */
-  private int ofChain(SqlCall chain) {
-    return ofParts(chain.getKind().name(), terms(chain, chain.getKind()));
+  /** DuckDB reads {@code NOT a = b} as {@code a <> b}, and so takes the two for one key. */
+  private static @Nullable Expression opposite(Expression test) {
+    return switch (test) {
+      case In in when !in.negated() || in.among() instanceof Row ->
+          new In(in.at(), in.value(), in.among(), !in.negated());
+      case Invocation call when Memberships.OPPOSITES.get(call.name()) instanceof String other ->
+          call.with(other, call.args());
+      case Invocation call when call.name().equals("between") ->
+          call.with("not between", call.args());
+      default -> null;
+    };
   }
 
-  private static List<SqlNode> terms(SqlNode node, SqlKind kind) {
-    return node.getKind() == kind
-        ? Invocation.chain(node, kind).stream().flatMap(term -> terms(term, kind).stream()).toList()
-        : List.of(node);
+  private int unique() {
+    return number(new Object());
   }
 
-  private int ofParts(String head, List<SqlNode> parts) {
+  private int ofParts(Object head, List<Expression> parts) {
     List<Object> shape = new ArrayList<>(List.of(head));
-    for (SqlNode part : parts) {
+    for (Expression part : parts) {
       shape.add(of(part));
     }
     return number(shape);

@@ -19,14 +19,13 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Parts;
 import dev.daybreak.sql.scalar.Series;
 import dev.daybreak.sql.syntax.Advice;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Numeral;
 import dev.daybreak.sql.syntax.Invocation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
 
 /** The tables that a call makes: a series of numbers or times, or the items of a list. */
 final class TableFunctions {
@@ -45,8 +44,8 @@ final class TableFunctions {
     this.context = context;
   }
 
-  Table bind(SqlCall node, Scope scope) {
-    Invocation call = Invocation.of(node).requirePlain();
+  Table bind(Invocation call, Scope scope) {
+    call.requirePlain();
     ExprBinder exprs = new ExprBinder(context, scope.nested(List.of()));
     if (unnests(call)) {
       Table items = unnest(call, exprs, scope);
@@ -92,21 +91,17 @@ final class TableFunctions {
 
   /** One column, with the items of a written list or the parts of a text. */
   private Table unnest(Invocation user, ExprBinder exprs, Scope scope) {
-    SqlNode list = user.args().getFirst();
-    List<SqlNode> items = Lists.written(list);
+    Expression list = user.args().getFirst();
+    List<Expression> items = Lists.written(list);
     if (items != null && !items.isEmpty()) {
-      List<List<SqlNode>> rows = new ArrayList<>();
-      for (SqlNode item : items) {
-        rows.add(
-            List.of(
-                item,
-                SqlLiteral.createExactNumeric(
-                    Integer.toString(rows.size()), item.getParserPosition())));
+      List<List<Expression>> rows = new ArrayList<>();
+      for (Expression item : items) {
+        rows.add(List.of(item, new Numeral(item.at(), Integer.toString(rows.size()))));
       }
       Table table = new QueryBinder(context).values(rows, scope);
       return inOrder(table.node(), table.values().getFirst());
     }
-    if (list instanceof SqlCall call && SERIES.contains(Invocation.of(call).name())) {
+    if (list instanceof Invocation call && SERIES.contains(call.name())) {
       return bind(call, scope);
     }
     Parts parts =

@@ -8,6 +8,7 @@ import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.syntax.Limits;
+import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SqlText;
 import java.time.LocalDateTime;
 import java.util.HashMap;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
-import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,7 @@ public final class ValuelessColumns {
     }
   }
 
-  private final SqlNode query;
+  private final Query query;
   private final SqlText text;
   private final Map<String, TableSchema> tables;
   private final LocalDateTime now;
@@ -67,7 +67,7 @@ public final class ValuelessColumns {
   private long work;
 
   public ValuelessColumns(
-      SqlNode query,
+      Query query,
       SqlText text,
       Map<String, TableSchema> tables,
       LocalDateTime now,

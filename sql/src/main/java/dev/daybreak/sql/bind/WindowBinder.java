@@ -25,28 +25,24 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.Timestamps;
 import dev.daybreak.sql.scalar.Unrounded;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.Row;
+import dev.daybreak.sql.syntax.Expression.Truth;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.Window;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlWindow;
-import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the calls with OVER of one SELECT. */
@@ -71,21 +67,20 @@ final class WindowBinder {
   }
 
   /** Takes in one definition of the WINDOW clause. */
-  void declare(SqlWindow window) {
-    SqlIdentifier name = Objects.requireNonNull(window.getDeclName());
-    if (named.put(Names.fold(name.getSimple()), text.at(window, () -> spec(window))) != null) {
+  void declare(Window.Declaration declared) {
+    Name name = declared.name();
+    if (named.put(Names.fold(name.last()), text.at(name, () -> spec(declared.window()))) != null) {
       throw text.error(ErrorCode.SYNTAX_ERROR, name, "There is already a window of that name.");
     }
   }
 
-  Expr bind(Invocation call, SqlNode window) {
+  Expr bind(Invocation call, Window window) {
     // Spark's form of IGNORE NULLS.
     if (call.name().matches("(first|last)(_value)?")
         && call.args().size() == 2
-        && call.args().getLast() instanceof SqlLiteral skip
-        && skip.getTypeName() == SqlTypeName.BOOLEAN) {
+        && call.args().getLast() instanceof Truth skip) {
       Invocation plain = call.with(call.name(), call.args().subList(0, 1));
-      return bind(skip.booleanValue() ? plain.ignoringNulls() : plain, window);
+      return bind(skip.value() ? plain.ignoringNulls() : plain, window);
     }
 
     Windows.Spec spec = inRowOrder(spec(window), call.name());
@@ -146,9 +141,8 @@ final class WindowBinder {
     return Aggregates.call(call.name(), args, order, filter, new Frames(spec, call));
   }
 
-  private List<Ordering> order(List<SqlNode> items) {
+  private List<Ordering> order(List<OrderItem> items) {
     return items.stream()
-        .map(OrderItem::of)
         .map(
             item ->
                 new Ordering(
@@ -234,18 +228,18 @@ final class WindowBinder {
     return Build.bigint(value);
   }
 
-  private Windows.Spec spec(SqlNode node) {
-    if (node instanceof SqlIdentifier name) {
-      return Optional.ofNullable(named.get(Names.fold(name.getSimple())))
-          .orElseThrow(() -> text.unknown(name, "window", name.getSimple(), named.keySet()));
+  private Windows.Spec spec(Window node) {
+    if (node instanceof Window.Reference name) {
+      return Optional.ofNullable(named.get(Names.fold(name.name())))
+          .orElseThrow(() -> text.unknown(name, "window", name.name(), named.keySet()));
     }
-    SqlWindow window = (SqlWindow) node;
+    var window = (Window.Specification) node;
     List<Expr> partition = new ArrayList<>();
     List<Ordering> order = new ArrayList<>();
-    if (window.getRefName() != null) {
-      Windows.Spec inherited = spec(window.getRefName());
-      if (!window.getPartitionList().isEmpty()
-          || (!window.getOrderList().isEmpty() && !inherited.order().isEmpty())
+    if (window.base() != null) {
+      Windows.Spec inherited = spec(window.base());
+      if (!window.partition().isEmpty()
+          || (!window.order().isEmpty() && !inherited.order().isEmpty())
           || !inherited.frame().equals(Windows.UP_TO_PEERS)) {
         throw text.error(
             ErrorCode.SYNTAX_ERROR,
@@ -255,34 +249,27 @@ final class WindowBinder {
       partition.addAll(inherited.partition());
       order.addAll(inherited.order());
     }
-    Invocation.items(window.getPartitionList()).stream()
-        .flatMap(
-            key -> key.getKind() == SqlKind.ROW ? Invocation.items(key).stream() : Stream.of(key))
+    window.partition().stream()
+        .flatMap(key -> Row.itemsOf(key).stream())
         .forEach(key -> partition.add(exprs.bindWindowInput(key)));
-    order.addAll(order(Invocation.items(window.getOrderList())));
-    if (window.getLowerBound() == null && window.getUpperBound() != null) {
-      // Calcite takes a lone FOLLOWING for the end, but it is the start.
-      throw text.error(
-          ErrorCode.SYNTAX_ERROR,
-          window,
-          "This frame starts after it ends. Write BETWEEN CURRENT ROW AND this bound.");
-    }
-    if (window.getLowerBound() == null) {
+    order.addAll(order(window.order()));
+    Window.Frame frame = window.frame();
+    if (frame == null) {
       return new Windows.Spec(partition, order, Windows.UP_TO_PEERS);
     }
-    WindowCall.Bound start = bound(window.getLowerBound(), window.isRows(), order);
-    WindowCall.Bound end = bound(window.getUpperBound(), window.isRows(), order);
+    WindowCall.Bound start = bound(frame.start(), frame.rows(), order);
+    WindowCall.Bound end = bound(frame.end(), frame.rows(), order);
     if (start.side() == WindowCall.Side.UNBOUNDED_FOLLOWING
         || end.side() == WindowCall.Side.UNBOUNDED_PRECEDING
         || start.side().compareTo(end.side()) > 0) {
       throw text.error(ErrorCode.SYNTAX_ERROR, window, "This frame starts after it ends.");
     }
-    if (!window.isRows() && start.offset() != null) {
+    if (!frame.rows() && start.offset() != null) {
       start =
           new WindowCall.Bound(
               start.side(), inUnitOf(order.getFirst().value().type(), start.offset()));
     }
-    return new Windows.Spec(partition, order, new WindowCall.Frame(window.isRows(), start, end));
+    return new Windows.Spec(partition, order, new WindowCall.Frame(frame.rows(), start, end));
   }
 
   /** The offset of a frame's start, for a key that the offset of its end may have widened since. */
@@ -297,21 +284,16 @@ final class WindowBinder {
         : offset;
   }
 
-  private WindowCall.Bound bound(@Nullable SqlNode node, boolean rows, List<Ordering> order) {
-    if (!(node instanceof SqlCall call)) {
-      return new WindowCall.Bound(
-          node == null || SqlWindow.isCurrentRow(node)
-              ? WindowCall.Side.CURRENT_ROW
-              : SqlWindow.isUnboundedPreceding(node)
-                  ? WindowCall.Side.UNBOUNDED_PRECEDING
-                  : WindowCall.Side.UNBOUNDED_FOLLOWING,
-          null);
+  private WindowCall.Bound bound(Window.Bound bound, boolean rows, List<Ordering> order) {
+    Expression written = bound.offset();
+    if (written == null) {
+      return new WindowCall.Bound(bound.side(), null);
     }
-    Expr amount = exprs.bindOperand(call.operand(0));
+    Expr amount = exprs.bindOperand(written);
     if (Intervals.hasMonths(amount)) {
       throw text.error(
           ErrorCode.NOT_SUPPORTED,
-          call.operand(0),
+          written,
           "A frame cannot be measured in months. Give days, or order by year(x) * 12 + month(x) and give a number.");
     }
     Literal offset =
@@ -320,12 +302,9 @@ final class WindowBinder {
             : rangeOffset(amount, order);
     if (!(offset instanceof Literal.Exact exact && exact.value().signum() >= 0)
         && !(offset instanceof Literal.Real real && real.value() >= 0)) {
-      throw text.error(
-          ErrorCode.INVALID_ARGUMENT, call.operand(0), "A frame's offset must be 0 or more.");
+      throw text.error(ErrorCode.INVALID_ARGUMENT, written, "A frame's offset must be 0 or more.");
     }
-    return new WindowCall.Bound(
-        call.getKind() == SqlKind.PRECEDING ? WindowCall.Side.PRECEDING : WindowCall.Side.FOLLOWING,
-        offset);
+    return new WindowCall.Bound(bound.side(), offset);
   }
 
   /** Widens the one order key, if it must be, so that it and the offset are held alike. */

@@ -9,9 +9,8 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.sql.scalar.Literals;
-import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Query;
 import java.util.List;
-import org.apache.calcite.sql.SqlWithItem;
 
 /** A query that WITH names. All its uses share its rows. */
 final class WithQuery {
@@ -25,15 +24,12 @@ final class WithQuery {
   /**
    * @param repeated whether it may be used more than once
    */
-  WithQuery(Context context, SqlWithItem item, Scope scope, boolean repeated) {
+  WithQuery(Context context, Query.Definition item, Scope scope, boolean repeated) {
     this.context = context;
     this.id = context.ids.fresh();
     Table query =
         FromBinder.aliased(
-            new QueryBinder(context).bind(item.query, scope),
-            "",
-            Invocation.items(item.columnList),
-            context.text);
+            new QueryBinder(context).bind(item.query(), scope), "", item.columns(), context.text);
     List<Expr> values =
         Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList());
     Node rows = new Node.Project(query.node(), context.symbolsLike(values), values);

@@ -177,12 +177,7 @@ final class TextFunctions {
             Exprs.test(Function.REGEXP_FULL_MATCH, args.text(0), args.text(1), args.textOr(2, ""));
     Functions.Definition part =
         args -> Exprs.test(Function.REGEXP_MATCHES, args.text(0), args.text(1), args.textOr(2, ""));
-    functions.defineTest(
-        "similar to,posix regex case sensitive",
-        "not similar to,negated posix regex case sensitive",
-        2,
-        2,
-        whole);
+    functions.defineTest("similar to", "not similar to", 2, 2, whole);
 
     functions.define("regexp_full_match", 2, 3, whole);
     functions.define("regexp_matches,regexp_like", 2, 3, part);

@@ -11,8 +11,8 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
-import dev.daybreak.sql.syntax.Dialect;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Operators;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.EnumSet;
@@ -94,7 +94,7 @@ public final class TimeFunctions {
 
   private static void defineArithmetic(Functions functions) {
     functions.define(
-        Dialect.INTERVAL_FUNCTION,
+        Operators.INTERVAL_FUNCTION,
         1,
         2,
         args ->
@@ -174,7 +174,7 @@ public final class TimeFunctions {
     functions.define("to_timestamp", 1, 1, args -> instantAt(args.number(0)));
     functions.define("timezone", 2, 2, TimeFunctions::atZone);
     functions.define(
-        Dialect.AT_TIME_ZONE, 2, 2, args -> Functions.call("timezone", args.all().reversed()));
+        Operators.AT_TIME_ZONE, 2, 2, args -> Functions.call("timezone", args.all().reversed()));
     functions.define(
         "epoch_us",
         1,

@@ -1,13 +1,13 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.sql.grammar.SqlParser;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
-import org.apache.calcite.sql.parser.babel.Token;
+import org.antlr.v4.runtime.Token;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** What to tell someone whose query uses what other engines have. */
@@ -41,34 +41,22 @@ public final class Advice {
           rule(
               "with ties",
               "WITH TIES is not supported. Use QUALIFY rank() OVER (ORDER BY ...) <= n"),
-          rule(
-              "(sort|distribute|cluster) by",
-              "The pool places rows by itself. Leave this out, or use ORDER BY"),
           rule("(cross|outer) apply", "Write JOIN LATERAL in place of APPLY"),
           rule(
               "groups between|groups \\w+ preceding",
               "A GROUPS frame is not supported. Use RANGE over a dense_rank"),
           rule("exclude (current|group|ties|no)", "EXCLUDE is not supported in a frame"),
           rule("collate", "Collations are not supported. Compare lower() of each side"),
-          rule(
-              "rename \\(|\\) replace \\(",
-              "A star takes one EXCLUDE or one REPLACE. Name the other columns after it"),
+          rule("rename \\(", "A star takes EXCLUDE and REPLACE. Name the other columns after it"),
           rule(
               "pivot \\S+ on|unpivot \\S+ on",
               "Write FROM t PIVOT (sum(x) FOR c IN (...)), or UNPIVOT (v FOR name IN (...))"),
-          rule("using #asof", "An ASOF join needs ON, in place of USING"),
-          rule(
-              "(year|day|hour|minute) to \\w+|\\) to (month|hour|minute|second)",
-              "Write such an interval in words, as in INTERVAL '1 day 2 hours'"),
           rule("glob", "GLOB is not supported. Use LIKE or regexp_full_match"),
           rule("separator", "Give the separator as the second argument of string_agg"),
-          rule(
-              "(limit|offset) (\\(|null|\\d+ [-+*/%])",
-              "LIMIT and OFFSET take a plain number, or a $parameter"),
+          rule("percent|limit \\d+ %", "LIMIT takes a number of rows"),
           rule(
               "\\{ \\{|\\$ \\{",
               "A template was not filled in. Write $name, and give --param name=VALUE"),
-          rule("\\{|: =", "Structs and maps are not supported"),
           rule("; \\S+", "A job is one query. Remove what follows the semicolon"));
 
   private static final String LISTS =
@@ -78,11 +66,14 @@ public final class Advice {
 
   /** For the token at which the parser stopped. */
   static String forSyntaxError(List<Token> tokens, Token at) {
+    if (at.getText().matches("[\u2018\u2019\u201C\u201D]")) {
+      return " This is a curly quote. SQL takes ' around text, and \" around a name.";
+    }
     int index = Math.max(0, tokens.indexOf(at));
     int from = Math.max(0, index - REACH);
     String near =
         tokens.subList(from, Math.min(tokens.size(), index + REACH)).stream()
-            .map(token -> token.image)
+            .map(Token::getText)
             .collect(Collectors.joining(" ", " ", " "));
     for (Rule rule : CONSTRUCTS) {
       if (rule.words.matcher(near).find()) {
@@ -90,25 +81,14 @@ public final class Advice {
       }
     }
     return tokens.subList(Math.max(0, index - 1), index + 1).stream()
-        .filter(
-            token ->
-                token.kind == SqlBabelParserImplConstants.IDENTIFIER && token.image.length() > 3)
+        .filter(token -> token.getType() == SqlParser.WORD && token.getText().length() > 3)
         .flatMap(
             token ->
                 CLAUSES.stream()
-                    .filter(clause -> isMistyped(token.image.toUpperCase(Locale.ROOT), clause))
-                    .map(clause -> " Is \"%s\" meant to be %s?".formatted(token.image, clause)))
+                    .filter(clause -> isMistyped(token.getText().toUpperCase(Locale.ROOT), clause))
+                    .map(clause -> " Is \"%s\" meant to be %s?".formatted(token.getText(), clause)))
         .findFirst()
         .orElse("");
-  }
-
-  static String forUnreadable(char character) {
-    return switch (character) {
-      case '\u2018', '\u2019', '\u201C', '\u201D' ->
-          "This is a curly quote. SQL takes ' around text, and \" around a name.";
-      case '@', '\\' -> "The sign %s has no meaning here.".formatted(character);
-      default -> "This cannot be read as SQL. Is a quote or a comment left open?";
-    };
   }
 
   /** Why a function that other engines have is refused, and what to use. */

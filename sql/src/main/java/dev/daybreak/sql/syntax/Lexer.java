@@ -1,226 +1,184 @@
 package dev.daybreak.sql.syntax;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Strings;
+import com.google.common.base.Ascii;
 import dev.daybreak.plan.ErrorCode;
-import java.io.StringReader;
+import dev.daybreak.sql.SqlException;
+import dev.daybreak.sql.grammar.SqlLexer;
+import dev.daybreak.sql.grammar.SqlParser;
+import java.nio.CharBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.calcite.sql.parser.SqlParserPos;
-import org.apache.calcite.sql.parser.babel.SimpleCharStream;
-import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
-import org.apache.calcite.sql.parser.babel.SqlBabelParserImplTokenManager;
-import org.apache.calcite.sql.parser.babel.Token;
-import org.apache.calcite.sql.parser.babel.TokenMgrError;
+import org.antlr.v4.runtime.CharStream;
+import org.antlr.v4.runtime.CodePointBuffer;
+import org.antlr.v4.runtime.CodePointCharStream;
+import org.antlr.v4.runtime.CommonToken;
+import org.antlr.v4.runtime.Token;
 
-/** Cuts the text into Calcite's tokens, and checks its size and nesting. */
-final class Lexer implements SqlBabelParserImplConstants {
-  private static final String DIGITS = "[0-9]++(?:_[0-9]++)*+";
-  private static final String NUMBER =
-      "(?:%1$s(?:\\.(?:%1$s)?+)?+|\\.%1$s)(?:[eE][-+]?+%1$s)?+".formatted(DIGITS);
-  private static final String DOLLAR_QUOTE = "\\$(?:[A-Za-z_]\\w*+)?+\\$";
-  private static final String ESCAPED = "[eE]'(?:[^'\\\\]++|\\\\.|'')*+'";
-
-  /** Quoted text and comments, which are kept, and what Calcite would misread outside them. */
-  private static final Pattern MISREAD =
-      Pattern.compile(
-          "'[^']*+'|\"[^\"]*+\"|--[^\r\n]*+|/\\*|`[^`\"]*+`|//|==|\\x{FEFF}"
-              + "|(?<![\\p{L}\\w$])(?:%s|%s|%s)|\\$(?=[\\p{L}\\w])"
-                  .formatted(NUMBER, DOLLAR_QUOTE, ESCAPED),
-          Pattern.DOTALL);
-
+/** Cuts the text into tokens, and checks its size and nesting. */
+final class Lexer {
+  private static final Map<String, Integer> KEYWORDS = keywords();
   private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
+
+  /** After anything else, ANY and SOME are names of aggregates. */
+  private static final Set<Integer> BEFORE_QUANTIFIER =
+      Set.of(
+          SqlParser.EQ,
+          SqlParser.EQ2,
+          SqlParser.NE,
+          SqlParser.NE2,
+          SqlParser.LT,
+          SqlParser.LE,
+          SqlParser.GT,
+          SqlParser.GE,
+          SqlParser.LIKE,
+          SqlParser.ILIKE);
 
   private Lexer() {}
 
   /** All tokens, of which the last is EOF. Parentheses are balanced. */
-  static List<Token> tokens(SqlText text) {
-    if (text.sql().length() > Limits.CHARACTERS) {
+  static List<Token> tokens(SqlText text, Language language) {
+    String sql = text.sql();
+    if (sql.length() > Limits.CHARACTERS) {
       throw text.error(
           ErrorCode.LIMIT_EXCEEDED,
-          SqlParserPos.ZERO,
+          new Position(0),
           "The query has %d characters, and the limit is %d."
-              .formatted(text.sql().length(), Limits.CHARACTERS));
+              .formatted(sql.length(), Limits.CHARACTERS));
     }
-    Deque<String> strings = new ArrayDeque<>();
-    SimpleCharStream characters =
-        new SimpleCharStream(new StringReader(respell(text.sql(), strings) + "\n")) {
-          {
-            setTabSize(1);
-          }
-        };
-    var source = new SqlBabelParserImplTokenManager(characters, DQID);
+    // Read as UTF-16 units, so that a token's indexes are those of the string.
+    CharStream characters =
+        CodePointCharStream.fromBuffer(
+            CodePointBuffer.withChars(CharBuffer.wrap(sql.toCharArray())));
+    SqlLexer source = new SqlLexer(characters);
+    source.spark = language == Language.SPARK;
     List<Token> tokens = new ArrayList<>();
-    try {
-      do {
-        tokens.add(source.getNextToken());
-      } while (tokens.getLast().kind != EOF);
-    } catch (TokenMgrError e) {
-      throw text.error(
-          ErrorCode.SYNTAX_ERROR,
-          new SqlParserPos(characters.getBeginLine(), characters.getBeginColumn()),
-          Advice.forUnreadable(
-              text.characterAt(characters.getBeginLine(), characters.getBeginColumn())));
-    }
-    List<String> lines = text.sql().lines().toList();
-    for (Token token : tokens.subList(0, tokens.size() - 1)) {
-      restore(token, lines.get(token.beginLine - 1), strings, text);
+    int previous = Token.INVALID_TYPE;
+    while (previous != Token.EOF) {
+      CommonToken token = (CommonToken) source.nextToken();
+      switch (token.getType()) {
+        case SqlParser.BLOCK_COMMENT -> {
+          characters.seek(endOfComment(token, text));
+          continue;
+        }
+        case SqlParser.DOLLAR_STRING -> {
+          int close = sql.indexOf(token.getText(), characters.index());
+          if (close < 0) {
+            throw leftOpen(token, text);
+          }
+          characters.seek(close + token.getText().length());
+          token.setStopIndex(characters.index() - 1);
+        }
+        case SqlParser.WORD -> token.setType(typeOfWord(token.getText(), previous));
+        case SqlParser.DIGIT_WORD -> {
+          if (!source.spark) {
+            throw text.malformed(Position.of(token), "This is neither a number nor a name.");
+          }
+          token.setType(SqlParser.WORD);
+        }
+        case SqlParser.UNREADABLE -> {
+          if ("'\"`".contains(token.getText())) {
+            throw leftOpen(token, text);
+          }
+        }
+        default -> {}
+      }
+      tokens.add(token);
+      previous = token.getType();
     }
     checkNesting(tokens, text);
     return tokens;
   }
 
-  /** Gives a token what {@link #respell} kept from Calcite. */
-  private static void restore(Token token, String line, Deque<String> strings, SqlText text) {
-    char first = line.charAt(token.beginColumn - 1);
-    if (token.kind == QUOTED_STRING && first != '\'') {
-      String value = strings.remove();
-      token.image =
-          quoted(
-              first == '$'
-                  ? value
-                  : Escapes.decode(value)
-                      .orElseThrow(
-                          () ->
-                              text.error(
-                                  ErrorCode.SYNTAX_ERROR,
-                                  position(token),
-                                  "An escape here is not a whole Unicode character.")));
-    } else if (token.image.contains("_") && CharMatcher.anyOf("'\"").matchesNoneOf(token.image)) {
-      String written = line.substring(token.beginColumn - 1, token.endColumn);
-      if (written.contains("$")) {
-        token.kind = IDENTIFIER;
-        token.image = written;
-      }
+  private static int typeOfWord(String word, int previous) {
+    int type = KEYWORDS.getOrDefault(Ascii.toUpperCase(word), SqlParser.WORD);
+    boolean quantifier = type == SqlParser.ANY || type == SqlParser.SOME;
+    return quantifier && !BEFORE_QUANTIFIER.contains(previous) ? SqlParser.WORD : type;
+  }
+
+  /** The grammar's tokens that have no rule are its keywords. */
+  private static Map<String, Integer> keywords() {
+    Map<String, Integer> types = new HashMap<>();
+    for (int type = SqlLexer.VOCABULARY.getMaxTokenType() + 1;
+        type <= SqlParser.VOCABULARY.getMaxTokenType();
+        type++) {
+      types.put(SqlParser.VOCABULARY.getSymbolicName(type), type);
     }
-  }
-
-  /** A string literal with this value. */
-  static String quoted(String value) {
-    return "'" + value.replace("'", "''") + "'";
-  }
-
-  /** A keyword or a sign, at the position of another token. */
-  static Token token(Token at, int kind) {
-    return token(at, kind, tokenImage[kind].replace("\"", ""));
-  }
-
-  static Token token(Token at, int kind, String image) {
-    Token token = Token.newToken(kind);
-    token.kind = kind;
-    token.image = image;
-    token.beginLine = at.beginLine;
-    token.beginColumn = at.beginColumn;
-    token.endLine = at.endLine;
-    token.endColumn = at.endColumn;
-    return token;
-  }
-
-  static SqlParserPos position(Token token) {
-    return new SqlParserPos(token.beginLine, token.beginColumn);
-  }
-
-  /**
-   * Every replacement keeps its length, so that positions hold for the original text. A string in
-   * dollar quotes or with escapes becomes a blank one, and its text is put aside.
-   */
-  private static String respell(String sql, Deque<String> strings) {
-    StringBuilder out = new StringBuilder(sql);
-    Matcher found = MISREAD.matcher(sql);
-    for (int end = 0; found.find(end); ) {
-      String start = sql.substring(found.start(), found.end());
-      boolean dollars = start.startsWith("$") && start.length() > 1;
-      end =
-          start.equals("/*")
-              ? endOfComment(sql, found.end())
-              : dollars ? sql.indexOf(start, found.end()) : found.end();
-      if (end < 0) {
-        // A character that Calcite refuses, as it might not refuse the comment.
-        out.setCharAt(found.start(), '#');
-        break;
-      }
-      if (dollars || start.startsWith("e") || start.startsWith("E")) {
-        strings.add(
-            dollars ? sql.substring(found.end(), end) : start.substring(2, start.length() - 1));
-        end += dollars ? start.length() : 0;
-        out.replace(found.start(), end, quoted(blank(sql.substring(found.start() + 1, end - 1))));
-      } else {
-        out.replace(found.start(), end, respelt(sql.substring(found.start(), end)));
-      }
+    types.remove("UNIT");
+    for (String unit :
+        "MILLENNIUM DECADE YEAR QUARTER MONTH WEEK DAY HOUR MINUTE SECOND MILLISECOND MICROSECOND"
+            .split(" ", -1)) {
+      types.put(unit, SqlParser.UNIT);
+      types.put(unit + "S", SqlParser.UNIT);
     }
-    return out.toString();
+    types.put("CENTURY", SqlParser.UNIT);
+    types.put("CENTURIES", SqlParser.UNIT);
+    return types;
   }
 
-  /** Comments nest, which they do not for Calcite. Returns -1 if this one is never closed. */
-  private static int endOfComment(String sql, int start) {
-    Matcher mark = COMMENT_MARK.matcher(sql).region(start, sql.length());
+  /** Comments nest. */
+  private static int endOfComment(Token opening, SqlText text) {
+    String sql = text.sql();
+    Matcher mark = COMMENT_MARK.matcher(sql).region(opening.getStopIndex() + 1, sql.length());
     for (int depth = 1; mark.find(); ) {
       depth += sql.startsWith("/*", mark.start()) ? 1 : -1;
       if (depth == 0) {
         return mark.end();
       }
     }
-    return -1;
+    throw leftOpen(opening, text);
   }
 
-  private static String respelt(String found) {
-    return switch (found.charAt(0)) {
-      case '\'', '"', '-' -> found;
-      // Calcite would read a-$b as the name of a collation.
-      case '$' -> "_";
-      case '`' -> found.replace('`', '"');
-      case '=' -> "= ";
-      // To Calcite, two slashes start a comment, and some comments are hints.
-      case '/' -> found.equals("//") ? "/%" : blank(found);
-      case '\uFEFF' -> " ";
-      // Calcite would end a number at an underscore, and take the rest for an alias.
-      default -> Strings.padEnd(found.replace("_", ""), found.length(), ' ');
-    };
-  }
-
-  private static String blank(String text) {
-    return CharMatcher.noneOf("\r\n").replaceFrom(text, ' ');
+  private static SqlException leftOpen(Token token, SqlText text) {
+    return text.malformed(Position.of(token), "Syntax error: this quote or comment is left open.");
   }
 
   private static void checkNesting(List<Token> tokens, SqlText text) {
     Deque<Token> open = new ArrayDeque<>();
     int cases = 0;
     for (Token token : tokens) {
-      switch (token.kind) {
-        case LPAREN, LBRACKET -> open.push(token);
-        case RPAREN, RBRACKET -> {
+      switch (token.getType()) {
+        case SqlParser.OPEN,
+            SqlParser.OPEN_BRACKET,
+            SqlParser.ARRAY_BRACKET,
+            SqlParser.OPEN_BRACE ->
+            open.push(token);
+        case SqlParser.CLOSE, SqlParser.CLOSE_BRACKET, SqlParser.CLOSE_BRACE -> {
           Token opening = open.poll();
-          if (opening == null || (opening.kind == LPAREN) != (token.kind == RPAREN)) {
-            throw text.error(
-                ErrorCode.SYNTAX_ERROR,
-                position(token),
-                "This %s closes nothing.".formatted(nameOf(token)));
+          if (opening == null || !nameOf(opening).equals(nameOf(token))) {
+            throw text.malformed(
+                Position.of(token), "This %s closes nothing.".formatted(nameOf(token)));
           }
         }
-        case CASE -> cases++;
-        case END -> cases = Math.max(0, cases - 1);
+        case SqlParser.CASE -> cases++;
+        case SqlParser.END -> cases = Math.max(0, cases - 1);
         default -> {}
       }
       if (open.size() + cases > Limits.NESTING) {
         throw text.error(
             ErrorCode.LIMIT_EXCEEDED,
-            position(token),
+            Position.of(token),
             "Parentheses and CASE nest more than %d deep.".formatted(Limits.NESTING));
       }
     }
     if (!open.isEmpty()) {
-      throw text.error(
-          ErrorCode.SYNTAX_ERROR,
-          position(open.element()),
+      throw text.malformed(
+          Position.of(open.element()),
           "This %s is never closed.".formatted(nameOf(open.element())));
     }
   }
 
   private static String nameOf(Token token) {
-    return token.kind == LPAREN || token.kind == RPAREN ? "parenthesis" : "bracket";
+    return switch (token.getType()) {
+      case SqlParser.OPEN, SqlParser.CLOSE -> "parenthesis";
+      case SqlParser.OPEN_BRACE, SqlParser.CLOSE_BRACE -> "brace";
+      default -> "bracket";
+    };
   }
 }

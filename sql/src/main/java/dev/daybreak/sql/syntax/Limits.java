@@ -4,11 +4,16 @@ package dev.daybreak.sql.syntax;
 public final class Limits {
   public static final int CHARACTERS = 256 * 1024;
 
-  /** Of parentheses and CASE expressions. */
+  /** Of parentheses and CASE expressions, and of types. */
   public static final int NESTING = 64;
+
+  public static final String TOO_NESTED = "This nests more than %d deep.".formatted(NESTING);
 
   /** The terms in one chain of an operator, such as OR. */
   public static final int CHAIN = 1000;
+
+  public static final String TOO_LONG =
+      "More than %d terms are chained or nested here.".formatted(CHAIN);
 
   /**
    * Of the parsed tree, in which a chain is as deep as it is long. The rest is for the chain's

@@ -1,145 +1,142 @@
 package dev.daybreak.sql.syntax;
 
-import com.google.common.base.Throwables;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Interrupts;
 import dev.daybreak.sql.SqlException;
-import java.io.Reader;
-import java.util.ArrayList;
-import java.util.Iterator;
+import dev.daybreak.sql.grammar.SqlParser;
+import dev.daybreak.sql.grammar.SqlParser.ScriptContext;
+import dev.daybreak.sql.grammar.SqlParser.StatementContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.calcite.avatica.util.Casing;
-import org.apache.calcite.runtime.CalciteContextException;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.parser.SqlParserPos;
-import org.apache.calcite.sql.parser.babel.ParseException;
-import org.apache.calcite.sql.parser.babel.SimpleCharStream;
-import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
-import org.apache.calcite.sql.parser.babel.SqlBabelParserImplConstants;
-import org.apache.calcite.sql.parser.babel.SqlBabelParserImplTokenManager;
-import org.apache.calcite.sql.parser.babel.Token;
-import org.apache.calcite.sql.validate.SqlConformanceEnum;
-import org.jspecify.annotations.Nullable;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
 
-/** Runs Calcite's Babel parser over the tokens of {@link Dialect}. */
+/** Turns text into syntax trees. Their depth is within the limit, so it is safe to recurse. */
 public final class Parser {
-  private static final int MAX_NAME_LENGTH = 1024;
+  /** The grammar's rules that may be open at once. A level of parentheses takes 16 at most. */
+  private static final int MAX_RULES = 17 * Limits.NESTING;
 
   private Parser() {}
 
-  /** The one query that the text holds. Its depth is within the limit, so it is safe to recurse. */
-  public static SqlNode parse(SqlText text, Map<String, String> parameters) {
-    List<Token> tokens = Dialect.tokens(text, parameters);
-    int first = tokens.getFirst().kind;
-    if (!Set.of(
-            SqlBabelParserImplConstants.SELECT,
-            SqlBabelParserImplConstants.WITH,
-            SqlBabelParserImplConstants.VALUES,
-            SqlBabelParserImplConstants.LPAREN)
-        .contains(first)) {
-      throw text.error(
-          ErrorCode.SYNTAX_ERROR,
-          Lexer.position(tokens.getFirst()),
-          "A job is one SELECT query." + Advice.forSyntaxError(tokens, tokens.getFirst()));
+  /** The one query that a text in DuckDB's dialect holds. */
+  public static Query parse(SqlText text, Map<String, String> parameters) {
+    List<Token> tokens = Lexer.tokens(text, Language.DUCKDB);
+    Token first = tokens.getFirst();
+    if (Set.of(
+            SqlParser.SELECT,
+            SqlParser.FROM,
+            SqlParser.WITH,
+            SqlParser.VALUES,
+            SqlParser.TABLE,
+            SqlParser.OPEN)
+        .contains(first.getType())) {
+      ScriptContext script = run(text, tokens, SqlParser::script);
+      if (script.statement().size() > 1) {
+        throw unexpected(text, tokens, script.SEMICOLON(0).getSymbol());
+      }
+      if (read(script.statement(0), new Terminals(text, Language.DUCKDB, parameters))
+          instanceof Query query) {
+        return query;
+      }
     }
-    SqlBabelParserImpl parser = new SqlBabelParserImpl(new Replay(tokens));
-    parser.setQuotedCasing(Casing.UNCHANGED);
-    parser.setUnquotedCasing(Casing.UNCHANGED);
-    parser.setIdentifierMaxLength(MAX_NAME_LENGTH);
-    parser.setConformance(SqlConformanceEnum.BABEL);
-    SqlNode query;
-    try {
-      query = parser.SqlStmtEof();
-    } catch (ParseException e) {
-      throw unexpected(text, tokens, e.currentToken == null ? parser.token : e.currentToken.next);
-    } catch (CalciteContextException e) {
-      throw text.error(
-          ErrorCode.SYNTAX_ERROR,
-          new SqlParserPos(e.getPosLine(), e.getPosColumn()),
-          Throwables.getRootCause(e).getMessage() + ".");
-    } catch (RuntimeException | AssertionError e) {
-      // Calcite builds its tree as it reads, and its constructors check their operands.
-      throw unexpected(text, tokens, parser.token);
-    } catch (StackOverflowError e) {
-      throw tooDeep(text, Lexer.position(parser.token));
-    }
-    checkSize(query, 0, 0, text);
-    return query;
+    throw text.malformed(
+        Position.of(first), "A job is one SELECT query." + Advice.forSyntaxError(tokens, first));
   }
 
-  /** The parts of a node. */
-  static List<SqlNode> children(SqlNode node) {
-    List<? extends @Nullable SqlNode> parts =
-        switch (node) {
-          case SqlCall call -> call.getOperandList();
-          case SqlNodeList list -> list;
-          default -> List.of();
+  /** The statements of a script. */
+  public static List<Statement> script(
+      SqlText text, Language language, Map<String, String> parameters) {
+    Terminals terminals = new Terminals(text, language, parameters);
+    return run(text, Lexer.tokens(text, language), SqlParser::script).statement().stream()
+        .map(statement -> read(statement, terminals))
+        .toList();
+  }
+
+  /** A text that is one type, such as {@code ARRAY<INT>}. */
+  public static TypeName type(String written, Language language) {
+    SqlText text = new SqlText(written);
+    return new TypeReader(new Terminals(text, language, Map.of()))
+        .type(run(text, Lexer.tokens(text, language), SqlParser::wholeType).type());
+  }
+
+  /** A text that lists fields, such as {@code id INT, tags ARRAY<STRING>}. */
+  public static TypeName.StructOf fields(String written, Language language) {
+    SqlText text = new SqlText(written);
+    return new TypeReader(new Terminals(text, language, Map.of()))
+        .fields(run(text, Lexer.tokens(text, language), SqlParser::wholeFields).fields());
+  }
+
+  private static Statement read(StatementContext rule, Terminals terminals) {
+    Statement statement = new StatementReader(terminals).statement(rule);
+    checkDepth(statement, 0, terminals.text());
+    return statement;
+  }
+
+  private static <T> T run(
+      SqlText text, List<Token> tokens, java.util.function.Function<SqlParser, T> rule) {
+    SqlParser parser =
+        new SqlParser(new CommonTokenStream(new ListTokenSource(tokens))) {
+          private int depth;
+
+          @Override
+          public void enterRule(ParserRuleContext context, int state, int index) {
+            Interrupts.check();
+            if (++depth > MAX_RULES) {
+              throw text.error(
+                  ErrorCode.LIMIT_EXCEEDED, Position.of(getCurrentToken()), Limits.TOO_NESTED);
+            }
+            super.enterRule(context, state, index);
+          }
+
+          @Override
+          public void exitRule() {
+            depth--;
+            super.exitRule();
+          }
         };
-    List<SqlNode> present = new ArrayList<>();
-    for (SqlNode part : parts) {
-      if (part != null) {
-        present.add(part);
-      }
+    parser.removeErrorListeners();
+    parser.setErrorHandler(new BailErrorStrategy());
+    // The grammar is written for this mode, in which the first of two possible readings wins.
+    parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
+    try {
+      return rule.apply(parser);
+    } catch (ParseCancellationException e) {
+      throw unexpected(
+          text,
+          tokens,
+          e.getCause() instanceof RecognitionException cause
+              ? cause.getOffendingToken()
+              : parser.getCurrentToken());
     }
-    return present;
   }
 
-  /**
-   * Returns the number of parts. Calcite repeats the operand of a CASE for each WHEN, so a short
-   * text can stand for a huge tree.
-   *
-   * @param links how many operators of its own kind have the node at the start of their chain
-   */
-  private static int checkSize(SqlNode node, int depth, int links, SqlText text) {
-    if (depth > Limits.SYNTAX_DEPTH || links + 2 > Limits.CHAIN) {
-      throw tooDeep(text, node.getParserPosition());
+  private static void checkDepth(Syntax node, int depth, SqlText text) {
+    if (depth > Limits.SYNTAX_DEPTH) {
+      throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_LONG);
     }
-    int parts = 1;
-    for (SqlNode child : children(node)) {
-      boolean continues = parts == 1 && child.getKind() == node.getKind();
-      parts += checkSize(child, depth + 1, continues ? links + 1 : 0, text);
-      if (parts > Limits.PLAN_SIZE) {
-        throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_LARGE);
-      }
+    for (Syntax child : SyntaxTrees.children(node)) {
+      checkDepth(child, depth + 1, text);
     }
-    return parts;
-  }
-
-  private static SqlException tooDeep(SqlText text, SqlParserPos position) {
-    return text.error(
-        ErrorCode.LIMIT_EXCEEDED,
-        position,
-        "More than %d terms are chained or nested here.".formatted(Limits.CHAIN));
   }
 
   private static SqlException unexpected(SqlText text, List<Token> tokens, Token token) {
-    return text.error(
-        ErrorCode.SYNTAX_ERROR,
-        Lexer.position(token),
-        token.kind == SqlBabelParserImplConstants.EOF
-            ? "The query ends too early."
-            : "Syntax error at or near \"%s\".%s"
-                .formatted(
-                    token.image.replaceFirst("^#", ""), Advice.forSyntaxError(tokens, token)));
-  }
-
-  /** Hands the parser tokens that are already made. */
-  private static final class Replay extends SqlBabelParserImplTokenManager {
-    private final Iterator<Token> tokens;
-    private final Token end;
-
-    Replay(List<Token> tokens) {
-      super(new SimpleCharStream(Reader.nullReader(), 1, 1, 1));
-      this.tokens = tokens.iterator();
-      this.end = tokens.getLast();
+    if (token.getText().equals("?")) {
+      return text.unsupported(Position.of(token), "A parameter without a name (write $name)");
     }
-
-    @Override
-    public Token getNextToken() {
-      return tokens.hasNext() ? tokens.next() : end;
+    if (token.getType() == Token.EOF) {
+      return text.malformed(
+          new Position(text.sql().stripTrailing().length()), "The query ends too early.");
     }
+    return text.malformed(
+        Position.of(token),
+        "Syntax error at or near \"%s\".%s"
+            .formatted(token.getText(), Advice.forSyntaxError(tokens, token)));
   }
 }

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** The text of a query, for errors that point into it. */
@@ -18,34 +16,42 @@ public record SqlText(String sql) {
   private static final int EXCERPT_MARGIN = 60;
   private static final int MAX_SUGGESTIONS = 3;
 
-  public SqlException error(ErrorCode code, SqlNode node, String message) {
-    return error(code, node.getParserPosition(), message, List.of());
+  public SqlException error(ErrorCode code, Syntax node, String message) {
+    return error(code, node.at(), message, List.of());
   }
 
-  SqlException error(ErrorCode code, SqlParserPos position, String message) {
+  SqlException error(ErrorCode code, Position position, String message) {
     return error(code, position, message, List.of());
   }
 
   private SqlException error(
-      ErrorCode code, SqlParserPos position, String message, List<String> suggestions) {
-    int line = Math.max(1, position.getLineNum());
-    int column = Math.max(1, position.getColumnNum());
+      ErrorCode code, Position position, String message, List<String> suggestions) {
+    int line = line(position);
+    int column = column(position);
     String located =
         "Line %d, column %d: %s\n%s".formatted(line, column, message, excerpt(line, column));
     return new SqlException(code, located, line, column, suggestions);
   }
 
   /** A refusal of SQL that is valid elsewhere. */
-  public SqlException unsupported(SqlNode node, String what) {
-    return error(ErrorCode.NOT_SUPPORTED, node, what + " is not supported.");
+  public SqlException unsupported(Syntax node, String what) {
+    return unsupported(node.at(), what);
+  }
+
+  SqlException unsupported(Position position, String what) {
+    return error(ErrorCode.NOT_SUPPORTED, position, what + " is not supported.");
+  }
+
+  SqlException malformed(Position position, String message) {
+    return error(ErrorCode.SYNTAX_ERROR, position, message);
   }
 
   /** Says that a name is not among the known ones, and which of them are near it. */
-  public SqlException unknown(SqlNode node, String what, String name, Collection<String> known) {
-    return unknown(node.getParserPosition(), what, name, known);
+  public SqlException unknown(Syntax node, String what, String name, Collection<String> known) {
+    return unknown(node.at(), what, name, known);
   }
 
-  SqlException unknown(SqlParserPos position, String what, String name, Collection<String> known) {
+  SqlException unknown(Position position, String what, String name, Collection<String> known) {
     LevenshteinDistance distance = new LevenshteinDistance(Math.max(2, name.length() / 2));
     ToIntFunction<String> toName = other -> distance.apply(Names.fold(name), Names.fold(other));
     List<String> near =
@@ -59,8 +65,7 @@ public record SqlText(String sql) {
             .limit(MAX_SUGGESTIONS)
             .toList();
     // To Spark, text in double quotes is a string.
-    boolean quoted =
-        what.equals("column") && characterAt(position.getLineNum(), position.getColumnNum()) == '"';
+    boolean quoted = what.equals("column") && sql.startsWith("\"", position.offset());
     String hint =
         near.isEmpty()
             ? (quoted ? " Text takes single quotes." : "")
@@ -73,7 +78,7 @@ public record SqlText(String sql) {
   }
 
   /** Runs a step that knows no positions, and points its errors at the node. */
-  public <T> T at(SqlNode node, Supplier<T> step) {
+  public <T> T at(Syntax node, Supplier<T> step) {
     try {
       return step.get();
     } catch (SqlException located) {
@@ -83,17 +88,18 @@ public record SqlText(String sql) {
     }
   }
 
-  /** Whether a literal stands where the text has {@code $name}. */
-  public boolean isParameter(SqlNode literal) {
-    SqlParserPos at = literal.getParserPosition();
-    return characterAt(at.getLineNum(), at.getColumnNum()) == '$'
-        && characterAt(at.getLineNum(), at.getColumnNum() + 1) != '$';
+  /** Whether the failure is at the start of the node. */
+  public boolean pointsAt(SqlException failure, Syntax node) {
+    return column(node.at()) == failure.column() && line(node.at()) == failure.line();
   }
 
-  /** Or a space, if the line is shorter. */
-  char characterAt(int line, int column) {
-    String text = sql.lines().skip(Math.max(0, line - 1)).findFirst().orElse("");
-    return column >= 1 && column <= text.length() ? text.charAt(column - 1) : ' ';
+  private int line(Position position) {
+    return (int) (sql.substring(0, position.offset()) + " ").lines().count();
+  }
+
+  private int column(Position position) {
+    int offset = position.offset();
+    return offset - Math.max(sql.lastIndexOf('\n', offset - 1), sql.lastIndexOf('\r', offset - 1));
   }
 
   private String excerpt(int line, int column) {

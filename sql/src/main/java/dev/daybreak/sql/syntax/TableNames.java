@@ -1,24 +1,13 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlWith;
-import org.apache.calcite.sql.SqlWithItem;
 
 /** Finds the tables that a query reads. */
 public final class TableNames {
@@ -34,16 +23,15 @@ public final class TableNames {
   }
 
   public static Set<String> usedBy(
-      SqlNode query, Set<String> known, boolean hasCatalog, SqlText text) {
+      Query query, Set<String> known, boolean hasCatalog, SqlText text) {
     TableNames names = new TableNames(known, hasCatalog, text);
     names.visit(query, Set.of());
     return names.used;
   }
 
   /** The known table that a name means. A match in the same case wins. */
-  public static String resolve(
-      SqlIdentifier name, Set<String> known, Set<String> withNames, SqlText text) {
-    String wanted = String.join(".", name.names);
+  public static String resolve(Name name, Set<String> known, Set<String> withNames, SqlText text) {
+    String wanted = name.toString();
     if (known.contains(wanted)) {
       return wanted;
     }
@@ -54,78 +42,53 @@ public final class TableNames {
         .orElseThrow(() -> text.unknown(name, "table", wanted, Sets.union(known, withNames)));
   }
 
-  private void visit(SqlNode node, Set<String> withNames) {
-    // Calcite puts an ORDER BY outside the WITH, whose names it sees.
-    if ((node instanceof SqlOrderBy ordered ? ordered.query : node) instanceof SqlWith with) {
-      Set<String> visible = new HashSet<>(withNames);
-      for (SqlWithItem item : items(with, text)) {
-        visit(item.query, visible);
-        visible.add(Names.fold(item.name.getSimple()));
+  private void visit(Syntax node, Set<String> withNames) {
+    switch (node) {
+      case Query.With with -> {
+        Set<String> visible = new HashSet<>(withNames);
+        for (Query.Definition item : items(with, text)) {
+          visit(item.query(), visible);
+          visible.add(Names.fold(item.name()));
+        }
+        visit(with.body(), visible);
       }
-      visit(with.body, visible);
-      if (node instanceof SqlOrderBy ordered) {
-        visit(ordered.orderList, visible);
+      case Source.Named(var _, var name) when !withNames.contains(Names.fold(name.toString())) ->
+          used.add(tableOf(name, withNames));
+      default -> {
+        for (Syntax child : SyntaxTrees.children(node)) {
+          visit(child, withNames);
+        }
       }
-      return;
     }
-    tablesOf(node)
-        .filter(name -> !withNames.contains(Names.fold(String.join(".", name.names))))
-        .forEach(name -> used.add(tableOf(name, withNames)));
-    Parser.children(node).forEach(child -> visit(child, withNames));
   }
 
-  private String tableOf(SqlIdentifier name, Set<String> withNames) {
-    String wanted = String.join(".", name.names);
+  private String tableOf(Name name, Set<String> withNames) {
+    String wanted = name.toString();
     boolean inCatalog =
         hasCatalog && !name.isSimple() && known.stream().noneMatch(NameCase.sameAs(wanted));
     return inCatalog ? wanted : resolve(name, known, withNames, text);
   }
 
   /** The queries that a WITH names. */
-  public static List<SqlWithItem> items(SqlWith with, SqlText text) {
-    List<SqlWithItem> items =
-        Parser.children(with.withList).stream().map(SqlWithItem.class::cast).toList();
-
+  public static List<Query.Definition> items(Query.With with, SqlText text) {
     Set<String> names = new HashSet<>();
-    for (SqlWithItem item : items) {
-      if (item.recursive.booleanValue() && timesRead(item.query, item.name.getSimple()) > 0) {
+    for (Query.Definition item : with.definitions()) {
+      if (with.recursive() && timesRead(item.query(), item.name()) > 0) {
         throw text.unsupported(
-            item.name, "A query that reads itself (for numbers or dates, use generate_series)");
+            item, "A query that reads itself (for numbers or dates, use generate_series)");
       }
-      if (!names.add(Names.fold(item.name.getSimple()))) {
+      if (!names.add(Names.fold(item.name()))) {
         throw text.error(
-            ErrorCode.SYNTAX_ERROR, item.name, "This WITH already has a query of that name.");
+            ErrorCode.SYNTAX_ERROR, item, "This WITH already has a query of that name.");
       }
     }
-    return items;
+    return with.definitions();
   }
 
   /** How often a name stands for a table, in the query and its subqueries. */
-  public static long timesRead(SqlNode node, String table) {
-    // A chain is as deep as it is long, and a stream for each of its links would fill the stack.
-    return Streams.stream(Traverser.forTree(Parser::children).depthFirstPreOrder(node))
-        .flatMap(TableNames::tablesOf)
-        .filter(name -> NameCase.same(name.toString(), table))
+  public static long timesRead(Query query, String table) {
+    return SyntaxTrees.find(query, Source.Named.class)
+        .filter(source -> NameCase.same(source.name().toString(), table))
         .count();
-  }
-
-  /** The names in the FROM of a SELECT. */
-  private static Stream<SqlIdentifier> tablesOf(SqlNode node) {
-    return node instanceof SqlSelect select
-            && select.getFrom() != null
-            && !Dialect.isNoTable(select.getFrom())
-        ? tablesIn(select.getFrom())
-        : Stream.empty();
-  }
-
-  private static Stream<SqlIdentifier> tablesIn(SqlNode from) {
-    return switch (from) {
-      case SqlIdentifier name -> Stream.of(name);
-      case SqlJoin join ->
-          Stream.concat(tablesIn(join.getLeft()).toList().stream(), tablesIn(join.getRight()));
-      case SqlCall call when call.isA(Set.of(SqlKind.AS, SqlKind.PIVOT, SqlKind.UNPIVOT)) ->
-          tablesIn(call.operand(0));
-      default -> Stream.empty();
-    };
   }
 }

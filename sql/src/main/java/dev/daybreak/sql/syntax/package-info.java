@@ -1,4 +1,4 @@
-/** Parses DuckDB's dialect with Calcite's parser. */
+/** The syntax tree, and the readers that make it from what the grammar Sql.g4 has parsed. */
 @NullMarked
 package dev.daybreak.sql.syntax;
 

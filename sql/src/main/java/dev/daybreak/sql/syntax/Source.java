@@ -1,0 +1,61 @@
+package dev.daybreak.sql.syntax;
+
+import dev.daybreak.sql.syntax.Expression.Name;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What stands in FROM. */
+public sealed interface Source extends Syntax {
+  record Named(Position at, Name name) implements Source {}
+
+  record Derived(Position at, Query query) implements Source {}
+
+  record Generated(Position at, Invocation call) implements Source {}
+
+  /** A source under an alias, with new names for its first columns. */
+  record Renamed(Position at, Source source, Name alias, List<Name> columns) implements Source {}
+
+  /** Joins lean to the left, commas included, although a comma binds less tightly. */
+  record Join(
+      Position at,
+      JoinType type,
+      Source left,
+      Source right,
+      boolean natural,
+      boolean asOf,
+      @Nullable Expression on,
+      List<Name> using)
+      implements Source {}
+
+  enum JoinType {
+    COMMA,
+    CROSS,
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL,
+    SEMI,
+    ANTI
+  }
+
+  /** Each aggregate and each entry may have an alias. With several axes, an entry is a row. */
+  record Pivot(
+      Position at,
+      Source source,
+      List<Expression> aggregates,
+      List<Name> axes,
+      List<Expression> entries)
+      implements Source {}
+
+  /** A column that has no label goes by its name. */
+  record Unpivot(
+      Position at,
+      Source source,
+      boolean includeNulls,
+      Name measure,
+      Name axis,
+      List<Name> columns,
+      List<Optional<Expression>> labels)
+      implements Source {}
+}
