@@ -104,6 +104,7 @@ public final class Failures {
       case TRY_CAST -> objects(call);
       case JSON_TEXT -> args.get(1).equals(Exprs.TRUE);
       case ERROR,
+          SPARK,
           MAKE_MAP,
           WHOLE_MICROS,
           STRPTIME,

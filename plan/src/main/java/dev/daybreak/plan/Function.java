@@ -163,7 +163,10 @@ public enum Function {
   OCTET_LENGTH,
   /** (VARCHAR or BINARY) VARCHAR, with two digits for each byte. */
   HEX,
-  /** (VARCHAR) VARCHAR, as are the next seven. OCTET_LENGTH and the digests also take BINARY. */
+  /**
+   * (VARCHAR) VARCHAR, as are the next seven. OCTET_LENGTH and the digests also take BINARY. With a
+   * flag, UPPER and LOWER may change the length, as in Java.
+   */
   UPPER,
   LOWER,
   REVERSE,
@@ -354,5 +357,18 @@ public enum Function {
   /** (T[], U initial, lambda of U and T) U. Only a null array gives null by itself. */
   REDUCE,
   /** (T[], lambda of two T that gives an Int) T[]: a stable sort. */
-  SORT_WITH
+  SORT_WITH,
+
+  // Spark's meanings, where no kernel above has them.
+
+  /** (Int, Int) Int, keeping the lowest bits of a result that does not fit. */
+  WRAPPING_ADD,
+  /** As {@link #WRAPPING_ADD}. */
+  WRAPPING_MULTIPLY,
+  /**
+   * (literal VARCHAR name, any...): the kernel of that name in the package {@code engine.spark}.
+   */
+  SPARK,
+  /** As {@link #SPARK}, with null for a value that the kernel rejects. */
+  TRY_SPARK
 }

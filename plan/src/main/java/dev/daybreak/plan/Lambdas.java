@@ -2,9 +2,9 @@ package dev.daybreak.plan;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Makes and applies lambdas. While its body is built, a parameter is an ordinary symbol. Closing
@@ -15,17 +15,33 @@ import java.util.function.UnaryOperator;
  * two lambdas that are written alike are equal.
  */
 public final class Lambdas {
-  /** Parameters have negative ids, which no column has and no plan keeps. */
-  private static final AtomicInteger PARAMETERS = new AtomicInteger();
+  /**
+   * How many parameters the lambdas have whose bodies are being built. Their ids count down from
+   * -1.
+   */
+  private static final ScopedValue<Integer> OPEN = ScopedValue.newInstance();
+
+  /** The ids of {@link #parametersOf} lie below this. */
+  private static final int REOPENED = Integer.MIN_VALUE / 2;
 
   private Lambdas() {}
 
-  public static Symbol parameter(String name, Type type) {
-    return new Symbol(Integer.MIN_VALUE | PARAMETERS.getAndIncrement(), name, type);
+  /** The lambda with parameters of these types. */
+  public static Call of(List<Type> types, java.util.function.Function<List<Symbol>, Expr> body) {
+    int open = OPEN.orElse(0);
+    List<Symbol> parameters = symbols(types, -open);
+    return close(
+        parameters,
+        ScopedValue.where(OPEN, open + types.size()).call(() -> body.apply(parameters)));
   }
 
-  /** The lambda of these parameters. */
-  public static Call close(List<Symbol> parameters, Expr body) {
+  private static List<Symbol> symbols(List<Type> types, int below) {
+    return IntStream.range(0, types.size())
+        .mapToObj(i -> new Symbol(below - 1 - i, "parameter", types.get(i)))
+        .toList();
+  }
+
+  private static Call close(List<Symbol> parameters, Expr body) {
     int first = nextVariable(body);
     List<Expr> variables = new ArrayList<>();
     for (Symbol parameter : parameters) {
@@ -42,8 +58,7 @@ public final class Lambdas {
   }
 
   public static Call of(Type first, Type second, BinaryOperator<Expr> body) {
-    List<Symbol> parameters = List.of(parameter("a", first), parameter("b", second));
-    return close(parameters, body.apply(parameters.getFirst(), parameters.getLast()));
+    return of(List.of(first, second), both -> body.apply(both.getFirst(), both.getLast()));
   }
 
   public static boolean isLambda(Expr expr) {
@@ -52,7 +67,8 @@ public final class Lambdas {
 
   /** New symbols for a lambda's parameters. */
   public static List<Symbol> parametersOf(Expr lambda) {
-    return variables(lambda).stream().map(variable -> parameter("x", variable.type())).toList();
+    int below = Exprs.symbols(lambda).stream().mapToInt(Symbol::id).reduce(REOPENED, Math::min);
+    return symbols(variables(lambda).stream().map(Expr::type).toList(), below);
   }
 
   /**
@@ -67,8 +83,7 @@ public final class Lambdas {
     if (!(value instanceof Call)) {
       return body.apply(value);
     }
-    Symbol name = parameter("value", value.type());
-    Call lambda = close(List.of(name), body.apply(name));
+    Call lambda = of(List.of(value.type()), name -> body.apply(name.getFirst()));
     return Call.of(Function.LET, lambda.type(), value, lambda);
   }
 

@@ -11,6 +11,7 @@ import dev.daybreak.planner.cost.Estimator;
 import dev.daybreak.planner.rewrite.ColumnPruning;
 import dev.daybreak.planner.rewrite.DistinctAggregates;
 import dev.daybreak.planner.rewrite.EarlyAggregates;
+import dev.daybreak.planner.rewrite.FieldPruning;
 import dev.daybreak.planner.rewrite.FilterOrder;
 import dev.daybreak.planner.rewrite.GroupedWindows;
 import dev.daybreak.planner.rewrite.JoinOrder;
@@ -62,6 +63,7 @@ public final class Optimizer {
     node = Nodes.rewrite(node, each -> FilterOrder.rewrite(each, estimator));
     node = Nodes.rewrite(node, each -> TopKeys.rewrite(each, estimator, ids));
     node = ColumnPruning.apply(node, needed);
-    return new Select(node, select.columns(), select.names(), select.order(), ids.next());
+    return new Select(
+        FieldPruning.apply(node), select.columns(), select.names(), select.order(), ids.next());
   }
 }

@@ -124,6 +124,8 @@ final class Kernels {
           NestedFunctions.kernel(call);
       case MAKE_MAP, ARRAY_SORT, ARRAY_REVERSE, ARRAY_DISTINCT, ARRAY_INTERSECT, ARRAY_EXCEPT ->
           SortingFunctions.kernel(call);
+      case WRAPPING_ADD, WRAPPING_MULTIPLY -> WrappingArithmetic.kernel(call);
+      case SPARK, TRY_SPARK -> SparkCalls.kernel(call);
       case JSON_TEXT -> JsonText.kernel(call);
       case STEP -> step(Constants.textArgument(call, 1));
       case LIKE -> LikePattern.kernel(call);

@@ -1,6 +1,7 @@
 package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.column.Int128;
+import dev.daybreak.engine.spark.JavaValues;
 import dev.daybreak.plan.Call;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -39,6 +40,6 @@ final class Quotient {
   }
 
   private static BigDecimal operand(Call call, Row row, int index) {
-    return new BigDecimal(row.exact(index).toBigInteger(), call.args().get(index).type().scale());
+    return JavaValues.decimal(call.args().get(index).type(), row.exact(index));
   }
 }

@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,8 +34,8 @@ final class StringFunctions {
       case CONCAT -> writing(StringFunctions::concat);
       case LENGTH -> (row, out) -> out.set(row.text(0).codePoints());
       case OCTET_LENGTH -> (row, out) -> out.set(row.text(0).size());
-      case UPPER -> writing((row, out) -> changeCase(row.text(0), true, out));
-      case LOWER -> writing((row, out) -> changeCase(row.text(0), false, out));
+      case UPPER -> writing((row, out) -> changeCase(row, true, out));
+      case LOWER -> writing((row, out) -> changeCase(row, false, out));
       case REVERSE -> writing(StringFunctions::reverse);
       case HEX ->
           writing(
@@ -94,7 +95,8 @@ final class StringFunctions {
     }
   }
 
-  private static void changeCase(Text text, boolean upper, TextWriter out) {
+  private static void changeCase(Row row, boolean upper, TextWriter out) {
+    Text text = row.text(0);
     if (text.codePoints() == text.size()) {
       int from = out.size();
       text.writeTo(out);
@@ -104,6 +106,13 @@ final class StringFunctions {
         int offset = bytes[at] - first;
         bytes[at] ^= (byte) (~(offset | (25 - offset)) >> 31 & 0x20);
       }
+      return;
+    }
+    if (row.size() > 1) {
+      out.append(
+          upper
+              ? text.toString().toUpperCase(Locale.ROOT)
+              : text.toString().toLowerCase(Locale.ROOT));
       return;
     }
     for (int at = text.start(); at < text.end(); at = text.next(at)) {

@@ -95,7 +95,11 @@ public final class SharedStages {
 
         own.add(
             used.get(field.name()) instanceof Symbol column
-                ? column
+                // Other jobs may use the fields of a struct that this one does not.
+                ? new Symbol(
+                    column.id(),
+                    column.name(),
+                    column.type().nested() ? field.type() : column.type())
                 : cutter.ids().symbol(field.name(), field.type()));
       }
     }

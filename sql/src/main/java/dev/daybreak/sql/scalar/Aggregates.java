@@ -30,6 +30,9 @@ public final class Aggregates {
       Set.of("approx_count_distinct", "approx_distinct");
   private static final Set<String> SEE_ORDER =
       Set.of(
+          "list",
+          "array_agg",
+          "collect_list",
           "string_agg",
           "group_concat",
           "listagg",
@@ -51,6 +54,16 @@ public final class Aggregates {
   }
 
   static {
+    define(
+        "list,array_agg",
+        1,
+        1,
+        (args, group) -> Nested.collected(args.get(0), List.of(), null, group));
+    define(
+        "collect_list,collect_set",
+        1,
+        1,
+        (args, group) -> ForeignListFunctions.collected(args.get(0), List.of(), null, group));
     define("count", 0, Functions.MANY, Aggregates::countWhereAllKnown);
     define(String.join(",", ALWAYS_DISTINCT), 1, 2, (args, group) -> count(args.get(0), group));
     define(
@@ -85,7 +98,7 @@ public final class Aggregates {
         (args, group) -> Functions.call("exp", average(Functions.call("ln", args.get(0)), group)));
     define("fsum,kahan_sum,sumkahan", 1, 1, (args, group) -> sum(args.real(0), group));
     Statistics.define();
-    define("min", 1, 1, (args, group) -> min(args.get(0), group));
+    define("min", 1, 1, (args, group) -> extreme(args.get(0), false, group));
     define(
         "any_value,arbitrary",
         1,
@@ -101,7 +114,7 @@ public final class Aggregates {
               args.function()
                   + " needs an ORDER BY of its own, because a table's rows have no order. If any row will do, use any_value.");
         });
-    define("max", 1, 1, (args, group) -> group.aggregate(AggregateFunction.MAX, args.all()));
+    define("max", 1, 1, (args, group) -> extreme(args.get(0), true, group));
     define("bool_and,every", 1, 1, (args, group) -> min(args.condition(0), group));
     define(
         "bool_or,some,any",
@@ -117,12 +130,12 @@ public final class Aggregates {
         "arg_min,argmin,min_by",
         2,
         2,
-        (args, group) -> group.choose(AggregateFunction.ARG_MIN, args.all()));
+        (args, group) -> group.choose(AggregateFunction.ARG_MIN, valueAndKey(args)));
     define(
         "arg_max,argmax,max_by",
         2,
         2,
-        (args, group) -> group.choose(AggregateFunction.ARG_MAX, args.all()));
+        (args, group) -> group.choose(AggregateFunction.ARG_MAX, valueAndKey(args)));
     define(
         "mode",
         1,
@@ -212,7 +225,9 @@ public final class Aggregates {
           ErrorCode.NOT_SUPPORTED,
           "DISTINCT is not supported in %s. Use a subquery.".formatted(call.name()));
     }
-    return call.distinct() || ALWAYS_DISTINCT.contains(call.name());
+    return call.distinct()
+        || ALWAYS_DISTINCT.contains(call.name())
+        || call.name().equals("collect_set");
   }
 
   /** Whether a function's result shows the order of its rows. */
@@ -233,6 +248,12 @@ public final class Aggregates {
       List<Ordering> order,
       @Nullable Expr filter,
       Accumulator group) {
+    // A list keeps its nulls, so its filter must not make any.
+    if (args.size() == 1 && name.matches("list|array_agg|collect_list|collect_set")) {
+      return name.startsWith("collect")
+          ? ForeignListFunctions.collected(args.getFirst(), order, filter, group)
+          : Nested.collected(args.getFirst(), order, filter, group);
+    }
     Expr result =
         order.isEmpty()
             ? call(name, args, filter, group)
@@ -302,6 +323,18 @@ public final class Aggregates {
 
   static Expr count(Expr value, Accumulator group) {
     return group.aggregate(AggregateFunction.COUNT, List.of(value));
+  }
+
+  private static Expr extreme(Expr value, boolean greatest, Accumulator group) {
+    return value.type().nested()
+        ? group.aggregate(
+            greatest ? AggregateFunction.ARG_MAX : AggregateFunction.ARG_MIN,
+            List.of(value, NestedCoercion.sortKey(value)))
+        : group.aggregate(greatest ? AggregateFunction.MAX : AggregateFunction.MIN, List.of(value));
+  }
+
+  private static List<Expr> valueAndKey(Arguments args) {
+    return List.of(args.get(0), NestedCoercion.sortKey(args.get(1)));
   }
 
   static Expr min(Expr value, Accumulator group) {

@@ -1,9 +1,13 @@
 package dev.daybreak.sql.scalar;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.util.List;
@@ -36,6 +40,30 @@ public record Arguments(String function, List<Expr> all) {
   Expr text(int index) {
     // Spark takes a date where it wants text, and text where it wants a date.
     return as(index, Type.VARCHAR, type -> type.equals(Type.VARCHAR) || type.moment(), "a string");
+  }
+
+  /** JSON text, or a nested value as such. */
+  Expr json(int index) {
+    return get(index).type().nested()
+        ? Call.of(
+            Function.TRY_SPARK,
+            Type.VARCHAR,
+            Literal.of("to_json"),
+            Coercion.to(asJson(get(index).type()), get(index)),
+            Exprs.FALSE,
+            Literal.of("Z"))
+        : text(index);
+  }
+
+  /** Keys are text, as is every value for which JSON has no type. */
+  private static Type asJson(Type type) {
+    if (type.kind() == Type.Kind.MAP) {
+      return Type.map(Type.VARCHAR, asJson(type.value()));
+    }
+    if (type.nested()) {
+      return type.holding(type.children().stream().map(child -> asJson(child.type())).toList());
+    }
+    return Coercion.isNumber(type) || type.equals(Type.BOOLEAN) ? type : Type.VARCHAR;
   }
 
   /** A BLOB, or else a string. */
@@ -129,7 +157,67 @@ public record Arguments(String function, List<Expr> all) {
     return type.equals(Type.TIME) || type.interval() ? get(index) : coarseInstant(index);
   }
 
-  String constantText(int index) {
+  public Expr list(int index) {
+    return nested(index, Type.array(Type.UNTYPED), "an array");
+  }
+
+  public Expr map(int index) {
+    return nested(index, Type.map(Type.UNTYPED, Type.UNTYPED), "a map");
+  }
+
+  public Expr struct(int index) {
+    return nested(index, Type.struct(List.of()), "a struct");
+  }
+
+  /** An array of arrays or of structs. */
+  public Expr listOf(int index, Type.Kind elements) {
+    Type element = list(index).type().element();
+    if (element.equals(Type.UNTYPED)) {
+      Type open =
+          elements == Type.Kind.ARRAY ? Type.array(element) : Type.map(element, element).element();
+      return Call.of(Function.REINTERPRET, Type.array(open), list(index));
+    }
+    if (element.kind() != elements) {
+      throw mismatch(
+          index, elements == Type.Kind.ARRAY ? "an array of arrays" : "an array of structs");
+    }
+    return list(index);
+  }
+
+  /** An array of structs of two fields. */
+  public Expr pairs(int index) {
+    Expr pairs = listOf(index, Type.Kind.STRUCT);
+    if (pairs.type().element().children().size() != 2) {
+      throw mismatch(index, "an array of pairs");
+    }
+    return pairs;
+  }
+
+  /** A lambda's value for these arguments, of which it may leave out the last ones. */
+  public Expr apply(int index, Expr... values) {
+    if (!Lambdas.isLambda(get(index))) {
+      throw mismatch(index, "a lambda");
+    }
+    return Lambdas.apply(get(index), List.of(values));
+  }
+
+  private Expr nested(int index, Type ofNull, String what) {
+    if (Literals.isUntypedNull(get(index))) {
+      return new Literal.Null(ofNull);
+    }
+    if (get(index).type().kind() != ofNull.kind()) {
+      throw mismatch(index, what);
+    }
+    return get(index);
+  }
+
+  public JobException mismatch(int index, String what) {
+    return new JobException(
+        ErrorCode.TYPE_MISMATCH,
+        "%s must be %s, not %s. Add a CAST.".formatted(describe(index), what, get(index).type()));
+  }
+
+  public String constantText(int index) {
     return Literals.text(get(index), describe(index));
   }
 
@@ -142,14 +230,12 @@ public record Arguments(String function, List<Expr> all) {
     if (!accepted.test(value.type())
         && !(value instanceof Literal.Text)
         && !Literals.isUntypedNull(value)) {
-      throw new JobException(
-          ErrorCode.TYPE_MISMATCH,
-          "%s must be %s, not %s. Add a CAST.".formatted(describe(index), what, value.type()));
+      throw mismatch(index, what);
     }
     return Coercion.to(type, value);
   }
 
-  String describe(int index) {
+  public String describe(int index) {
     return "Argument %d of %s".formatted(index + 1, function);
   }
 }

@@ -174,6 +174,9 @@ public final class Coercion {
     if (from.interval() && type.interval()) {
       return Intervals.reinterpret(type, value);
     }
+    if (type.nested()) {
+      return NestedCoercion.convert(value, type, (child, to) -> cast(function, child, to));
+    }
     boolean possible =
         from.equals(Type.VARCHAR)
             || type.equals(Type.VARCHAR)
@@ -181,8 +184,7 @@ public final class Coercion {
             || (from.moment() && type.moment())
             || (from.kind() == Type.Kind.TIMESTAMP && type.equals(Type.TIME));
     if (!possible) {
-      throw new JobException(
-          ErrorCode.TYPE_MISMATCH, "%s cannot be cast to %s.".formatted(from, type));
+      throw noCast(from, type);
     }
     return Call.of(
         function,
@@ -279,8 +281,14 @@ public final class Coercion {
 
   /** The type that both convert to without being asked, if there is one. */
   static Optional<Type> meet(Type a, Type b) {
-    if (a.equals(b)) {
+    if (a.equals(b) || b.equals(Type.UNTYPED)) {
       return Optional.of(a);
+    }
+    if (a.equals(Type.UNTYPED)) {
+      return Optional.of(b);
+    }
+    if (a.nested()) {
+      return NestedCoercion.meet(a, b);
     }
     if (a.interval() && b.interval()) {
       return Optional.of(IntervalTypes.either(a, b));
@@ -321,6 +329,11 @@ public final class Coercion {
   /** A value where a condition is needed. */
   public static Expr condition(Expr value) {
     return to(Type.BOOLEAN, value);
+  }
+
+  static JobException noCast(Type from, Type to) {
+    return new JobException(
+        ErrorCode.TYPE_MISMATCH, "%s cannot be cast to %s.".formatted(from, to));
   }
 
   static JobException mismatch(Type a, Type b) {

@@ -30,6 +30,15 @@ public final class Comparisons {
     Expr a = asDateBeside(Intervals.comparable(onOwnClock(left, right, equality)), right);
     Expr b = asDateBeside(Intervals.comparable(onOwnClock(right, left, equality)), left);
     Type type = meet(Coercion.adapted(a, b), Coercion.adapted(b, a), equality);
+    if (type.nested()) {
+      return new Call(
+          comparison,
+          Stream.of(a, b)
+              .map(side -> Unrounded.to(type, side))
+              .map(side -> equality ? side : NestedCoercion.sortKey(side))
+              .toList(),
+          Type.BOOLEAN);
+    }
     List<Expr> sides =
         List.of(
             Unrounded.compared(comparable(type, a, equality), a, List.of(b), equality),

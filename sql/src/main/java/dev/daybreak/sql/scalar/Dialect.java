@@ -20,6 +20,20 @@ public interface Dialect {
   /** Calls one of {@link #functions}. */
   Expr call(String name, List<Expr> args);
 
+  /**
+   * The types of the parameters that a lambda may have at this position of a call, or none if no
+   * lambda may stand there.
+   *
+   * @param args the call's arguments, with NULL in place of each lambda
+   */
+  List<Type> parameters(String name, List<Expr> args, int position);
+
+  /** What {@code value.name} means. */
+  Expr field(Expr value, String name);
+
+  /** What to sort a value by. Dialects differ in where the nulls within a nested value go. */
+  Expr sortKey(Expr value);
+
   /** The type with this name, which is no array, map or struct. */
   Type named(String name);
 

@@ -2,6 +2,7 @@ package dev.daybreak.sql.scalar;
 
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.util.List;
@@ -18,6 +19,23 @@ final class DuckDbDialect implements Dialect {
   @Override
   public Expr call(String name, List<Expr> args) {
     return Functions.callWritten(name, args);
+  }
+
+  @Override
+  public List<Type> parameters(String name, List<Expr> args, int position) {
+    return position == 1 ? LambdaFunctions.parameters(new Arguments(name, args)) : List.of();
+  }
+
+  @Override
+  public Expr field(Expr value, String name) {
+    return value.type().kind() == Type.Kind.MAP
+        ? Functions.call("map_extract_value", value, Literal.of(name))
+        : Nested.field(value, name);
+  }
+
+  @Override
+  public Expr sortKey(Expr value) {
+    return NestedCoercion.sortKey(value);
   }
 
   @Override

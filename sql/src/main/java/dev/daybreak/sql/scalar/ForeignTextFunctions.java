@@ -220,7 +220,7 @@ public final class ForeignTextFunctions {
     }
     return new Call(
         Function.JSON_TEXT,
-        Nodes.concat(List.of(args.text(0), Build.bigint(reading)), JsonPaths.steps(args)),
+        Nodes.concat(List.of(args.json(0), Build.bigint(reading)), JsonPaths.steps(args)),
         Type.VARCHAR);
   }
 }

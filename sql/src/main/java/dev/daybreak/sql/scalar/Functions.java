@@ -70,6 +70,11 @@ public final class Functions {
     ForeignFunctions.define(this);
     ForeignTextFunctions.define(this);
     ForeignTimeFunctions.define(this);
+    ListFunctions.define(this);
+    ListAggregates.define(this);
+    LambdaFunctions.define(this);
+    MapFunctions.define(this);
+    ForeignListFunctions.define(this);
     define(
         "random,rand,uuid,gen_random_uuid",
         0,
@@ -233,6 +238,10 @@ public final class Functions {
 
   private static Expr extreme(Function function, Arguments args) {
     List<Expr> values = Coercion.toCommon(args.all());
+    if (values.getFirst().type().nested()) {
+      return call(
+          function == Function.LEAST ? "list_min" : "list_max", call("list_value", args.all()));
+    }
     return values.size() == 1
         ? values.getFirst()
         : Unrounded.extreme(new Call(function, values, values.getFirst().type()), args.all());

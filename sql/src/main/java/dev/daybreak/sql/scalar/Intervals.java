@@ -195,11 +195,11 @@ public final class Intervals {
     return Call.of(Function.ADD_MONTHS, interval.type(), interval, months);
   }
 
-  static Expr monthsOf(Expr interval) {
+  public static Expr monthsOf(Expr interval) {
     return hasMonths(interval) ? ((Call) interval).args().get(1) : Build.bigint(0);
   }
 
-  static Expr withoutMonths(Expr interval) {
+  public static Expr withoutMonths(Expr interval) {
     return hasMonths(interval) ? ((Call) interval).args().getFirst() : interval;
   }
 

@@ -19,7 +19,7 @@ public final class Literals {
 
   @SuppressWarnings("ReferenceEquality")
   public static boolean isUntypedNull(Expr expr) {
-    return expr == NULL;
+    return expr == NULL || expr.type().equals(Type.UNTYPED);
   }
 
   /** A number that is written without an exponent. */

@@ -73,7 +73,9 @@ final class OrderedAggregates {
     return group.aggregate(
         end,
         List.of(
-            value, args.get(1), end == AggregateFunction.ARG_MIN ? rank : Arithmetic.negate(rank)));
+            value,
+            NestedCoercion.sortKey(args.get(1)),
+            end == AggregateFunction.ARG_MIN ? rank : Arithmetic.negate(rank)));
   }
 
   private Expr mode(Arguments args) {
@@ -112,19 +114,27 @@ final class OrderedAggregates {
     }
     List<Expr> parts = Aggregates.textAndSeparator(filtered(args.get(0)), args);
     Ordering key = order.getFirst();
-    AggregateFunction kernel =
-        key.descending() ? AggregateFunction.STRING_AGG_DESC : AggregateFunction.STRING_AGG;
     if (order.size() == 1
         && key.value().equals(args.get(0))
         && key.value().type().equals(Type.VARCHAR)) {
       // Without its key, the call could not be told from one that asks for no order.
       return group.aggregate(
-          kernel,
+          kernelFor(key),
           group.mayHoldNumberParameters() ? Nodes.concat(parts, parts.subList(0, 1)) : parts);
     }
+    return joined(parts, order, group);
+  }
+
+  private static AggregateFunction kernelFor(Ordering key) {
+    return key.descending() ? AggregateFunction.STRING_AGG_DESC : AggregateFunction.STRING_AGG;
+  }
+
+  /** STRING_AGG of a value and a separator, in an order. */
+  static Expr joined(List<Expr> parts, List<Ordering> order, Accumulator group) {
+    Ordering key = order.getFirst();
     return order.size() > 1 || key.nullsFirst()
         ? group.aggregate(
             AggregateFunction.STRING_AGG, Nodes.concat(parts, List.of(group.rank(order))))
-        : group.choose(kernel, Nodes.concat(parts, List.of(key.value())));
+        : group.choose(kernelFor(key), Nodes.concat(parts, List.of(key.value())));
   }
 }

@@ -41,7 +41,7 @@ final class TextFunctions {
   private static Expr jsonText(Arguments args) {
     return new Call(
         Function.JSON_TEXT,
-        Nodes.concat(List.of(args.text(0), Exprs.TRUE), JsonPaths.steps(args)),
+        Nodes.concat(List.of(args.json(0), Exprs.TRUE), JsonPaths.steps(args)),
         Type.VARCHAR);
   }
 

@@ -20,7 +20,7 @@ import java.util.StringJoiner;
  * Moves a timestamp between UTC and a zone. The zone's changes are written into the plan, because
  * workers may have other editions of the rules.
  */
-final class TimeZones {
+public final class TimeZones {
   /** The calendar repeats after 400 years, and a zone's changes do from this time on. */
   private static final long CYCLE_SECONDS = 146_097L * 86_400;
 
@@ -45,11 +45,11 @@ final class TimeZones {
             true, Arithmetic.subtract(time, offsetAt(time, zone, Clock.LOCAL_LAST)));
   }
 
-  static Expr fromUtc(Expr time, String zone) {
+  public static Expr fromUtc(Expr time, String zone) {
     return Timestamps.withZone(false, Arithmetic.add(time, offsetAt(time, zone, Clock.UTC)));
   }
 
-  static Expr toUtc(Expr time, String zone) {
+  public static Expr toUtc(Expr time, String zone) {
     return Arithmetic.subtract(time, offsetAt(time, zone, Clock.LOCAL_FIRST));
   }
 

@@ -1,0 +1,172 @@
+package dev.daybreak.engine.expr;
+
+import dev.daybreak.engine.column.Bounds;
+import dev.daybreak.engine.column.Int128;
+import dev.daybreak.engine.memory.Effort;
+import dev.daybreak.engine.nested.NestedReader;
+import dev.daybreak.engine.nested.NestedWriter;
+import dev.daybreak.engine.spark.Args;
+import dev.daybreak.engine.spark.JavaValues;
+import dev.daybreak.engine.spark.SparkKernels;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Type;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one of {@link SparkKernels} for each row. */
+final class SparkCalls implements Args {
+  private final Call call;
+  private final SparkKernels.Body body;
+  private final Bounds bounds;
+  private final Int128 number = new Int128();
+  private final NestedWriter writer = new NestedWriter();
+  private final JavaValues values = new JavaValues();
+  private final Effort effort = new Effort();
+  private final byte[][] compiledFrom;
+  private final @Nullable Object[] compiled;
+  private Row row;
+
+  private SparkCalls(Call call, SparkKernels.Body body) {
+    this.call = call;
+    this.body = body;
+    bounds = Bounds.of(call.type());
+    row = new Row(call);
+    compiledFrom = new byte[call.args().size()][0];
+    compiled = new Object[call.args().size()];
+  }
+
+  static Kernel kernel(Call call) {
+    String name = Constants.textArgument(call, 0);
+    SparkCalls calls = new SparkCalls(call, SparkKernels.named(name));
+    return new RowWise(call, SparkKernels.takesNulls(name), calls::compute);
+  }
+
+  private void compute(Row current, Result out) {
+    row = current;
+    effort.spend(64);
+    try {
+      set(body.apply(this), out);
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+      if (call.function() == Function.SPARK) {
+        throw failure(e);
+      }
+      out.setNull();
+    }
+  }
+
+  private JobException failure(RuntimeException cause) {
+    String name = row.text(0).toString();
+    if (name.startsWith("cast")) {
+      return new JobException(
+          ErrorCode.BAD_CAST,
+          "Cannot cast the %s %s to %s. TRY_CAST gives null for such values."
+              .formatted(type(0), row.show(1), call.type()));
+    }
+    String shown =
+        IntStream.range(1, row.size()).mapToObj(row::show).collect(Collectors.joining(", "));
+    String reason = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+    return new JobException(
+        cause instanceof ArithmeticException ? ErrorCode.OVERFLOW : ErrorCode.INVALID_ARGUMENT,
+        "Cannot compute %s(%s): %.200s.".formatted(name, shown, reason));
+  }
+
+  private void set(@Nullable Object value, Result out) {
+    if (value == null) {
+      out.setNull();
+    } else if (value instanceof String text) {
+      out.beginText().append(text);
+      out.endText();
+    } else if (value instanceof byte[] bytes) {
+      out.set(bytes);
+    } else if (value instanceof Boolean truth) {
+      out.set(truth);
+    } else if (call.type().nested()) {
+      values.write(call.type(), value, writer.into(out.beginText()));
+      out.endText();
+    } else if (call.type().floating()) {
+      out.setReal(((Number) value).doubleValue());
+    } else if (JavaValues.exact(call.type(), (Number) value, number).fits(call.type(), bounds)) {
+      out.set(number);
+    } else {
+      throw new ArithmeticException("the result overflows " + call.type());
+    }
+  }
+
+  @Override
+  public int size() {
+    return row.size() - 1;
+  }
+
+  @Override
+  public Type type(int arg) {
+    return call.args().get(arg + 1).type();
+  }
+
+  @Override
+  public Type resultType() {
+    return call.type();
+  }
+
+  @Override
+  public boolean isNull(int arg) {
+    return row.isNull(arg + 1);
+  }
+
+  @Override
+  public long whole(int arg) {
+    return row.number(arg + 1);
+  }
+
+  @Override
+  public double real(int arg) {
+    return row.real(arg + 1);
+  }
+
+  @Override
+  public BigDecimal decimal(int arg) {
+    return JavaValues.decimal(type(arg), row.exact(arg + 1));
+  }
+
+  @Override
+  public String text(int arg) {
+    return row.text(arg + 1).toString();
+  }
+
+  @Override
+  public byte[] bytes(int arg) {
+    return row.text(arg + 1).copy();
+  }
+
+  @Override
+  public NestedReader nested(int arg) {
+    return row.nested(arg + 1);
+  }
+
+  @Override
+  public void requireRoom(long length) {
+    if (length > Result.MAX_TEXT_BYTES) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The result of %s for a row passes the limit of %d MiB."
+              .formatted(row.text(0), Result.MAX_TEXT_BYTES >> 20));
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A kernel compiles each argument in one way.
+  public <T> T compiled(int arg, java.util.function.Function<String, T> compiler) {
+    Object known = compiled[arg];
+    if (known == null || !row.text(arg + 1).sameAs(compiledFrom[arg])) {
+      known = compiler.apply(text(arg));
+      compiled[arg] = known;
+      compiledFrom[arg] = bytes(arg);
+    }
+    return (T) known;
+  }
+}

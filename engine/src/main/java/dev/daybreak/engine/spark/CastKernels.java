@@ -1,0 +1,98 @@
+package dev.daybreak.engine.spark;
+
+import dev.daybreak.plan.Type;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Spark's casts, but for those among numbers in which it agrees with DuckDB. */
+final class CastKernels {
+  private static final Pattern WITH_FRACTION = Pattern.compile("([+-]?)(\\d*+)\\.\\d*+");
+
+  /** Longer text is no decimal, which bounds the time that one value can take. */
+  private static final int MAX_NUMBER_CHARS = 1100;
+
+  private CastKernels() {}
+
+  static void define(SparkKernels kernels) {
+    kernels.define("cast from text", CastKernels::parse);
+    kernels.defineWithState("cast to text", ValuePrinter::new);
+    kernels.define("cast to decimal", args -> BigDecimal.valueOf(args.real(0)));
+    kernels.define(
+        "cast to real",
+        args ->
+            args.resultType().equals(Type.FLOAT)
+                ? args.decimal(0).floatValue()
+                : args.decimal(0).doubleValue());
+    kernels.define("cast to whole", CastKernels::toWhole);
+    kernels.define(
+        "cast as Java does",
+        args ->
+            !args.type(0).floating()
+                ? args.decimal(0).longValue()
+                : args.resultType().equals(Type.BIGINT) ? (long) args.real(0) : (int) args.real(0));
+  }
+
+  /** Without the spaces and control characters around it. */
+  static String trimmed(String text) {
+    return text.replace('\u007F', ' ').trim();
+  }
+
+  /** Of the text, whether an integer may have a fraction, and the zone. */
+  private static Object parse(Args args) {
+    String text = trimmed(args.text(0));
+    return switch (args.resultType().kind()) {
+      case BOOLEAN -> truth(text);
+      case FLOAT, DOUBLE -> real(text, args.resultType());
+      case DECIMAL -> decimal(text);
+      case DATE -> SparkTimes.parseDate(text);
+      case TIMESTAMP -> SparkTimes.parseTimestamp(text, args.zone(2), args.resultType().zoned());
+      default -> whole(text, args.flag(1));
+    };
+  }
+
+  static BigDecimal decimal(String text) {
+    Rejected.unless(!text.isEmpty() && text.length() <= MAX_NUMBER_CHARS, "the text is no number");
+    return new BigDecimal(text);
+  }
+
+  private static boolean truth(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "t", "true", "y", "yes", "1" -> true;
+      case "f", "false", "n", "no", "0" -> false;
+      default -> throw new Rejected("the text is no boolean");
+    };
+  }
+
+  private static double real(String text, Type type) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      case "nan" -> Double.NaN;
+      default -> type.equals(Type.FLOAT) ? Float.parseFloat(text) : Double.parseDouble(text);
+    };
+  }
+
+  private static long whole(String text, boolean cutsFraction) {
+    String digits = text;
+    if (cutsFraction && text.indexOf('.') >= 0) {
+      Matcher parts = WITH_FRACTION.matcher(text);
+      Rejected.unless(parts.matches(), "the text is no number");
+      digits = parts.group(1) + "0" + parts.group(2);
+    }
+    for (int i = 0; i < digits.length(); i++) {
+      Rejected.unless(digits.charAt(i) <= '9', "the text is no number");
+    }
+    return Long.parseLong(digits);
+  }
+
+  private static long toWhole(Args args) {
+    if (!args.type(0).floating()) {
+      return args.decimal(0).setScale(0, RoundingMode.DOWN).longValueExact();
+    }
+    Rejected.unless(Math.abs(args.real(0)) <= 0x1p63, "the number is too large");
+    return (long) args.real(0);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.daybreak.engine.spark;
+
+import dev.daybreak.engine.column.Bytes;
+import dev.daybreak.engine.nested.NestedReader;
+import dev.daybreak.plan.Type;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import net.jpountz.xxhash.XXHash64;
+import net.jpountz.xxhash.XXHashFactory;
+
+/**
+ * Spark's hash and xxhash64 of a struct. The hash of each leaf is the seed of the next, and nulls
+ * count for nothing.
+ */
+final class Hashes implements SparkKernels.Body {
+  private static final long SEED = 42;
+  private static final XXHash64 XXHASH = XXHashFactory.safeInstance().hash64();
+
+  private final boolean wide;
+  private final JavaValues values = new JavaValues();
+  private final byte[] word = new byte[Long.BYTES];
+
+  Hashes(boolean wide) {
+    this.wide = wide;
+  }
+
+  @Override
+  public Long apply(Args args) {
+    return hash(args.type(0), args.nested(0), SEED);
+  }
+
+  private long hash(Type type, NestedReader reader, long seed) {
+    if (reader.skipNull()) {
+      return seed;
+    }
+    if (!type.nested()) {
+      return ofLeaf(type, values.readLeaf(type.string() ? Type.BINARY : type, reader), seed);
+    }
+    long hash = seed;
+    reader.enter();
+    for (int i = 0; reader.hasNext(); i++) {
+      hash = hash(type.kind() == Type.Kind.STRUCT ? type.child(i) : type.element(), reader, hash);
+    }
+    reader.leave();
+    return hash;
+  }
+
+  private long ofLeaf(Type type, Object value, long seed) {
+    return switch (type.kind()) {
+      case BOOLEAN -> ofNumber((boolean) value ? 1 : 0, Integer.BYTES, seed);
+      case TINYINT, SMALLINT, INTEGER, DATE -> ofNumber((long) value, Integer.BYTES, seed);
+      case FLOAT -> ofNumber(Float.floatToIntBits((float) value), Integer.BYTES, seed);
+      case DOUBLE -> ofNumber(Double.doubleToLongBits((double) value), Long.BYTES, seed);
+      case VARCHAR, BINARY -> ofBytes((byte[]) value, ((byte[]) value).length, seed);
+      case DECIMAL, HUGEINT -> {
+        BigInteger digits = ((BigDecimal) value).unscaledValue();
+        byte[] bytes = digits.toByteArray();
+        yield type.wide()
+            ? ofBytes(bytes, bytes.length, seed)
+            : ofNumber(digits.longValue(), Long.BYTES, seed);
+      }
+      default -> ofNumber((long) value, Long.BYTES, seed);
+    };
+  }
+
+  private long ofNumber(long value, int length, long seed) {
+    Bytes.putLong(word, 0, value);
+    return ofBytes(word, length, seed);
+  }
+
+  private long ofBytes(byte[] bytes, int length, long seed) {
+    return wide ? XXHASH.hash(bytes, 0, length, seed) : murmur(bytes, length, (int) seed);
+  }
+
+  /** Murmur3, but each byte after the last four counts as a block, so no library's hash agrees. */
+  private static int murmur(byte[] bytes, int length, int seed) {
+    ByteBuffer blocks = ByteBuffer.wrap(bytes, 0, length).order(ByteOrder.LITTLE_ENDIAN);
+    int hash = seed;
+    while (blocks.hasRemaining()) {
+      int block = blocks.remaining() >= Integer.BYTES ? blocks.getInt() : blocks.get();
+      hash =
+          Integer.rotateLeft(hash ^ (Integer.rotateLeft(block * 0xCC9E2D51, 15) * 0x1B873593), 13)
+                  * 5
+              + 0xE6546B64;
+    }
+    hash ^= length;
+    hash = (hash ^ (hash >>> 16)) * 0x85EBCA6B;
+    hash = (hash ^ (hash >>> 13)) * 0xC2B2AE35;
+    return hash ^ (hash >>> 16);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.daybreak.engine.spark;
+
+import dev.daybreak.engine.nested.NestedReader;
+import dev.daybreak.plan.Type;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import tools.jackson.core.JsonGenerator;
+
+/** Spark's to_json. It takes a nested value, whether null fields are left out, and the zone. */
+final class JsonPrinter implements SparkKernels.Body {
+  private static final DateTimeFormatter INSTANT =
+      DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSSXXX", false);
+  private static final DateTimeFormatter LOCAL =
+      DatePatterns.compile("yyyy-MM-dd'T'HH:mm:ss.SSS", false);
+
+  private final JavaValues values = new JavaValues();
+  private long nameChars;
+
+  @Override
+  public String apply(Args args) {
+    nameChars = 0;
+    return JsonQueries.written(out -> print(args.type(0), args.nested(0), args, out));
+  }
+
+  private void print(Type type, NestedReader reader, Args args, JsonGenerator out) {
+    if (reader.skipNull()) {
+      out.writeNull();
+    } else if (type.kind() == Type.Kind.ARRAY) {
+      out.writeStartArray();
+      for (reader.enter(); reader.hasNext(); ) {
+        print(type.element(), reader, args, out);
+      }
+      reader.leave();
+      out.writeEndArray();
+    } else if (type.nested()) {
+      out.writeStartObject();
+      printMembers(type, reader.enter(), args, out);
+      reader.leave();
+      out.writeEndObject();
+    } else {
+      printLeaf(type, values.readLeaf(type, reader), args, out);
+    }
+  }
+
+  private void printMembers(Type type, NestedReader reader, Args args, JsonGenerator out) {
+    for (int i = 0; reader.hasNext(); i++) {
+      if (type.kind() == Type.Kind.MAP) {
+        out.writeName(values.readLeaf(type.key(), reader.enter()).toString());
+        print(type.value(), reader, args, out);
+        reader.leave();
+      } else if (!(args.flag(1) && reader.skipNull())) {
+        String name = type.children().get(i).name();
+        nameChars += name.length();
+        args.requireRoom(nameChars);
+        out.writeName(name);
+        print(type.child(i), reader, args, out);
+      }
+    }
+  }
+
+  private static void printLeaf(Type type, Object value, Args args, JsonGenerator out) {
+    switch (type.kind()) {
+      case BOOLEAN -> out.writeBoolean((boolean) value);
+      case FLOAT -> out.writeNumber((float) value);
+      case DOUBLE -> out.writeNumber((double) value);
+      case DECIMAL, HUGEINT -> out.writeNumber((BigDecimal) value);
+      case VARCHAR -> out.writeString((String) value);
+      case BINARY -> out.writeBinary((byte[]) value);
+      case DATE -> out.writeString(LocalDate.ofEpochDay((long) value).toString());
+      case TIMESTAMP ->
+          out.writeString(
+              type.zoned()
+                  ? INSTANT.format(SparkTimes.inZone((long) value, args.zone(2)))
+                  : LOCAL.format(SparkTimes.local((long) value)));
+      default -> out.writeNumber((long) value);
+    }
+  }
+}

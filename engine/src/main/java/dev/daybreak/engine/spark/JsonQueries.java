@@ -1,0 +1,173 @@
+package dev.daybreak.engine.spark;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
+
+/** Spark's functions that look into a JSON text. Each gives null for one that is malformed. */
+final class JsonQueries {
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .enable(
+              JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
+          .build();
+  private static final Pattern STEP =
+      Pattern.compile("\\G(?:\\.\\s*+([^.\\[]++)|\\['([^']++)']|\\[(\\d{1,9}|\\*)])");
+  private static final int EVERY = -1;
+
+  private JsonQueries() {}
+
+  /** A key, or else a position, which may be {@link #EVERY}. */
+  private record Step(@Nullable String key, int position) {}
+
+  private interface Query {
+    @Nullable Object apply(Args args, JsonParser parser);
+  }
+
+  static void define(SparkKernels kernels) {
+    define(kernels, "get_json_object", JsonQueries::atPath);
+    define(kernels, "json_tuple", JsonQueries::member);
+    define(
+        kernels,
+        "json_array_length",
+        (_, parser) -> parser.isExpectedStartArrayToken() ? names(parser).size() : null);
+    define(
+        kernels,
+        "json_object_keys",
+        (_, parser) -> parser.isExpectedStartObjectToken() ? names(parser) : null);
+  }
+
+  private static void define(SparkKernels kernels, String name, Query query) {
+    kernels.define(
+        name,
+        args -> {
+          try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), args.text(0))) {
+            return parser.nextToken() == null ? null : query.apply(args, parser);
+          } catch (JacksonException _) {
+            return null;
+          }
+        });
+  }
+
+  private static List<@Nullable String> names(JsonParser parser) {
+    List<@Nullable String> names = new ArrayList<>();
+    for (; !parser.nextValue().isStructEnd(); parser.skipChildren()) {
+      names.add(parser.currentName());
+    }
+    return names;
+  }
+
+  private static @Nullable String member(Args args, JsonParser parser) {
+    if (!parser.isExpectedStartObjectToken()) {
+      return null;
+    }
+    String key = args.text(1);
+    String found = null;
+    for (; !parser.nextValue().isStructEnd(); parser.skipChildren()) {
+      if (key.equals(parser.currentName()) && !parser.hasToken(JsonToken.VALUE_NULL)) {
+        found = asText(parser);
+      }
+    }
+    return found;
+  }
+
+  private static @Nullable String atPath(Args args, JsonParser parser) {
+    Optional<List<Step>> path = args.compiled(1, JsonQueries::steps);
+    List<String> found = new ArrayList<>();
+    path.ifPresent(steps -> find(parser, steps, false, found));
+    return found.isEmpty() ? null : String.join("", found);
+  }
+
+  private static Optional<List<Step>> steps(String path) {
+    if (!path.startsWith("$")) {
+      return Optional.empty();
+    }
+    List<Step> steps = new ArrayList<>();
+    Matcher step = STEP.matcher(path.substring(1));
+    int end = 0;
+    for (; step.find(); end = step.end()) {
+      String position = Objects.requireNonNullElse(step.group(3), "0");
+      steps.add(
+          new Step(
+              step.group(1) != null ? step.group(1) : step.group(2),
+              position.equals("*") ? EVERY : Integer.parseInt(position)));
+    }
+    if (path.contains("][*]")) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED, "[*] must follow a key in a path of JSON. Use from_json.");
+    }
+    return end == path.length() - 1 ? Optional.of(steps) : Optional.empty();
+  }
+
+  /**
+   * Adds the text of each value that the path leads to, and leaves the parser at the current
+   * value's end.
+   *
+   * @param listed whether an earlier step takes every element, so that what is found joins a list
+   */
+  private static void find(JsonParser parser, List<Step> path, boolean listed, List<String> found) {
+    if (path.isEmpty()) {
+      found.add(listed ? asJson(parser) : asText(parser));
+      return;
+    }
+    Step step = path.getFirst();
+    if (!parser.hasToken(step.key == null ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)) {
+      parser.skipChildren();
+      return;
+    }
+    boolean every = step.position == EVERY;
+    List<String> items = every ? new ArrayList<>() : found;
+    for (int position = 0; !parser.nextValue().isStructEnd(); position++) {
+      if (step.key == null
+          ? every || position == step.position
+          : step.key.equals(parser.currentName()) && !parser.hasToken(JsonToken.VALUE_NULL)) {
+        int before = items.size();
+        find(parser, path.subList(1, path.size()), listed || every, items);
+        if (!every && items.size() > before) {
+          names(parser);
+          return;
+        }
+      } else {
+        parser.skipChildren();
+      }
+    }
+    if (every && !items.isEmpty()) {
+      found.add(
+          items.size() == 1 && !listed ? items.getFirst() : "[" + String.join(",", items) + "]");
+    }
+  }
+
+  /** A string without its quotes, or any other value as JSON. */
+  static String asText(JsonParser parser) {
+    return parser.hasToken(JsonToken.VALUE_STRING) ? parser.getString() : asJson(parser);
+  }
+
+  private static String asJson(JsonParser parser) {
+    return written(out -> out.copyCurrentStructure(parser));
+  }
+
+  static String written(Consumer<JsonGenerator> content) {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), text)) {
+      content.accept(out);
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,167 @@
+package dev.daybreak.engine.spark;
+
+import dev.daybreak.engine.column.Bounds;
+import dev.daybreak.engine.text.Civil;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Type;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
+
+/**
+ * Spark's from_json in its permissive mode. It takes the text and the zone. A field whose value has
+ * another type is null, and a malformed text gives a struct of nulls.
+ */
+final class JsonReader implements SparkKernels.Body {
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .enable(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .build();
+
+  /** About what a value costs until it is encoded. */
+  private static final int BYTES_PER_VALUE = 8;
+
+  private long values;
+
+  @Override
+  public @Nullable Object apply(Args args) {
+    Type type = args.resultType();
+    values = 0;
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), args.text(0))) {
+      if (parser.nextToken() == null) {
+        return null;
+      }
+      Rejected.unless(parser.currentToken().isStructStart(), "the text is no object or array");
+      boolean alone =
+          type.kind() == Type.Kind.ARRAY
+              && type.element().kind() == Type.Kind.STRUCT
+              && parser.isExpectedStartObjectToken();
+      return alone ? List.of(struct(type.element(), parser, args)) : read(type, parser, args);
+    } catch (JacksonException
+        | IllegalArgumentException
+        | ArithmeticException
+        | DateTimeException _) {
+      return type.kind() == Type.Kind.STRUCT
+          ? Arrays.asList(new Object[type.children().size()])
+          : null;
+    }
+  }
+
+  private @Nullable Object read(Type type, JsonParser parser, Args args) {
+    values += 1 + type.children().size();
+    args.requireRoom(values * BYTES_PER_VALUE);
+    if (parser.hasToken(JsonToken.VALUE_NULL)) {
+      return null;
+    }
+    if (!type.nested()) {
+      return leaf(type, parser, args);
+    }
+    expect(
+        parser.hasToken(
+            type.kind() == Type.Kind.ARRAY ? JsonToken.START_ARRAY : JsonToken.START_OBJECT));
+    if (type.kind() == Type.Kind.STRUCT) {
+      return struct(type, parser, args);
+    }
+    if (type.kind() == Type.Kind.MAP) {
+      return map(type, parser, args);
+    }
+    List<@Nullable Object> items = new ArrayList<>();
+    while (!parser.nextToken().isStructEnd()) {
+      items.add(read(type.element(), parser, args));
+    }
+    return items;
+  }
+
+  private List<@Nullable Object> struct(Type type, JsonParser parser, Args args) {
+    List<Field> fields = type.children();
+    @Nullable Object[] found = new Object[fields.size()];
+    for (; !parser.nextValue().isStructEnd(); parser.skipChildren()) {
+      int position = 0;
+      while (position < found.length && !fields.get(position).name().equals(parser.currentName())) {
+        position++;
+      }
+      if (position < found.length) {
+        found[position] = readOrSkip(type.child(position), parser, args);
+      }
+    }
+    return Arrays.asList(found);
+  }
+
+  private List<?> map(Type type, JsonParser parser, Args args) {
+    Map<String, List<@Nullable Object>> entries = new LinkedHashMap<>();
+    while (!parser.nextValue().isStructEnd()) {
+      String key = parser.currentName();
+      entries.putIfAbsent(key, Arrays.asList(key, read(type.value(), parser, args)));
+    }
+    return List.copyOf(entries.values());
+  }
+
+  private @Nullable Object readOrSkip(Type type, JsonParser parser, Args args) {
+    int depth =
+        parser.streamReadContext().getNestingDepth()
+            - (parser.currentToken().isStructStart() ? 1 : 0);
+    try {
+      return read(type, parser, args);
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException _) {
+      while (parser.streamReadContext().getNestingDepth() > depth) {
+        parser.nextToken();
+      }
+      return null;
+    }
+  }
+
+  private static Object leaf(Type type, JsonParser parser, Args args) {
+    if (type.equals(Type.VARCHAR)) {
+      return JsonQueries.asText(parser);
+    }
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      return fromString(type, parser.getString(), args);
+    }
+    JsonToken token = parser.currentToken();
+    if (type.equals(Type.BOOLEAN)) {
+      expect(token.isBoolean());
+      return parser.getBooleanValue();
+    }
+    expect(token.isNumeric());
+    return switch (type.kind()) {
+      case FLOAT -> Float.valueOf(parser.getFloatValue());
+      case DOUBLE -> Double.valueOf(parser.getDoubleValue());
+      case DECIMAL -> JavaValues.rounded(CastKernels.decimal(parser.getString()), type);
+      default -> {
+        expect(token == JsonToken.VALUE_NUMBER_INT && (type.integral() || type.zoned()));
+        long value = Long.parseLong(parser.getString());
+        expect(Bounds.of(type).contains(value));
+        yield Long.valueOf(type.zoned() ? value * Civil.MICROS_PER_SECOND : value);
+      }
+    };
+  }
+
+  private static Object fromString(Type type, String text, Args args) {
+    return switch (type.kind()) {
+      case DECIMAL -> JavaValues.rounded(CastKernels.decimal(text.replace(",", "")), type);
+      case DATE -> Long.valueOf(SparkTimes.parseDate(text));
+      case TIMESTAMP -> Long.valueOf(SparkTimes.parseTimestamp(text, args.zone(1), type.zoned()));
+      case BINARY -> Base64.getDecoder().decode(text);
+      default -> {
+        expect(type.floating() && text.matches("NaN|[+-]INF|[+-]?Infinity"));
+        yield Double.valueOf(text.replace("INF", "Infinity"));
+      }
+    };
+  }
+
+  private static void expect(boolean suits) {
+    Rejected.unless(suits, "the value has another type");
+  }
+}

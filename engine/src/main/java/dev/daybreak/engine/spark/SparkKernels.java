@@ -1,0 +1,64 @@
+package dev.daybreak.engine.spark;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The kernels of {@link dev.daybreak.plan.Function#SPARK}, by the names that stored plans have. */
+public final class SparkKernels {
+  private static final SparkKernels ALL = new SparkKernels();
+
+  private final Map<String, Supplier<Body>> bodies = new HashMap<>();
+  private final Set<String> takingNulls = new HashSet<>();
+
+  /**
+   * Gives one of {@link JavaValues}, or null. It rejects a value with an IllegalArgumentException,
+   * an ArithmeticException or a DateTimeException.
+   */
+  public interface Body {
+    @Nullable Object apply(Args args);
+  }
+
+  private SparkKernels() {
+    CastKernels.define(this);
+    NumberKernels.define(this);
+    TextKernels.define(this);
+    BinaryKernels.define(this);
+    PatternKernels.define(this);
+    TimeKernels.define(this);
+    Urls.define(this);
+    JsonQueries.define(this);
+    defineWithState("hash", () -> new Hashes(false));
+    defineWithState("xxhash64", () -> new Hashes(true));
+    defineWithState("to_json", JsonPrinter::new);
+    defineWithState("from_json", JsonReader::new);
+    defineWithState("xpath", XmlPaths::new);
+  }
+
+  /** A body for one thread. */
+  public static Body named(String name) {
+    return Objects.requireNonNull(ALL.bodies.get(name), name).get();
+  }
+
+  /** Whether the body also runs for a row in which an argument is null. */
+  public static boolean takesNulls(String name) {
+    return ALL.takingNulls.contains(name);
+  }
+
+  void define(String name, Body body) {
+    bodies.put(name, () -> body);
+  }
+
+  void defineWithState(String name, Supplier<Body> body) {
+    bodies.put(name, body);
+  }
+
+  void defineForNullsToo(String name, Body body) {
+    define(name, body);
+    takingNulls.add(name);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.daybreak.engine.spark;
+
+import dev.daybreak.engine.nested.NestedReader;
+import dev.daybreak.plan.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Spark's functions of strings. */
+final class TextKernels {
+  /** The group of each letter. H and W, which have 7, do not part two letters of one group. */
+  private static final String SOUNDS = "01230127022455012623017202";
+
+  private static final Pattern WIDE_FIELD = Pattern.compile("%[^a-zA-Z%]{0,20}?\\d{6}");
+
+  private TextKernels() {}
+
+  static void define(SparkKernels kernels) {
+    kernels.define("reverse", args -> new StringBuilder(args.text(0)).reverse().toString());
+    kernels.define("initcap", TextKernels::capitalised);
+    kernels.define("substring_index", TextKernels::beforeDelimiter);
+    kernels.define("locate", TextKernels::locate);
+    kernels.define("soundex", args -> soundex(args.text(0)));
+    kernels.define(
+        "find_in_set",
+        args ->
+            args.text(0).contains(",")
+                ? 0
+                : List.of(args.text(1).split(",", -1)).indexOf(args.text(0)) + 1);
+    kernels.defineForNullsToo("mask", TextKernels::mask);
+    kernels.defineWithState(
+        "format_string",
+        () -> {
+          JavaValues values = new JavaValues();
+          return args -> format(args, values);
+        });
+  }
+
+  private static String capitalised(Args args) {
+    StringJoiner words = new StringJoiner(" ");
+    for (String word : args.text(0).toLowerCase(Locale.ROOT).split(" ", -1)) {
+      words.add(
+          word.isEmpty()
+              ? word
+              : Character.toString(Character.toTitleCase(word.codePointAt(0)))
+                  + word.substring(word.offsetByCodePoints(0, 1)));
+    }
+    return words.toString();
+  }
+
+  /** Occurrences of the delimiter may overlap. */
+  private static String beforeDelimiter(Args args) {
+    String text = args.text(0);
+    String delimiter = args.text(1);
+    long count = args.whole(2);
+    if (delimiter.isEmpty() || count == 0) {
+      return "";
+    }
+    int at = count > 0 ? -1 : text.length();
+    for (long left = Math.abs(count); left > 0; left--) {
+      at = count > 0 ? text.indexOf(delimiter, at + 1) : text.lastIndexOf(delimiter, at - 1);
+      if (at < 0) {
+        return text;
+      }
+    }
+    return count > 0 ? text.substring(0, at) : text.substring(at + delimiter.length());
+  }
+
+  private static int locate(Args args) {
+    String sought = args.text(0);
+    String text = args.text(1);
+    if (args.whole(2) < 1 || sought.isEmpty()) {
+      return args.whole(2) < 1 ? 0 : 1;
+    }
+    if (args.whole(2) > text.codePointCount(0, text.length())) {
+      return 0;
+    }
+    int at = text.indexOf(sought, text.offsetByCodePoints(0, args.integer(2) - 1));
+    return at < 0 ? 0 : text.codePointCount(0, at) + 1;
+  }
+
+  private static String soundex(String text) {
+    if (text.isEmpty() || sound(text.charAt(0)) == ' ') {
+      return text;
+    }
+    StringBuilder code = new StringBuilder().append(Character.toUpperCase(text.charAt(0)));
+    char last = sound(text.charAt(0));
+    for (int i = 1; i < text.length() && code.length() < 4; i++) {
+      char sound = sound(text.charAt(i));
+      if (sound != '7') {
+        code.append(sound > '0' && sound != last ? String.valueOf(sound) : "");
+        last = sound;
+      }
+    }
+    return code + "0".repeat(4 - code.length());
+  }
+
+  private static char sound(char letter) {
+    int position = (letter | 0x20) - 'a';
+    return position >= 0 && position < SOUNDS.length() ? SOUNDS.charAt(position) : ' ';
+  }
+
+  /**
+   * Of a text, and what stands for its capitals, small letters, digits and the rest. A null keeps
+   * them.
+   */
+  private static @Nullable String mask(Args args) {
+    if (args.isNull(0)) {
+      return null;
+    }
+    char[] text = args.text(0).toCharArray();
+    for (int i = 0; i < text.length; i++) {
+      int arg =
+          switch (Character.getType(text[i])) {
+            case Character.UPPERCASE_LETTER -> 1;
+            case Character.LOWERCASE_LETTER -> 2;
+            case Character.DECIMAL_DIGIT_NUMBER -> 3;
+            default -> 4;
+          };
+      if (!args.isNull(arg)) {
+        String mask = args.compiled(arg, written -> written);
+        Rejected.unless(mask.length() == 1, "a mask is one character");
+        text[i] = mask.charAt(0);
+      }
+    }
+    return new String(text);
+  }
+
+  /** Of a format and a struct of its values. */
+  private static String format(Args args, JavaValues values) {
+    String format =
+        args.compiled(
+            0,
+            written -> {
+              Rejected.unless(
+                  !WIDE_FIELD.matcher(written).find(),
+                  "a field may be 99,999 characters wide at most");
+              return written;
+            });
+    List<@Nullable Object> fields = new ArrayList<>();
+    for (NestedReader reader = args.nested(1).enter(); reader.hasNext(); ) {
+      Type type = args.type(1).child(fields.size());
+      fields.add(
+          reader.skipNull()
+              ? null
+              : switch (type.kind()) {
+                case TINYINT -> (Object) (byte) reader.readLong();
+                case SMALLINT -> (Object) (short) reader.readLong();
+                case INTEGER -> (Object) (int) reader.readLong();
+                default -> values.readLeaf(type, reader);
+              });
+    }
+    return String.format(Locale.US, format, fields.toArray());
+  }
+}

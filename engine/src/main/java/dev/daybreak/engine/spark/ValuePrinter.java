@@ -1,0 +1,74 @@
+package dev.daybreak.engine.spark;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.engine.nested.NestedReader;
+import dev.daybreak.engine.text.Civil;
+import dev.daybreak.plan.Type;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spark's cast to STRING. It takes a struct of the value alone, whether ANSI mode is on, and the
+ * zone.
+ */
+final class ValuePrinter implements SparkKernels.Body {
+  private final JavaValues values = new JavaValues();
+
+  @Override
+  public @Nullable String apply(Args args) {
+    NestedReader reader = args.nested(0).enter();
+    if (reader.isNull()) {
+      return null;
+    }
+    StringBuilder out = new StringBuilder();
+    print(args.type(0).child(0), reader, args, out);
+    return out.toString();
+  }
+
+  private void print(Type type, NestedReader reader, Args args, StringBuilder out) {
+    args.requireRoom(out.length());
+    if (reader.skipNull()) {
+      out.append("null");
+    } else if (!type.nested()) {
+      out.append(leaf(type, values.readLeaf(type, reader), args));
+    } else {
+      out.append(type.kind() == Type.Kind.ARRAY ? '[' : '{');
+      reader.enter();
+      for (int i = 0; reader.hasNext(); i++) {
+        out.append(i > 0 ? ", " : "");
+        if (type.kind() == Type.Kind.MAP) {
+          print(type.key(), reader.enter(), args, out);
+          print(type.value(), reader, args, out.append(" -> "));
+          reader.leave();
+        } else {
+          print(type.child(type.kind() == Type.Kind.ARRAY ? 0 : i), reader, args, out);
+        }
+      }
+      reader.leave();
+      out.append(type.kind() == Type.Kind.ARRAY ? ']' : '}');
+    }
+  }
+
+  private static String leaf(Type type, Object value, Args args) {
+    return switch (type.kind()) {
+      case BINARY -> new String((byte[]) value, UTF_8);
+      case DECIMAL -> args.flag(1) ? ((BigDecimal) value).toPlainString() : value.toString();
+      case DATE -> LocalDate.ofEpochDay((long) value).toString();
+      case TIMESTAMP ->
+          SparkTimes.print((long) value, type.zoned() ? args.zone(2) : ZoneOffset.UTC);
+      case INTERVAL -> interval(type, (long) value);
+      default -> value.toString();
+    };
+  }
+
+  private static String interval(Type type, long micros) {
+    String days = (micros < 0 ? "-" : "") + Math.abs(micros / Civil.MICROS_PER_DAY);
+    String time = SparkTimes.print(Math.abs(micros % Civil.MICROS_PER_DAY), ZoneOffset.UTC);
+    return type.equals(Type.DAY_INTERVAL)
+        ? "INTERVAL '%s' DAY".formatted(days)
+        : "INTERVAL '%s%s' DAY TO SECOND".formatted(days, time.substring(time.indexOf(' ')));
+  }
+}

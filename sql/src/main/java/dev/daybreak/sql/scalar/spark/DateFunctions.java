@@ -1,0 +1,269 @@
+package dev.daybreak.sql.scalar.spark;
+
+import static dev.daybreak.sql.scalar.spark.SparkCall.ONE;
+import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
+
+import dev.daybreak.engine.spark.DatePatterns;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.DatePart;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Lambdas;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Literals;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Spark's functions that make, print, cut and take apart dates and timestamps. */
+final class DateFunctions {
+  private static final Literal USUAL_PATTERN = Literal.of("yyyy-MM-dd HH:mm:ss");
+  private static final Type INSTANT = Type.TIMESTAMPTZ;
+
+  private DateFunctions() {}
+
+  static void define(SparkFunctions functions) {
+    Map.of(
+            "year",
+            DatePart.YEAR,
+            "quarter",
+            DatePart.QUARTER,
+            "month",
+            DatePart.MONTH,
+            "day,dayofmonth",
+            DatePart.DAY,
+            "dayofyear",
+            DatePart.DOY,
+            "weekofyear",
+            DatePart.WEEK)
+        .forEach((names, part) -> functions.define(names, "date", c -> part(part, c.get(0))));
+    functions.define("dayofweek", "date", c -> c.call("+", part(DatePart.DOW, c.get(0)), ONE));
+    functions.define("weekday", "date", c -> c.call("-", part(DatePart.ISODOW, c.get(0)), ONE));
+    functions.define(
+        "hour,minute,second",
+        "timestamp",
+        c -> part(DatePart.named(c.name()), c.session().local(c.get(0))));
+    functions.define("dayname", "date", c -> c.call("date_format", c.get(0), Literal.of("EEE")));
+    functions.define("monthname", "date", c -> c.call("date_format", c.get(0), Literal.of("MMM")));
+    functions.define("date_part,datepart", "string any", DateFunctions::extract);
+    functions.define("last_day", "date", c -> c.plain(Function.LAST_DAY, Type.DATE));
+    functions.define("next_day", "date string", c -> c.own(c.ansi(), Type.DATE));
+    functions.define(
+        "trunc",
+        "date string",
+        c -> {
+          DatePart unit = unit(c, 1);
+          return unit == null || unit.compareTo(DatePart.WEEK) > 0
+              ? new Literal.Null(Type.DATE)
+              : truncated(unit, c.get(0));
+        });
+    functions.define("date_trunc", "string instant", DateFunctions::truncate);
+    functions.define(
+        "current_timezone",
+        "",
+        c ->
+            Literal.of(
+                c.session().zone().equals(ZoneOffset.UTC) ? "UTC" : c.session().zone().getId()));
+    defineMakers(functions);
+    defineEpochs(functions);
+  }
+
+  private static void defineMakers(SparkFunctions functions) {
+    functions.define("make_date", "int int int", c -> c.own(c.ansi(), Type.DATE));
+    functions.define(
+        "make_timestamp,make_timestamp_ltz,try_make_timestamp,try_make_timestamp_ltz",
+        "int int int int int any string?",
+        c -> make(c, INSTANT, c.or(6, c.session().zoneName())));
+    functions.define(
+        "make_timestamp_ntz,try_make_timestamp_ntz",
+        "int int int int int any",
+        c -> make(c, Type.TIMESTAMP, Literal.of("Z")));
+    functions.define("to_date,try_to_date", "any string?", c -> parse(c, Type.DATE));
+    functions.define(
+        "to_timestamp,try_to_timestamp,to_timestamp_ltz", "any string?", c -> parse(c, INSTANT));
+    functions.define("to_timestamp_ntz", "any string?", c -> parse(c, Type.TIMESTAMP));
+    functions.define(
+        "date_format",
+        "instant string",
+        c ->
+            kernel(
+                false,
+                "date_format",
+                Type.VARCHAR,
+                c.get(0),
+                pattern(c.get(1), false),
+                c.session().zoneName()));
+    functions.define(
+        "from_utc_timestamp,to_utc_timestamp", "instant string", c -> c.own(true, INSTANT));
+    functions.define(
+        "convert_timezone",
+        "string any any?",
+        c -> {
+          Expr source = c.size() == 2 ? c.session().zoneName() : c.get(0);
+          Expr utc =
+              kernel(
+                  true,
+                  "to_utc_timestamp",
+                  Type.TIMESTAMP,
+                  c.to(Type.TIMESTAMP, c.all().getLast()),
+                  source);
+          return kernel(
+              true,
+              "from_utc_timestamp",
+              Type.TIMESTAMP,
+              utc,
+              c.to(Type.VARCHAR, c.get(c.size() - 2)));
+        });
+  }
+
+  private static void defineEpochs(SparkFunctions functions) {
+    functions.define(
+        "unix_timestamp,to_unix_timestamp",
+        "any string?",
+        c -> c.to(Type.BIGINT, c.call("to_timestamp", c.get(0), c.or(1, USUAL_PATTERN))));
+    functions.define(
+        "from_unixtime",
+        "bigint string?",
+        c -> c.call("date_format", c.call("timestamp_seconds", c.get(0)), c.or(1, USUAL_PATTERN)));
+    functions.define("unix_date", "date", c -> c.plain(Function.REINTERPRET, Type.INTEGER));
+    functions.define("date_from_unix_date", "int", c -> c.plain(Function.REINTERPRET, Type.DATE));
+    functions.define("unix_seconds", "instant", c -> c.to(Type.BIGINT, c.get(0)));
+    functions.define(
+        "unix_millis",
+        "instant",
+        c ->
+            c.call(
+                "div",
+                c.call("unix_micros", truncated(DatePart.MILLISECOND, c.get(0))),
+                Build.bigint(1000)));
+    functions.define("unix_micros", "instant", c -> c.plain(Function.REINTERPRET, Type.BIGINT));
+    functions.define(
+        "timestamp_seconds",
+        "number",
+        c -> new SparkCasts(SparkCasts.Mode.TRY, c.session()).cast(c.get(0), INSTANT));
+    functions.define(
+        "timestamp_millis",
+        "integer",
+        c ->
+            c.call(
+                "timestamp_micros",
+                Call.of(Function.MULTIPLY, Type.BIGINT, c.get(0), Build.bigint(1000))));
+    functions.define("timestamp_micros", "integer", c -> c.plain(Function.REINTERPRET, INSTANT));
+  }
+
+  private static Expr part(DatePart part, Expr time) {
+    return Call.of(Function.DATE_PART, Type.INTEGER, Literal.of(part.name()), time);
+  }
+
+  private static Expr truncated(DatePart unit, Expr time) {
+    return Call.of(Function.DATE_TRUNC, time.type(), Literal.of(unit.name()), time);
+  }
+
+  private static Expr extract(SparkCall c) {
+    Expr time = c.get(1);
+    if (time.type().interval()) {
+      throw c.unsupported("for intervals");
+    }
+    String field = c.args().constantText(0).toUpperCase(Locale.ROOT);
+    return switch (field) {
+      case "YEAR", "Y", "YEARS", "YR", "YRS" -> c.call("year", time);
+      case "YEAROFWEEK" -> part(DatePart.ISOYEAR, c.to(Type.DATE, time));
+      case "QUARTER", "QTR" -> c.call("quarter", time);
+      case "MONTH", "MON", "MONS", "MONTHS" -> c.call("month", time);
+      case "WEEK", "W", "WEEKS" -> c.call("weekofyear", time);
+      case "DAY", "D", "DAYS" -> c.call("day", time);
+      case "DAYOFWEEK", "DOW" -> c.call("dayofweek", time);
+      case "DAYOFWEEK_ISO", "DOW_ISO" -> c.call("+", c.call("weekday", time), ONE);
+      case "DOY" -> c.call("dayofyear", time);
+      case "HOUR", "H", "HOURS", "HR", "HRS" -> c.call("hour", time);
+      case "MINUTE", "M", "MIN", "MINS", "MINUTES" -> c.call("minute", time);
+      case "SECOND", "S", "SEC", "SECONDS", "SECS" ->
+          Call.of(
+              Function.REINTERPRET,
+              Type.decimal(8, 6),
+              part(DatePart.MICROSECOND, c.to(Type.TIMESTAMP, time)));
+      default ->
+          throw new JobException(
+              ErrorCode.INVALID_ARGUMENT, "Spark has no field %s of a date.".formatted(field));
+    };
+  }
+
+  /** Null for a word that is no unit, as Spark's result then is. */
+  private static @Nullable DatePart unit(SparkCall c, int index) {
+    String word =
+        Literals.constant(c.get(index), c.args().describe(index)) instanceof Literal.Text text
+            ? text.value()
+            : "";
+    return word.matches(
+            "(?i)year|yyyy|yy|quarter|month|mon|mm|week|day|dd|hour|minute|(milli|micro)?second")
+        ? DatePart.named(word)
+        : null;
+  }
+
+  private static Expr truncate(SparkCall c) {
+    DatePart unit = unit(c, 0);
+    if (unit == null) {
+      return new Literal.Null(INSTANT);
+    }
+    if (unit.ofCalendar()) {
+      return c.session().fromLocal(INSTANT, truncated(unit, c.session().local(c.get(1))));
+    }
+    // An hour that the clocks repeat keeps its offset.
+    return Lambdas.let(
+        c.get(1),
+        time ->
+            Lambdas.let(
+                c.session().local(time),
+                local ->
+                    Call.of(
+                        Function.SUBTRACT,
+                        INSTANT,
+                        time,
+                        Call.of(Function.SUBTRACT, Type.INTERVAL, local, truncated(unit, local)))));
+  }
+
+  private static Expr make(SparkCall c, Type type, Expr zone) {
+    return kernel(
+        c.strict(),
+        "make_timestamp",
+        type,
+        c.get(0),
+        c.get(1),
+        c.get(2),
+        c.get(3),
+        c.get(4),
+        c.to(Type.decimal(16, 6), c.get(5)),
+        zone);
+  }
+
+  private static Expr parse(SparkCall c, Type type) {
+    boolean counts = c.size() == 1 && type.zoned() && SparkTypes.isNumber(c.type(0));
+    Expr value = c.type(0).moment() || counts ? c.get(0) : c.to(Type.VARCHAR, c.get(0));
+    if (c.size() == 1 || c.type(0).moment()) {
+      return new SparkCasts(c.strict() ? SparkCasts.Mode.ANSI : SparkCasts.Mode.TRY, c.session())
+          .cast(value, type);
+    }
+    return c.to(
+        type,
+        kernel(
+            c.strict(),
+            "to_timestamp",
+            type.equals(Type.DATE) ? INSTANT : type,
+            value,
+            pattern(c.get(1), true),
+            c.session().zoneName()));
+  }
+
+  /** A bad constant is refused at submission. */
+  private static Expr pattern(Expr pattern, boolean parses) {
+    if (pattern instanceof Literal.Text text) {
+      DatePatterns.compile(text.value(), parses);
+    }
+    return pattern;
+  }
+}

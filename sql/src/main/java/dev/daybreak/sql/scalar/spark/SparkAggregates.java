@@ -1,0 +1,208 @@
+package dev.daybreak.sql.scalar.spark;
+
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.AggregateFunction;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Accumulator;
+import dev.daybreak.sql.scalar.Aggregates;
+import dev.daybreak.sql.scalar.Arguments;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.Ordering;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spark's aggregates. Where the order of rows is open, each gives the answer of one possible order.
+ */
+final class SparkAggregates {
+  private static final int MORE_DIGITS_OF_SUM = 10;
+  private static final int MORE_DIGITS_OF_MEAN = 4;
+  private static final Map<String, Entry> ENTRIES = new HashMap<>();
+
+  /** The rows that one call takes. */
+  record Rows(List<Ordering> order, @Nullable Expr filter, Accumulator group) {
+    /** An aggregate of DuckDB's dialect, for arguments on which it agrees with Spark's. */
+    Expr shared(String name, Expr... args) {
+      return Aggregates.call(name, List.of(args), order, filter, group);
+    }
+
+    Expr counted(Expr value) {
+      return filter == null ? value : Build.onlyIf(filter, value);
+    }
+  }
+
+  private interface Definition {
+    Expr apply(SparkCall call, Rows rows);
+  }
+
+  private record Entry(Signature signature, Definition definition) {}
+
+  static {
+    Definition shared = (c, rows) -> rows.shared(c.name(), c.all().toArray(Expr[]::new));
+    define("count", "any*", shared);
+    define("collect_list,collect_set", "any", shared);
+    define("bool_and,bool_or,every,some,any", "boolean", shared);
+    define("bit_and,bit_or,bit_xor", "integer", shared);
+    define("var_samp,variance,var_pop,stddev,stddev_samp,std,stddev_pop", "double", shared);
+    define("covar_samp,covar_pop", "double double", shared);
+    define("corr", "double double", SparkAggregates::correlation);
+    define("array_agg", "any", (c, rows) -> rows.shared("collect_list", c.get(0)));
+    define(
+        "listagg,string_agg",
+        "string string?",
+        (c, rows) ->
+            rows.shared(
+                "listagg", c.get(0), c.call("nvl", c.or(1, Literals.NULL), Literal.of(""))));
+    define(
+        "count_if",
+        "boolean",
+        (c, rows) -> rows.shared("count", Build.onlyIf(c.get(0), Exprs.TRUE)));
+    define("approx_count_distinct", "any double?", (c, rows) -> rows.shared("count", c.get(0)));
+    define("mode", "any", shared);
+    define("sum,try_sum", "number", SparkAggregates::sum);
+    define("avg,mean,try_avg", "number", SparkAggregates::mean);
+    define("min", "any", (c, rows) -> extreme(AggregateFunction.MIN, c, rows));
+    define("max", "any", (c, rows) -> extreme(AggregateFunction.MAX, c, rows));
+    define("min_by,max_by", "any any", SparkAggregates::atExtreme);
+    define("first,first_value,last,last_value,any_value", "any boolean?", SparkAggregates::end);
+    define("median", "double", (c, rows) -> rows.shared("median", c.get(0)));
+    define("percentile", "double any", (c, rows) -> quantiles("quantile_cont", c, rows));
+    define(
+        "percentile_approx,approx_percentile",
+        "any any integer?",
+        (c, rows) ->
+            quantiles(
+                "quantile_disc",
+                c.type(0).moment() ? c : Signature.of("number any*").bind(c.session(), c.args()),
+                rows));
+    define(
+        "percentile_cont,percentile_disc",
+        "any",
+        (c, rows) -> {
+          List<Ordering> order =
+              rows.order.stream()
+                  .map(key -> new Ordering(c.to(Type.DOUBLE, key.value()), key.descending(), false))
+                  .toList();
+          return new Rows(order, rows.filter, rows.group).shared(c.name(), c.get(0));
+        });
+  }
+
+  private SparkAggregates() {}
+
+  static Set<String> names() {
+    return Collections.unmodifiableSet(ENTRIES.keySet());
+  }
+
+  static Expr call(SparkDialect session, String name, List<Expr> args, Rows rows) {
+    Entry entry = Objects.requireNonNull(ENTRIES.get(name), name);
+    return entry.definition.apply(entry.signature.bind(session, new Arguments(name, args)), rows);
+  }
+
+  private static void define(String names, String signature, Definition definition) {
+    for (String name : names.split(",", -1)) {
+      ENTRIES.put(name, new Entry(Signature.of(signature), definition));
+    }
+  }
+
+  private static Expr sum(SparkCall c, Rows rows) {
+    Type type = c.type(0);
+    return narrowed(
+        c,
+        rows.shared("sum", c.get(0)),
+        type.integral()
+            ? Type.BIGINT
+            : type.floating()
+                ? Type.DOUBLE
+                : SparkTypes.bounded(type.precision() + MORE_DIGITS_OF_SUM, type.scale()));
+  }
+
+  private static Expr mean(SparkCall c, Rows rows) {
+    Type type = c.type(0);
+    if (!type.heldAsDecimal()) {
+      return rows.shared("avg", c.get(0));
+    }
+    Type result =
+        SparkTypes.bounded(
+            type.precision() + MORE_DIGITS_OF_MEAN, type.scale() + MORE_DIGITS_OF_MEAN);
+    Expr mean =
+        Call.of(
+            Function.QUOTIENT,
+            result,
+            rows.shared("sum", c.get(0)),
+            rows.shared("count", c.get(0)));
+    return c.strict() ? mean : Call.of(Function.TRY, result, mean);
+  }
+
+  private static Expr narrowed(SparkCall c, Expr value, Type type) {
+    return c.session()
+        .cast(c.name().startsWith("try_") ? Function.TRY_CAST : Function.CAST, value, type);
+  }
+
+  private static Expr correlation(SparkCall c, Rows rows) {
+    Expr first = rows.shared("var_pop", Build.onlyIf(Build.isNotNull(c.get(1)), c.get(0)));
+    Expr second = rows.shared("var_pop", Build.onlyIf(Build.isNotNull(c.get(0)), c.get(1)));
+    return Build.onlyIf(
+        Build.and(c.call("<>", first, SparkCall.ZERO), c.call("<>", second, SparkCall.ZERO)),
+        rows.shared("corr", c.get(0), c.get(1)));
+  }
+
+  private static Expr extreme(AggregateFunction end, SparkCall c, Rows rows) {
+    SparkTypes.requireOrder(c.type(0));
+    return rows.group.aggregate(end, List.of(rows.counted(c.get(0))));
+  }
+
+  /**
+   * The kernels skip null values, so each is put in a struct. A key is taken as its bytes, which
+   * have nulls first.
+   */
+  private static Expr atExtreme(SparkCall c, Rows rows) {
+    SparkTypes.requireOrder(c.type(1));
+    Expr key = c.type(1).nested() ? Call.of(Function.REINTERPRET, Type.BINARY, c.get(1)) : c.get(1);
+    return NestedExprs.field(rows.shared(c.name(), SparkCall.packed(List.of(c.get(0))), key), 0);
+  }
+
+  private static Expr end(SparkCall c, Rows rows) {
+    boolean skipsNulls =
+        Literals.constant(c.or(1, Exprs.FALSE), c.args().describe(1)).equals(Exprs.TRUE);
+    Expr value = skipsNulls ? c.get(0) : SparkCall.packed(List.of(c.get(0)));
+    List<Ordering> order =
+        c.name().startsWith("last")
+            ? rows.order.stream()
+                .map(key -> new Ordering(key.value(), !key.descending(), !key.nullsFirst()))
+                .toList()
+            : rows.order;
+    Expr chosen = new Rows(order, rows.filter, rows.group).shared("any_value", value);
+    return skipsNulls ? chosen : NestedExprs.field(chosen, 0);
+  }
+
+  /** Of a value and a fraction, or a constant array of fractions. */
+  private static Expr quantiles(String name, SparkCall c, Rows rows) {
+    UnaryOperator<Expr> quantile =
+        fraction -> rows.shared(name, c.get(0), Constants.fold(fraction));
+    if (!c.type(1).nested()) {
+      return quantile.apply(c.get(1));
+    }
+    long count = Literals.whole(c.call("array_size", c.get(1)), c.args().describe(1));
+    List<Expr> values =
+        LongStream.range(0, count)
+            .mapToObj(i -> quantile.apply(NestedExprs.element(c.get(1), Build.bigint(i))))
+            .toList();
+    return Build.onlyIf(
+        c.call(">", rows.shared("count", c.get(0)), SparkCall.ZERO),
+        c.session().call("array", values));
+  }
+}

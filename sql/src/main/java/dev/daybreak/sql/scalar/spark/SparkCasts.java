@@ -1,0 +1,204 @@
+package dev.daybreak.sql.scalar.spark;
+
+import dev.daybreak.engine.text.Civil;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Lambdas;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Arithmetic;
+import dev.daybreak.sql.scalar.Build;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Spark's casts. */
+record SparkCasts(Mode mode, SparkDialect session) {
+  /** What becomes of a value that does not convert. */
+  enum Mode {
+    /** It fails the job. */
+    ANSI,
+    /** It is null. */
+    TRY,
+    /** It is null, but a number that becomes an integer is cut as in Java. */
+    LEGACY
+  }
+
+  private static final Literal MICROS = Build.bigint(Civil.MICROS_PER_SECOND);
+  private static final Type SECONDS = Type.decimal(19, 6);
+
+  Expr cast(Expr value, Type to) {
+    Type from = SparkTypes.of(value);
+    if (from.equals(Type.UNTYPED)) {
+      // An error has no type either, but must still be raised.
+      return Exprs.calls(value, Function.ERROR)
+          ? Build.onlyIf(Build.isNull(value), new Literal.Null(to))
+          : new Literal.Null(to);
+    }
+    if (from.equals(to)) {
+      return value;
+    }
+    Expr cast =
+        NestedExprs.alike(from, to)
+            ? NestedExprs.convert(value, to, this::cast)
+            : to.equals(Type.VARCHAR)
+                ? print(value)
+                : from.equals(Type.VARCHAR)
+                    ? parse(value, to)
+                    : from.moment() && to.moment()
+                        ? betweenTimes(value, to)
+                        : from.moment() || to.moment()
+                            ? withNumber(value, to)
+                            : from.interval()
+                                ? ofInterval(value, to)
+                                : isNumeric(from) && isNumeric(to)
+                                    ? betweenNumbers(value, to)
+                                    : null;
+    if (cast == null) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "A cast of %s to %s is not supported."
+              .formatted(SparkTypes.name(from), SparkTypes.name(to)));
+    }
+    return cast;
+  }
+
+  private static boolean isNumeric(Type type) {
+    return SparkTypes.isNumber(type) || type.equals(Type.BOOLEAN);
+  }
+
+  private @Nullable Expr print(Expr value) {
+    Type from = value.type();
+    if (from.integral()
+        || from.equals(Type.BOOLEAN)
+        || (from.heldAsDecimal() && from.scale() <= 6 && from.wholeDigits() > 0)) {
+      return Call.of(Function.CAST, Type.VARCHAR, value);
+    }
+    return SparkTypes.holds(
+            from, type -> type.equals(Type.TIME) || (type.interval() && !hasKnownFields(type)))
+        ? null
+        : SparkCall.kernel(
+            false,
+            "cast to text",
+            Type.VARCHAR,
+            SparkCall.packed(List.of(value)),
+            Literal.of(mode != Mode.LEGACY),
+            session.zoneName());
+  }
+
+  /**
+   * Spark's text and number of an interval depend on its first and last field, which only two types
+   * keep.
+   */
+  private static boolean hasKnownFields(Type interval) {
+    return interval.equals(Type.DAY_INTERVAL) || interval.equals(Type.DAY_AND_TIME_INTERVAL);
+  }
+
+  private @Nullable Expr parse(Expr text, Type to) {
+    if (to.equals(Type.BINARY)) {
+      return Call.of(Function.REINTERPRET, to, text);
+    }
+    return isNumeric(to) || to.moment()
+        ? checked("cast from text", to, text, Literal.of(mode == Mode.LEGACY), session.zoneName())
+        : null;
+  }
+
+  private Expr betweenTimes(Expr value, Type to) {
+    if (value.type().zoned() == to.zoned()) {
+      return plain(value, to);
+    }
+    return session.fromLocal(to, session.local(value));
+  }
+
+  /** An instant is a number of seconds. */
+  private @Nullable Expr withNumber(Expr value, Type to) {
+    Type from = value.type();
+    if (from.zoned() && SparkTypes.isNumber(to)) {
+      Expr seconds = Call.of(Function.REINTERPRET, SECONDS, value);
+      return to.integral()
+          ? plain(Call.of(Function.FLOOR, Type.decimal(19, 0), seconds), to)
+          : cast(Arithmetic.divide(Call.of(Function.REINTERPRET, Type.BIGINT, value), MICROS), to);
+    }
+    if (to.zoned() && SparkTypes.isNumber(from)) {
+      Expr micros =
+          from.exact()
+              ? new SparkCasts(Mode.ANSI, session)
+                  .cast(
+                      Arithmetic.multiply(
+                          cast(value, Type.decimal(Type.MAX_PRECISION, from.scale())), MICROS),
+                      Type.BIGINT)
+              : checked(
+                  "cast to whole",
+                  Type.BIGINT,
+                  Arithmetic.multiply(cast(value, Type.DOUBLE), MICROS));
+      return Call.of(Function.REINTERPRET, to, micros);
+    }
+    return mode == Mode.LEGACY && from.equals(Type.DATE) && isNumeric(to)
+        ? new Literal.Null(to)
+        : null;
+  }
+
+  private @Nullable Expr ofInterval(Expr value, Type to) {
+    if (to.interval() && !to.equals(Type.DAY_INTERVAL)) {
+      return Call.of(Function.REINTERPRET, to, value);
+    }
+    if (!to.exact() || !hasKnownFields(value.type())) {
+      return null;
+    }
+    Expr amount =
+        value.type().equals(Type.DAY_INTERVAL)
+            ? TimeArithmetic.days(value)
+            : Call.of(Function.REINTERPRET, SECONDS, value);
+    return new SparkCasts(mode == Mode.TRY ? mode : Mode.ANSI, session).cast(amount, to);
+  }
+
+  private Expr betweenNumbers(Expr value, Type to) {
+    Type from = value.type();
+    if (to.integral() && (from.floating() || from.heldAsDecimal())) {
+      return mode != Mode.LEGACY
+          ? checked("cast to whole", to, value)
+          : cast(
+              checked(
+                  "cast as Java does",
+                  from.floating() && !to.equals(Type.BIGINT) ? Type.INTEGER : Type.BIGINT,
+                  value),
+              to);
+    }
+    if (to.integral() && from.wholeDigits() > to.wholeDigits() && mode == Mode.LEGACY) {
+      return Call.of(Function.WRAPPING_ADD, to, value, Build.bigint(0));
+    }
+    if (from.floating() && to.heldAsDecimal()) {
+      return Lambdas.let(
+          value,
+          real ->
+              Build.onlyIf(
+                  Exprs.test(Function.IS_FINITE, real), checked("cast to decimal", to, real)));
+    }
+    if (from.equals(Type.DOUBLE) && to.equals(Type.FLOAT)) {
+      // Arithmetic rounds to its type, and overflows to infinity as Spark's cast does.
+      return Call.of(Function.ADD, to, value, Build.real(0));
+    }
+    // One division rounds correctly only if a double holds the digits.
+    return from.heldAsDecimal() && to.floating() && (from.precision() > 15 || to.equals(Type.FLOAT))
+        ? SparkCall.kernel(false, "cast to real", to, value)
+        : plain(value, to);
+  }
+
+  private Expr plain(Expr value, Type to) {
+    Call cast = Call.of(Function.CAST, to, value);
+    boolean mayFail =
+        to.exact()
+            && value.type().wholeDigits()
+                    + (value.type().scale() > to.scale() || !value.type().exact() ? 1 : 0)
+                > to.wholeDigits();
+    return mode == Mode.ANSI || !mayFail ? cast : Call.of(Function.TRY_CAST, to, value);
+  }
+
+  private Expr checked(String kernel, Type to, Expr... args) {
+    return SparkCall.kernel(mode == Mode.ANSI, kernel, to, args);
+  }
+}

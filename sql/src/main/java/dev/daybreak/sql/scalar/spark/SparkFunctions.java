@@ -1,0 +1,82 @@
+package dev.daybreak.sql.scalar.spark;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.scalar.Arguments;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Intervals;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Spark's scalar functions and operators, by name. */
+final class SparkFunctions {
+  private static final Set<String> TAKE_MONTHS = Set.of("+", "-", "*", "sequence");
+  private static final SparkFunctions ALL = new SparkFunctions();
+
+  private final Map<String, Entry> entries = new HashMap<>();
+
+  interface Definition {
+    Expr apply(SparkCall call);
+  }
+
+  private record Entry(Signature signature, Definition definition) {}
+
+  private SparkFunctions() {
+    LogicFunctions.define(this);
+    SparkArithmetic.define(this);
+    MathFunctions.define(this);
+    StringFunctions.define(this);
+    DocumentFunctions.define(this);
+    DateFunctions.define(this);
+    TimeArithmetic.define(this);
+    ArrayFunctions.define(this);
+    StructureFunctions.define(this);
+    HigherOrderFunctions.define(this);
+    refuse(
+        "rand,randn,random,randstr,uniform,uuid,shuffle,monotonically_increasing_id,spark_partition_id",
+        "a job must give the same answer on every run");
+    refuse("reflect,try_reflect,java_method", "a job runs no code of its own");
+  }
+
+  static Set<String> names() {
+    return Collections.unmodifiableSet(ALL.entries.keySet());
+  }
+
+  static Expr call(SparkDialect session, String name, List<Expr> args) {
+    if (!TAKE_MONTHS.contains(name) && args.stream().anyMatch(Intervals::hasMonths)) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "An interval of months is supported only where it is added to a date or a timestamp.");
+    }
+    Entry entry = Objects.requireNonNull(ALL.entries.get(name), name);
+    return entry.definition.apply(entry.signature.bind(session, new Arguments(name, args)));
+  }
+
+  /** Defines a function under each of its comma-separated names, with a {@link Signature}. */
+  void define(String names, String signature, Definition definition) {
+    for (String name : names.split(",", -1)) {
+      entries.put(name, new Entry(Signature.of(signature), definition));
+    }
+  }
+
+  /** Defines a test, and its opposite under another name. */
+  void defineTest(String names, String opposite, String signature, Definition definition) {
+    define(names, signature, definition);
+    define(opposite, signature, c -> Build.not(definition.apply(c)));
+  }
+
+  private void refuse(String names, String reason) {
+    define(
+        names,
+        "any*",
+        c -> {
+          throw new JobException(
+              ErrorCode.NOT_SUPPORTED, "%s is refused: %s.".formatted(c.name(), reason));
+        });
+  }
+}

@@ -1,0 +1,258 @@
+package dev.daybreak.sql.scalar.spark;
+
+import static dev.daybreak.sql.scalar.spark.SparkCall.ZERO;
+import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
+
+import com.google.common.base.Splitter;
+import dev.daybreak.engine.text.Civil;
+import dev.daybreak.plan.Call;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Lambdas;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.scalar.Arguments;
+import dev.daybreak.sql.scalar.Arithmetic;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Functions;
+import dev.daybreak.sql.scalar.Intervals;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Spark's intervals, and its sums and differences of times. A day is one of the session's calendar,
+ * and an hour is 60 minutes.
+ */
+final class TimeArithmetic {
+  private static final Literal DAY = Build.bigint(Civil.MICROS_PER_DAY);
+  private static final List<String> FIELDS =
+      List.of("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND");
+
+  private TimeArithmetic() {}
+
+  static void define(SparkFunctions functions) {
+    functions.define("$interval", "any string?", TimeArithmetic::interval);
+    functions.define(
+        "date_add,dateadd",
+        "any any any?",
+        c ->
+            c.size() == 3
+                ? c.session().call("timestampadd", c.all())
+                : Signature.of("date integer")
+                    .bind(c.session(), c.args())
+                    .plain(Function.ADD, Type.DATE));
+    functions.define("date_sub", "date integer", c -> c.plain(Function.SUBTRACT, Type.DATE));
+    functions.define(
+        "datediff,date_diff",
+        "any any any?",
+        c ->
+            c.size() == 3
+                ? c.session().call("timestampdiff", c.all())
+                : Signature.of("date date")
+                    .bind(c.session(), c.args())
+                    .plain(Function.SUBTRACT, Type.INTEGER));
+    functions.define("add_months", "date int", c -> c.plain(Function.ADD_MONTHS, Type.DATE));
+    functions.define(
+        "months_between",
+        "instant instant boolean?",
+        c ->
+            kernel(
+                false,
+                c.name(),
+                Type.DOUBLE,
+                c.get(0),
+                c.get(1),
+                c.or(2, Exprs.TRUE),
+                c.session().zoneName()));
+    functions.define(
+        "timestampadd",
+        "string bigint timestamp",
+        c ->
+            shifted(
+                c.session(),
+                c.get(2),
+                Functions.call("$interval", List.of(c.get(1), Literal.of(unit(c))))));
+    functions.define(
+        "timestampdiff",
+        "string instant instant",
+        c -> {
+          boolean quarters = unit(c).equals("QUARTER");
+          String unit = quarters ? "MONTHS" : unit(c).replaceAll("(?<=.)SECOND", "") + "S";
+          Expr count =
+              kernel(
+                  true,
+                  c.name(),
+                  Type.BIGINT,
+                  Literal.of(unit),
+                  c.session().local(c.get(1)),
+                  c.session().local(c.get(2)));
+          return quarters ? c.call("div", count, Build.bigint(3)) : count;
+        });
+    functions.define("make_dt_interval", "int? int? int? number?", TimeArithmetic::makeInterval);
+  }
+
+  /** An operator of which an operand is a time or an interval. */
+  static Expr apply(Function operator, SparkCall c) {
+    boolean swaps =
+        operator == Function.ADD
+            ? !c.type(0).moment() && (c.type(1).moment() || c.type(1).string())
+            : operator == Function.MULTIPLY && !c.type(0).interval();
+    Expr left = c.get(swaps ? 1 : 0);
+    Expr right = c.get(swaps ? 0 : 1);
+    boolean adds = operator == Function.ADD;
+    if (left.type().interval()) {
+      return ofIntervals(operator, c, left, right);
+    }
+    if ((adds || operator == Function.SUBTRACT) && right.type().interval()) {
+      return plus(c, left, adds ? right : Functions.call("-", List.of(right)));
+    }
+    if ((adds || operator == Function.SUBTRACT)
+        && left.type().equals(Type.DATE)
+        && right.type().integral()
+        && !right.type().equals(Type.BIGINT)) {
+      return Call.of(operator, Type.DATE, left, right);
+    }
+    if (operator != Function.SUBTRACT
+        || SparkTypes.isNumber(c.type(0))
+        || SparkTypes.isNumber(c.type(1))) {
+      throw SparkTypes.mismatch(c.type(0), c.type(1));
+    }
+    Type both = SparkTypes.wider(c.type(0), c.type(1), true);
+    return Call.of(
+        operator,
+        both.equals(Type.DATE) ? Type.DAY_INTERVAL : Type.DAY_AND_TIME_INTERVAL,
+        c.session().local(c.to(both, left)),
+        c.session().local(c.to(both, right)));
+  }
+
+  private static Expr ofIntervals(Function operator, SparkCall c, Expr left, Expr right) {
+    boolean sums = operator == Function.ADD || operator == Function.SUBTRACT;
+    if (Intervals.hasMonths(left) || Intervals.hasMonths(right)) {
+      if (sums
+          ? !right.type().interval()
+          : operator != Function.MULTIPLY || !right.type().integral()) {
+        throw c.unsupported("for these intervals of months");
+      }
+      return operator == Function.ADD
+          ? Arithmetic.add(left, right)
+          : sums ? Arithmetic.subtract(left, right) : Arithmetic.multiply(left, right);
+    }
+    if (sums) {
+      return Call.of(
+          operator, SparkTypes.wider(left.type(), SparkTypes.of(right), true), left, right);
+    }
+    if (!right.type().integral()
+        || (operator != Function.MULTIPLY && operator != Function.DIVIDE)) {
+      throw c.unsupported("for an interval and anything but an integer");
+    }
+    Expr micros =
+        operator == Function.MULTIPLY
+            ? Call.of(operator, Type.BIGINT, micros(left), right)
+            : Lambdas.let(
+                right,
+                divisor ->
+                    Build.unless(
+                        c.call("=", divisor, ZERO),
+                        "An interval is divided by zero.",
+                        Call.of(Function.QUOTIENT, Type.decimal(18, 0), micros(left), divisor)));
+    return Call.of(Function.REINTERPRET, Type.DAY_AND_TIME_INTERVAL, micros);
+  }
+
+  private static Expr plus(SparkCall c, Expr time, Expr interval) {
+    Type type = SparkTypes.of(time);
+    if (type.equals(Type.DATE) && interval.type().equals(Type.DAY_INTERVAL)) {
+      return c.to(type, shifted(c.session(), c.to(Type.TIMESTAMP, time), interval));
+    }
+    Expr start =
+        Signature.of("timestamp").bind(c.session(), new Arguments(c.name(), List.of(time))).get(0);
+    Expr sum = shifted(c.session(), start, interval);
+    return type.string() ? c.to(type, sum) : sum;
+  }
+
+  private static Expr shifted(SparkDialect session, Expr time, Expr interval) {
+    if (!time.type().zoned() || session.zone().equals(ZoneOffset.UTC)) {
+      return Arithmetic.add(time, interval);
+    }
+    return Lambdas.let(
+        Intervals.withoutMonths(interval),
+        rest ->
+            Call.of(
+                Function.ADD,
+                time.type(),
+                kernel(
+                    true,
+                    "add months and days",
+                    time.type(),
+                    time,
+                    Intervals.monthsOf(interval),
+                    days(rest),
+                    session.zoneName()),
+                Call.of(Function.MODULO, Type.INTERVAL, micros(rest), DAY)));
+  }
+
+  static Expr days(Expr interval) {
+    return Call.of(Function.INTEGER_DIVIDE, Type.BIGINT, micros(interval), DAY);
+  }
+
+  static Expr micros(Expr timeOrInterval) {
+    return Call.of(Function.REINTERPRET, Type.BIGINT, timeOrInterval);
+  }
+
+  private static String unit(SparkCall c) {
+    String unit = c.args().constantText(0).toUpperCase(Locale.ROOT).replace("DAYOFYEAR", "DAY");
+    if (!FIELDS.contains(unit) && !unit.matches("QUARTER|WEEK|(MILLI|MICRO)SECOND")) {
+      throw new JobException(ErrorCode.INVALID_ARGUMENT, unit + " is no unit of time.");
+    }
+    return unit;
+  }
+
+  private static Expr interval(SparkCall c) {
+    String units = c.size() == 1 ? "" : c.args().constantText(1).toUpperCase(Locale.ROOT);
+    Expr interval =
+        units.contains(" TO ")
+            ? ofFields(c.args().constantText(0).strip(), units)
+            : Functions.call("$interval", c.all());
+    if (Intervals.hasMonths(interval)
+        || (interval.type().equals(Type.DAY_INTERVAL) && !units.contains(" TO "))) {
+      return interval;
+    }
+    return Call.of(
+        Function.REINTERPRET,
+        units.equals("DAY TO SECOND") ? Type.DAY_AND_TIME_INTERVAL : Type.INTERVAL,
+        interval);
+  }
+
+  /** Such as {@code '1 02:30' DAY TO MINUTE}. */
+  private static Expr ofFields(String text, String units) {
+    List<String> ends = Splitter.on(" TO ").splitToList(units);
+    int first = FIELDS.indexOf(ends.getFirst());
+    List<String> amounts = Splitter.onPattern("[- :]").splitToList(text.replaceFirst("^[-+]", ""));
+    if (first < 0 || amounts.size() != FIELDS.indexOf(ends.getLast()) - first + 1) {
+      throw new JobException(
+          ErrorCode.SYNTAX_ERROR, "'%s' is no interval of %s.".formatted(text, units));
+    }
+    String sign = text.startsWith("-") ? "-" : "";
+    return Intervals.parse(
+        IntStream.range(0, amounts.size())
+            .mapToObj(i -> sign + amounts.get(i) + " " + FIELDS.get(first + i))
+            .collect(Collectors.joining(" ")));
+  }
+
+  private static Expr makeInterval(SparkCall c) {
+    Expr micros = micros(c.to(Type.decimal(18, 6), c.or(3, ZERO)));
+    long[] lengths = {Civil.MICROS_PER_DAY, Civil.MICROS_PER_HOUR, Civil.MICROS_PER_MINUTE};
+    for (int i = 0; i < lengths.length; i++) {
+      micros =
+          Arithmetic.add(
+              micros,
+              Call.of(Function.MULTIPLY, Type.BIGINT, c.or(i, ZERO), Build.bigint(lengths[i])));
+    }
+    return Call.of(Function.REINTERPRET, Type.DAY_AND_TIME_INTERVAL, micros);
+  }
+}
