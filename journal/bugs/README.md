@@ -111,6 +111,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [ARRAY of a subquery was a list of one item](array-of-subquery-has-one-item.md)
 - [EXCEPT ALL BY NAME was a union](by-name.md)
 - [A late column's namesake kept its table from being read](captured-name-skips-its-scan.md)
+- [Deleted rows returned where a lake table's log could not be read](closed-log-returns-deleted-rows.md)
 - [`max` of a column of parameters took 9 over 10](column-of-parameters-is-text.md)
 - [Tables before a comma took part in a later join](comma-before-a-lateral.md)
 - [After a pool's whole folder was put back, an append could be committed twice](copied-folder-appends-twice.md)
@@ -173,7 +174,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A null hid a key that came twice](json.md)
 - [`k` and `t.k` were different keys of grouping sets](key-depends-on-spelling.md)
 - [A margin of large floats was summed with the other rows](large-margin-is-summed.md)
-- [`1.200` is 1.2 beside decimal commas in rows that a job skips](late-decimal-commas-missed.md) (open)
+- [A filter missed a row that contradicts its folder in a large table](large-table-misses-stray-row.md)
+- [`1.200` is 1.2 beside decimal commas in rows that a job skips](late-decimal-commas-missed.md) (no bug)
 - [A column whose sample was all NA counted each as a value](late-numbers-count-na.md)
 - [A late `N/A` among padded ids was their maximum](late-stand-in-is-greatest.md)
 - [An ASOF join lost its right side's dependence on the left](lateral-asof.md)
@@ -183,10 +185,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [LISTAGG WITHIN GROUP had commas](listagg-without-separator.md)
 - [A local glob that ends in `/` also read files](local-folder-glob-takes-files.md)
 - [A loop that can match nothing ended a match early](loop-that-matches-nothing.md)
+- [An export's `manifest.json` was a row of nulls](manifest-is-a-row.md)
 - [A byte-order mark in a name made its column null](mark-in-a-name.md)
 - [The median of a date and infinity was in the year 148133](median-beside-infinity.md)
 - [TRY_CAST gave null for an interval with months](months-in-text.md)
-- [Durations are still compared as text in three forms](more-durations-as-text.md) (open)
+- [Durations are still compared as text in three forms](more-durations-as-text.md) (no bug)
 - [ORDER BY took the later of two output columns with one name](name-in-order-by.md)
 - [Trino's formats read only one length of a month's name](name-of-a-month.md)
 - [An interval with a null number of months was only half null](null-months.md)
@@ -214,11 +217,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A number parameter still missed month=09 one step away](parameter-still-misses-month.md)
 - [Paths into JSON missed values in Trino's and Spark's functions](path-into-json.md)
 - [Trino's patterns missed POSIX classes and Unicode's cases](pattern-of-trino.md)
-- [pandas' periods of different frequencies are mixed as plain counts](periods-mix-frequencies.md) (open)
+- [pandas' periods of different frequencies are mixed as plain counts](periods-mix-frequencies.md)
 - [PIVOT dropped its aggregate's FILTER](pivot.md)
-- [A title as wide as the table is counted as rows if it has no usual signs](plain-title-is-counted.md) (open)
-- [A quoted `N/A` among padded ids is their maximum despite `null_text`](quoted-null-text-is-greatest.md) (open)
-- [A key that every file keeps as a range is taken from the outer query](range-key-is-no-column.md) (open)
+- [A title as wide as the table is counted as rows if it has no usual signs](plain-title-is-counted.md)
+- [A quoted `N/A` among padded ids is their maximum despite `null_text`](quoted-null-text-is-greatest.md)
+- [A key that every file keeps as a range is taken from the outer query](range-key-is-no-column.md)
 - [Keys that were refused for a moment let a Delta table be read as plain files](refused-keys-hide-log.md)
 - [A remainder of wide decimals was computed in doubles](remainder-of-a-sum.md)
 - [A remount during a listing dropped a disk's rows](remount-drops-rows.md)
@@ -240,9 +243,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A window in a series was never computed](series-of-a-window.md)
 - [31/01/26 became the year 31](short-year.md)
 - [ORDER BY +1 was a position](signed-position.md)
-- [Totals are summed if whole amounts stand left of the labels of single rows](single-row-groups-summed.md) (open)
+- [Totals are summed if whole amounts stand left of the labels of single rows](single-row-groups-summed.md)
 - [Integers beyond their Parquet type were taken as they were stored](small-integer.md)
 - [Spark's date functions were a day off for text with an offset](spark-day-of-text.md)
+- [Spark's intervals were read as integers](spark-interval-is-an-integer.md)
 - [A part of a dotted date was compared with an ISO date as text](spelling-lost-in-a-part.md)
 - [Dotted dates were still compared as text after `trim`, or with a day alone](spelling-lost-in-trim.md)
 - [A filter pushed through long sums overflowed the planner's stack](stack.md)
@@ -253,6 +257,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`string_agg(v ORDER BY v)` ordered number parameters as text](string-agg-orders-parameters-as-text.md)
 - [Subtotals named Total were summed, and a column of one year passed for a total](subtotals-named-total.md)
 - [A last row labelled Summe was summed with the rest](summe-row-counts-twice.md)
+- [Hive's `_tmp.day=1` was read as a partition](temporary-folder-is-a-partition.md)
 - [1.200 was read as 1.2 beside a column of decimal commas](thousands-points-between-tabs.md)
 - [`1.000` between semicolons was read as 1](thousands.md)
 - [Hive's timestamps were shifted, and pandas' last nanosecond was infinity](time.md)
@@ -271,12 +276,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [UNION BY NAME blanked a column that the sample missed](union-by-name-drops-late-key.md)
 - [A unit after ::INTERVAL became an alias](unit-after-a-cast.md)
 - [INTERVAL '2' dow counted seconds](unit-that-is-a-keyword.md)
+- [Two tables' durations were compared as bare counts](units-meet-across-tables.md)
 - [`UNPIVOT` dropped its subquery's order](unpivot-drops-order.md)
 - [UNPIVOT took a column once that was named twice](unpivot.md)
 - [A column that the sample missed was taken for an alias or an outer query's column](unsampled-column-captured.md)
 - [A job that waited during the upgrade gave nulls for a column with a byte-order mark in its name](upgrade-blanks-marked-column.md)
 - [A WHERE without FROM hid an outer column](where-without-from.md)
-- [pandas' durations of whole days are ordered as text](whole-days-ordered-as-text.md) (open)
+- [pandas' durations of whole days are ordered as text](whole-days-ordered-as-text.md) (no bug)
 - [Parts with no header and different widths were read by position](widths.md)
 - [A key that pandas kept as a range was null](pandas-range-index-is-null.md)
 - [Polars' Int128 was read as text](int128-read-as-text.md)

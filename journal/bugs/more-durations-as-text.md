@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), trying the last fixes to files
-- **Test:** `MisreadTextTest.aDurationIsNotComparedAsTextWithAWiderOne`, `durationsInJsonOrFromPythonAreNotOrderedAsText`
-- **Open**
+- **Test:** `MisreadTextTest.aDurationMeetsAWiderOneAsTextUntilItIsCast`, `durationsInJsonOrFromPythonAreTextUntilTheyAreCast`
 
 ## How it showed
 
@@ -16,4 +15,5 @@ and so with Python's `9 days, 1:00:00` in CSV. 0.2.0 does the same.
 
 ## Fix
 
-None was tried.
+None is needed: the columns are text, and DuckDB and pandas give the same answers. [The rules for plain files](../plain-file-rules.md) has the argument.
+The advice to cast them was wrong for Python's form, whose comma must go first.

@@ -3,7 +3,6 @@
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), trying other tools' files
 - **Test:** `PandasTimesTest.periodsOfTwoFrequenciesAreNotMixed`
-- **Open**
 
 ## How it showed
 
@@ -16,4 +15,4 @@ A period is stored as a count since 1970. Its frequency is only in the field's m
 
 ## Fix
 
-None was built. The check of durations' units would be the place, but it carries a `ChronoUnit` from the footer to the scan, and that cannot name a quarter or a week's last day.
+`CountUnit` names a period's frequency as it names a duration's unit, so files that differ in it are refused.

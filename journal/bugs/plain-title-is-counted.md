@@ -3,7 +3,6 @@
 - **Harm:** wrong answer
 - **Found by:** the author of the fix of `title-as-wide-as-table`, by reasoning
 - **Test:** `UnseenSignsTest.aTitleAsWideAsTheTableIsNoHeader`, `aSecondLineOfHeadersIsNoRow`
-- **Open:** no sign is known that tells it from an ordinary file
 
 ## How it showed
 
@@ -16,4 +15,4 @@ A tester found the same of the two lines that pandas writes for `agg({"kg": ["su
 
 ## Fix
 
-None was tried. With fewer signs, ordinary files such as `name,size`, `ann,large`, `bob,5` would be refused.
+A record near the top that has no number or date, and a word above only numbers or dates, is taken for a header, and the file is refused. [The rules for plain files](../plain-file-rules.md) has the cost.

@@ -3,7 +3,6 @@
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), trying the fixes to files
 - **Test:** `MisreadTextTest.aQuotedNullTextAmongPaddedIdsIsNotTheGreatest`
-- **Open**
 
 ## How it showed
 
@@ -15,4 +14,4 @@ In quotes a null text is null only in columns that are not VARCHAR, as the manua
 
 ## Fix
 
-None was built. Reading it as null would change a documented rule, by which quotes keep a real `NA`. Keeping the doubt would refuse the files that rely on that rule.
+A declared null text is null in quotes and in JSON too. DuckDB 1.5.1 and pandas 3.0.6 also read it so in quotes. Quotes no longer keep a real `NA`.

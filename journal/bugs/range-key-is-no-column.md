@@ -3,7 +3,6 @@
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), trying the last fixes to files
 - **Test:** `MisreadTextTest.aKeyThatEveryFileKeepsAsARangeIsNotTheOuterQuerys`
-- **Open**
 
 ## How it showed
 
@@ -15,4 +14,4 @@ Such an index is only in the footer, and adds no column to the table. So the nam
 
 ## Fix
 
-None was tried. Adding the column would change `SELECT *` over such tables.
+The index is a column, as it is when its keys are spaced unevenly. `SELECT *` over such tables gains it.

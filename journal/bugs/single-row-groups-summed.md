@@ -3,7 +3,6 @@
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), trying the last fixes
 - **Test:** `UnseenSignsTest.wholeAmountsBeforeTheLabelsOfSingleRowsAreNoIds`, expected to fail
-- **Open:** no fix was tried
 
 ## How it showed
 
@@ -17,4 +16,4 @@ that are whole in every subtotal and repeat the row above. The subtotal of a sin
 
 ## Fix
 
-None. Such amounts look just like ids that add up by chance, so to refuse them would refuse those clean files again.
+Rows are added up by the columns in which they have labels, wherever the amounts stand. [The rules for plain files](../plain-file-rules.md) has the rule and its cost.

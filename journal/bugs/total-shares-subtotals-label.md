@@ -16,5 +16,5 @@ once any column had two such labels, unless that row held the word "grand".
 ## Fix
 
 One rule serves both: the last row belongs to the data only if each of its labels is also a value above it in the same column.
-A table of statistics, with margins in every column, so keeps its corner (`aTableOfStatisticsKeepsItsMargins`).
+A table of statistics, with margins in every column, so kept its corner. It now [needs declared columns](../plain-file-rules.md).
 One with margins in only some columns looks just like a report with subtotals, and needs its columns declared.

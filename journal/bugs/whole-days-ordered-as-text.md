@@ -2,8 +2,7 @@
 
 - **Harm:** wrong answer
 - **Found by:** an independent tester (a model), trying other tools' files
-- **Test:** `MisreadTextTest.durationsOfWholeDaysAreNotOrderedAsText`
-- **Open**
+- **Test:** `MisreadTextTest.durationsOfWholeDaysAreTextUntilTheyAreCast`
 
 ## How it showed
 
@@ -15,4 +14,4 @@ A number with a word is plain text, as the manual says.
 
 ## Fix
 
-None was built. [The fix for other durations](durations-ordered-as-text.md) left this form out, since a refusal would also hit clean labels, such as terms of payment.
+None is needed: the column is text, and DuckDB and pandas give the same answer. [The rules for plain files](../plain-file-rules.md) has the argument.

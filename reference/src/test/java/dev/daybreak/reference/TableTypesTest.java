@@ -300,12 +300,13 @@ class TableTypesTest {
   }
 
   @Test
-  void aLargeTableWhoseSamplesAgreeIsPrunedAndWhatIsReadIsChecked() throws IOException {
+  void aLargeTableWhoseSamplesAgreeIsCheckedEverywhere() throws IOException {
     String rows = "SELECT repeat('x', 1000) s, if(range = 4999, 3, 1) p FROM range(5000)";
     write("p=1/0.csv", rows);
     link("p=1/0.csv", "p=1/%d.csv", 220);
     write("p=2/0.csv", "SELECT 'x' s, 2 p");
-    assertThat(run("SELECT count(*) FROM t WHERE p = 2")).isEqualTo("1");
+    assertThatThrownBy(() -> run("SELECT count(*) FROM t WHERE p = 3"))
+        .hasMessageContaining("such as \"3\"");
     assertThatThrownBy(() -> run("SELECT count(*) FROM t WHERE p = 1"))
         .hasMessageContaining("such as \"3\"");
   }

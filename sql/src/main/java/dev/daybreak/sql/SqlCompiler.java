@@ -58,6 +58,7 @@ public final class SqlCompiler {
     try {
       Select select = new ValuelessColumns(query, text, tables, now, misfits).bind();
       DoubtfulHeaders.check(query, text, tables);
+      MixedUnits.check(select, tables);
       return DoubtfulColumns.check(select, tables);
     } catch (SqlException e) {
       UnusableColumns.blame(e, query, text, tables.values());

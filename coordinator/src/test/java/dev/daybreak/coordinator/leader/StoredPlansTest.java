@@ -10,6 +10,7 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.stage.PoolShape;
+import dev.daybreak.plan.table.CountUnit;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
@@ -20,7 +21,6 @@ import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,7 @@ class StoredPlansTest {
         .containsExactly(",");
     assertThat(Explain.of(query)).contains("quotient(", "try_cast(cast(code as VARCHAR), true)");
     Map<String, TableSchema> tables = Maps.transformValues(query.tables(), PinnedTable::schema);
-    assertThat(tables.get("waits").durations()).isEqualTo(Map.of("took", ChronoUnit.MILLIS));
+    assertThat(tables.get("waits").units()).isEqualTo(Map.of("took", CountUnit.MILLIS));
     assertThat(tables.get("waits").ofFirstVersion()).isTrue();
     assertThat(tables.get("big").text().doubts().get("kg").extent())
         .isEqualTo(Doubt.Extent.READING);

@@ -1,10 +1,10 @@
 package dev.daybreak.plan.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.plan.Field;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param digits the VARCHAR columns that are known to hold only whole numbers, such as {@code 09},
  *     and so may also stand where a number is needed
  * @param folderChecks the partition columns whose folders are not yet known to agree with the files
- * @param durations what the columns count that Arrow wrote as durations
+ * @param units what the columns count that were written as durations or periods
  * @param fieldIds null if files' columns are matched by name
  * @param ofFirstVersion whether 0.1.0 pinned it, which had no type for nanoseconds and took \N for
  *     text. Scans then refuse neither
@@ -38,7 +38,8 @@ public record TableSchema(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> valueless,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> digits,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, FolderCheck> folderChecks,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, ChronoUnit> durations,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonProperty("durations")
+        Map<String, CountUnit> units,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = TextSchema.Plain.class)
         TextSchema text,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldIds fieldIds,
@@ -61,7 +62,7 @@ public record TableSchema(
     valueless = Objects.requireNonNullElse(valueless, List.of());
     digits = Objects.requireNonNullElse(digits, List.of());
     folderChecks = Objects.requireNonNullElse(folderChecks, Map.of());
-    durations = Objects.requireNonNullElse(durations, Map.of());
+    units = Objects.requireNonNullElse(units, Map.of());
     text = Objects.requireNonNullElse(text, TextSchema.PLAIN);
   }
 
@@ -75,7 +76,7 @@ public record TableSchema(
       List<String> valueless,
       List<String> digits,
       Map<String, FolderCheck> folderChecks,
-      Map<String, ChronoUnit> durations,
+      Map<String, CountUnit> units,
       TextSchema text,
       @Nullable FieldIds fieldIds) {
     this(
@@ -88,7 +89,7 @@ public record TableSchema(
         valueless,
         digits,
         folderChecks,
-        durations,
+        units,
         text,
         fieldIds,
         false);
@@ -156,7 +157,7 @@ public record TableSchema(
         valueless,
         digits,
         folderChecks,
-        durations,
+        units,
         otherText,
         fieldIds,
         first);

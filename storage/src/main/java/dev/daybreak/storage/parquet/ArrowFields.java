@@ -1,7 +1,9 @@
 package dev.daybreak.storage.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.plan.table.CountUnit;
 import java.nio.ByteBuffer;
-import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -11,31 +13,60 @@ import java.util.function.Function;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
 import org.jspecify.annotations.Nullable;
 
-/** What only Arrow's own schema says: the unit of a duration, or that bytes are an integer. */
+/**
+ * What only Arrow's own schema says: what a duration or period counts, or that bytes are an
+ * integer.
+ */
 final class ArrowFields {
   /** In the order of Arrow's codes. */
-  private static final List<ChronoUnit> UNITS =
-      List.of(ChronoUnit.SECONDS, ChronoUnit.MILLIS, ChronoUnit.MICROS, ChronoUnit.NANOS);
+  private static final List<CountUnit> UNITS =
+      List.of(CountUnit.SECONDS, CountUnit.MILLIS, CountUnit.MICROS, CountUnit.NANOS);
 
   /** A message's length comes after this marker, which Arrow left out before 0.15. */
   private static final int CONTINUATION = -1;
 
+  /**
+   * Fields can share their metadata's bytes, so these bound the work that a damaged schema causes.
+   */
+  private static final int MAX_ENTRIES = 256;
+
+  private static final int MAX_ENTRY_BYTES = 256;
+
   private ArrowFields() {}
 
-  static Map<String, ChronoUnit> unitsIn(String encoded, int columns) {
-    return read(
-        encoded,
-        columns,
-        field ->
-            field.typeType() == Type.Duration
-                    && field.type(new Duration()) instanceof Duration duration
-                ? UNITS.get(duration.unit())
-                : null);
+  static Map<String, CountUnit> unitsIn(String encoded, int columns) {
+    return read(encoded, columns, ArrowFields::unitOf);
+  }
+
+  private static @Nullable CountUnit unitOf(Field field) {
+    if (field.typeType() == Type.Duration
+        && field.type(new Duration()) instanceof Duration duration) {
+      return UNITS.get(duration.unit());
+    }
+    return entryOf(field, "ARROW:extension:name").equals("pandas.period")
+            && FooterJson.scalarsOf(entryOf(field, "ARROW:extension:metadata")).get("freq")
+                instanceof String frequency
+        ? CountUnit.periods(frequency)
+        : null;
+  }
+
+  /** A short value in a field's metadata, or else the empty string. */
+  private static String entryOf(Field field, String key) {
+    for (int i = 0; i < Math.min(field.customMetadataLength(), MAX_ENTRIES); i++) {
+      KeyValue entry = field.customMetadata(i);
+      if (UTF_8.encode(key).equals(entry.keyAsByteBuffer())
+          && entry.valueAsByteBuffer() instanceof ByteBuffer value
+          && value.remaining() <= MAX_ENTRY_BYTES) {
+        return UTF_8.decode(value).toString();
+      }
+    }
+    return "";
   }
 
   /** The columns of integers that have more than 64 bits, as Polars has. */

@@ -5,15 +5,15 @@ import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.table.CountUnit;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.plan.table.FolderCheck;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.source.Bounds;
-import dev.daybreak.storage.source.Durations;
+import dev.daybreak.storage.source.ColumnUnits;
 import dev.daybreak.storage.source.Pruning;
 import dev.daybreak.storage.source.ScanRequest;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,14 +76,14 @@ record GroupPlan(
   private static void requireUnits(
       PinnedFile file, Footer footer, Footer.Group group, ScanRequest request) {
     for (Symbol column : request.columns()) {
-      ChronoUnit expected = request.schema().durations().get(column.name());
+      CountUnit expected = request.schema().units().get(column.name());
       int position = expected == null ? -1 : storedPosition(footer, column);
-      ChronoUnit unit = position < 0 ? null : footer.columns().get(position).unit();
+      CountUnit unit = position < 0 ? null : footer.columns().get(position).unit();
       if (expected != null
           && unit != null
-          && unit != expected
+          && !unit.equals(expected)
           && group.chunks().get(position).bounds().mayHaveValues()) {
-        throw Durations.mixed(column.name(), expected, "other files", unit, file.url()).refusal();
+        throw ColumnUnits.mixed(column.name(), expected, "other files", unit, file.url()).refusal();
       }
     }
   }

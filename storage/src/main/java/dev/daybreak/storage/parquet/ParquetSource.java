@@ -72,6 +72,9 @@ public final class ParquetSource implements RowSource {
   public void open(FilePiece piece) {
     footer = BackgroundReads.await(readAhead.next(), task);
     footer.columns().forEach(column -> request.checkKnown(column.name(), piece.file().url()));
+    if (footer.index() instanceof RangeIndex index) {
+      request.checkKnown(index.name(), piece.file().url());
+    }
     for (Symbol column : request.columns()) {
       if (footer.isAmbiguous(column.name())) {
         throw new MalformedException(

@@ -42,6 +42,11 @@ final class ParquetTypes {
       // It writes a timedelta so, and has no type for a time of day.
       meaning = new Meaning(Type.INTERVAL, Storage.INT64);
     }
+    if (meaning.type.integral() && marks.isSparksInterval(required(element.getName()))) {
+      // Spark stores bare microseconds in 64 bits, or months, which have no fixed length, in 32.
+      meaning =
+          meaning.storage == Storage.INT64 ? new Meaning(Type.INTERVAL, Storage.INT64) : UNREADABLE;
+    }
     boolean isTime = meaning.type.kind() == Type.Kind.TIMESTAMP || meaning.type.interval();
     boolean optional = element.getRepetition_type() == FieldRepetitionType.OPTIONAL;
     return new FileColumn(

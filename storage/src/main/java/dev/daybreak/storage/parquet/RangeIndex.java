@@ -1,61 +1,30 @@
 package dev.daybreak.storage.parquet;
 
 import java.math.BigInteger;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
 
 /**
- * A named index of evenly spaced integers, which pandas keeps only in the footer. Another day's
- * keys are a column, so a file's index gives the values of the table's column of that name. It adds
- * no column to a table.
+ * A named index of evenly spaced integers, which pandas keeps only in the footer. It is a column of
+ * the table, as the same keys would be if they were spaced unevenly.
  */
 public record RangeIndex(String name, long start, long stop, long step) {
-  private static final JsonFactory JSON =
-      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
-
   /** The one that a footer's entry "pandas" describes. An entry that is damaged says nothing. */
   static @Nullable RangeIndex in(String entry) {
-    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), entry)) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
-        return null;
-      }
-      while (!parser.nextValue().isStructEnd()) {
-        if ("index_columns".equals(parser.currentName())) {
-          // An index of several levels is always stored in columns.
-          return parser.currentToken() == JsonToken.START_ARRAY
-                  && parser.nextToken() == JsonToken.START_OBJECT
-              ? of(parser)
-              : null;
-        }
-        parser.skipChildren();
-      }
-      return null;
-    } catch (JacksonException | NumberFormatException _) {
+    // An index of several levels is always stored in columns.
+    Map<String, String> index =
+        FooterJson.namedObjects(entry, "index_columns").stream().findFirst().orElse(Map.of());
+    try {
+      return "range".equals(index.get("kind")) && index.get("name") instanceof String name
+          ? new RangeIndex(
+              name,
+              Long.parseLong(index.getOrDefault("start", "")),
+              Long.parseLong(index.getOrDefault("stop", "")),
+              Long.parseLong(index.getOrDefault("step", "")))
+          : null;
+    } catch (NumberFormatException _) {
       return null;
     }
-  }
-
-  private static @Nullable RangeIndex of(JsonParser parser) {
-    Map<String, String> fields = new HashMap<>();
-    while (!parser.nextValue().isStructEnd()) {
-      if (parser.currentToken().isScalarValue() && parser.currentToken() != JsonToken.VALUE_NULL) {
-        fields.put(parser.currentName(), parser.getString());
-      }
-      parser.skipChildren();
-    }
-    return "range".equals(fields.get("kind")) && fields.get("name") instanceof String name
-        ? new RangeIndex(
-            name,
-            Long.parseLong(fields.getOrDefault("start", "")),
-            Long.parseLong(fields.getOrDefault("stop", "")),
-            Long.parseLong(fields.getOrDefault("step", "")))
-        : null;
   }
 
   /** Each part of a frame that was filtered or cut up keeps the entry of the whole. */

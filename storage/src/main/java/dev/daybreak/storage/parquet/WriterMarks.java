@@ -3,13 +3,14 @@ package dev.daybreak.storage.parquet;
 import static dev.daybreak.storage.parquet.page.Thrift.required;
 
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.CountUnit;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.parquet.page.LegacyCalendar;
 import dev.daybreak.storage.parquet.page.Storage;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What a footer says of how its writer meant its columns, beyond their types. */
 final class WriterMarks {
   private static final String PREFIX = "org.apache.spark.";
+  private static final String INTERVAL = "interval ";
 
   private final Map<String, String> marks = new HashMap<>();
   private final boolean bySpark;
@@ -25,9 +27,10 @@ final class WriterMarks {
   private final boolean byFastparquet;
   private boolean hivesLegacyDates;
   private @Nullable String hivesZone;
-  private Map<String, ChronoUnit> durations = Map.of();
+  private Map<String, CountUnit> units = Map.of();
   private Set<String> wideIntegers = Set.of();
   private @Nullable RangeIndex index;
+  private final Set<String> sparksIntervals;
 
   WriterMarks(FileMetaData metadata) {
     if (metadata.isSetKey_value_metadata()) {
@@ -37,7 +40,7 @@ final class WriterMarks {
         hivesZone = key.equals("writer.time.zone") ? entry.getValue() : hivesZone;
         if (key.equals("ARROW:schema") && metadata.getSchemaSize() > 0) {
           int columns = required(metadata.getSchema()).getFirst().getNum_children();
-          durations = ArrowFields.unitsIn(String.valueOf(entry.getValue()), columns);
+          units = ArrowFields.unitsIn(String.valueOf(entry.getValue()), columns);
           wideIntegers = ArrowFields.wideIntegersIn(String.valueOf(entry.getValue()), columns);
         }
         index = key.equals("pandas") ? RangeIndex.in(String.valueOf(entry.getValue())) : index;
@@ -56,6 +59,21 @@ final class WriterMarks {
             || marks.containsKey("legacyDateTime")
             || marks.containsKey("legacyINT96")
             || (marks.containsKey("sql.parquet.row.metadata") && writer.startsWith("parquet-mr"));
+    sparksIntervals = intervalsIn(marks.getOrDefault("sql.parquet.row.metadata", ""));
+  }
+
+  private static Set<String> intervalsIn(String sparksSchema) {
+    if (!sparksSchema.contains(INTERVAL)) {
+      return Set.of();
+    }
+    return FooterJson.namedObjects(sparksSchema, "fields").stream()
+        .filter(field -> field.getOrDefault("type", "").startsWith(INTERVAL))
+        .map(field -> field.getOrDefault("name", ""))
+        .collect(Collectors.toSet());
+  }
+
+  boolean isSparksInterval(String column) {
+    return sparksIntervals.contains(column);
   }
 
   boolean bySpark() {
@@ -74,9 +92,9 @@ final class WriterMarks {
     return wideIntegers.contains(column);
   }
 
-  /** What a column counts, if Arrow wrote it as a duration. */
-  @Nullable ChronoUnit unitOf(String column) {
-    return durations.get(column);
+  /** What a column counts, if Arrow wrote it as a duration or a period. */
+  @Nullable CountUnit unitOf(String column) {
+    return units.get(column);
   }
 
   /** Hive's timestamps have no zone, yet it stores them as the instants that they were in this. */

@@ -6,7 +6,7 @@ import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.source.Bounds;
-import dev.daybreak.storage.source.Durations;
+import dev.daybreak.storage.source.ColumnUnits;
 import dev.daybreak.storage.source.Inferred;
 import dev.daybreak.storage.source.Widening;
 import dev.daybreak.storage.text.TextValues;
@@ -31,7 +31,7 @@ final class ColumnEvidence {
   private final Map<Type, String> typesOfNulls = new LinkedHashMap<>();
 
   private final TextValues text = new TextValues();
-  private final Durations durations;
+  private final ColumnUnits units;
   private String textFrom = "";
   private Inferred.@Nullable Refused refused;
 
@@ -40,11 +40,11 @@ final class ColumnEvidence {
 
   ColumnEvidence(String name) {
     this.name = name;
-    durations = new Durations(name);
+    units = new ColumnUnits(name);
   }
 
-  Durations durations() {
-    return durations;
+  ColumnUnits units() {
+    return units;
   }
 
   String name() {
@@ -69,7 +69,7 @@ final class ColumnEvidence {
           ErrorCode.NOT_SUPPORTED,
           """
           Column "%s" of %s is nested (a struct, list or map), or of another type that cannot be \
-          read. Leave it out of the query, or write its fields as columns of their own."""
+          read, such as an interval of months. Leave it out of the query, or write its fields as columns of their own."""
               .formatted(name, url));
     } else if (column.storage() != Storage.NULL && column.storage() != Storage.UNREADABLE) {
       (values.isEmpty() ? typesOfNulls : types).putIfAbsent(column.type(), url);
@@ -78,7 +78,7 @@ final class ColumnEvidence {
       boolean hasValues =
           footer.groups().stream()
               .anyMatch(group -> group.chunks().get(position).bounds().mayHaveValues());
-      durations.add(column.unit(), hasValues, url);
+      units.add(column.unit(), hasValues, url);
     }
     if (beyondDouble == null) {
       beyondDouble =
@@ -95,8 +95,8 @@ final class ColumnEvidence {
   }
 
   /** Takes note of a file that has the column as pandas' index. */
-  void addIndex(String url) {
-    types.putIfAbsent(Type.BIGINT, url);
+  void addIndex(boolean hasRows, String url) {
+    (hasRows ? types : typesOfNulls).putIfAbsent(Type.BIGINT, url);
   }
 
   void add(TextValues values, String url) {

@@ -64,15 +64,11 @@ final class FolderConflicts {
     unproven.addAll(others.held);
   }
 
-  /**
-   * What is left for scans to check, if anything.
-   *
-   * @param small whether the whole table may be read for it, though all that was seen agrees
-   */
-  @Nullable FolderCheck checkOf(String column, boolean sawEveryColumn, boolean small) {
+  /** What is left for scans to check, if anything. */
+  @Nullable FolderCheck checkOf(String column, boolean sawEveryColumn) {
     String key = ScanRequest.keyOf(column);
     boolean open = partlySeen.contains(key) || !sawEveryColumn;
-    if (unproven.contains(key) || (held.contains(key) && open && small)) {
+    if (unproven.contains(key) || (held.contains(key) && open)) {
       return FolderCheck.EVERYWHERE;
     }
     return open ? FolderCheck.WHEN_READ : null;

@@ -3,6 +3,7 @@ package dev.daybreak.storage.table;
 import dev.daybreak.engine.text.TextParser;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableSpec;
@@ -38,7 +39,11 @@ final class PartitionColumns {
   static final class Column {
     final String name;
     private @Nullable Type declared;
-    private boolean inSomeFolder;
+
+    /** How many folders of files give it a value. */
+    private int folders;
+
+    private @Nullable String firstFolder;
 
     /** The texts that are not null, each with its first folder. */
     private final Map<String, String> values = new LinkedHashMap<>();
@@ -54,6 +59,7 @@ final class PartitionColumns {
     }
 
     private void add(String value, String folder) {
+      firstFolder = folders++ == 0 ? folder : firstFolder;
       if (!value.equals(Partitions.NULL)) {
         values.putIfAbsent(value, folder);
       } else if (folder.contains("/" + name + "=NULL/")) {
@@ -65,7 +71,7 @@ final class PartitionColumns {
 
     /** Whether it is declared, though no folder has it. */
     boolean isMissing() {
-      return !inSomeFolder;
+      return folders == 0;
     }
 
     /** {@code inside} is the type that Parquet files give a column of this name, if any do. */
@@ -172,7 +178,6 @@ final class PartitionColumns {
               (name, value) -> {
                 Column column = columns.get(ScanRequest.keyOf(name));
                 if (column != null) {
-                  column.inSomeFolder = true;
                   column.add(value, folder);
                 }
               });
@@ -182,6 +187,19 @@ final class PartitionColumns {
       if (column != null && column.declared == null) {
         column.declared = field.type();
       }
+    }
+    columns.values().forEach(column -> requireNoHiddenFolder(column, folders.size()));
+  }
+
+  /** Hive writes {@code _tmp.day=1} beside {@code day=1}, and people keep an {@code _old_day=1}. */
+  private static void requireNoHiddenFolder(Column column, int folders) {
+    if (column.declared == null
+        && column.name.startsWith("_")
+        && (column.folders < folders || column.name.contains("."))) {
+      throw new JobException(
+          ErrorCode.BAD_DATA,
+          "%s may be a temporary copy and not a partition by \"%s\". Remove it, or leave it out with a glob. If its rows count, declare that partition column."
+              .formatted(column.firstFolder, column.name));
     }
   }
 

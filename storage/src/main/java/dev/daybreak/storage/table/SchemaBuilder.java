@@ -5,6 +5,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.CountUnit;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.FolderCheck;
 import dev.daybreak.plan.table.TableSchema;
@@ -12,11 +13,10 @@ import dev.daybreak.plan.table.TableSchema.Origin;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TextSchema;
 import dev.daybreak.plan.table.Unusable;
-import dev.daybreak.storage.source.Durations;
+import dev.daybreak.storage.source.ColumnUnits;
 import dev.daybreak.storage.source.FolderValue;
 import dev.daybreak.storage.source.Inferred;
 import dev.daybreak.storage.source.ScanRequest;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +38,7 @@ final class SchemaBuilder {
   private final Map<String, Doubt> doubts = new TreeMap<>();
   private final List<String> digits = new ArrayList<>();
   private final Map<String, FolderCheck> folderChecks = new TreeMap<>();
-  private final Map<String, ChronoUnit> durations = new TreeMap<>();
+  private final Map<String, CountUnit> units = new TreeMap<>();
 
   private SchemaBuilder(TableSpec spec, Survey survey) {
     this.spec = spec;
@@ -85,14 +85,14 @@ final class SchemaBuilder {
         valueless,
         digits,
         folderChecks,
-        durations,
+        units,
         text.withDoubts(doubts),
         null);
   }
 
   private void addUnit(String column) {
-    Durations seen = survey.durationsOf(column);
-    durations.compute(column, (_, _) -> seen.unit());
+    ColumnUnits seen = survey.unitsOf(column);
+    units.compute(column, (_, _) -> seen.unit());
     unusable.compute(column, (_, earlier) -> earlier == null ? seen.objection() : earlier);
   }
 

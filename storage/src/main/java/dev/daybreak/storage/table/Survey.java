@@ -17,7 +17,7 @@ import dev.daybreak.storage.parquet.Footer;
 import dev.daybreak.storage.parquet.RangeIndex;
 import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.source.Bounds;
-import dev.daybreak.storage.source.Durations;
+import dev.daybreak.storage.source.ColumnUnits;
 import dev.daybreak.storage.source.Inferred;
 import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.source.Pruning;
@@ -59,9 +59,6 @@ final class Survey {
   /** By column, a file that holds it and lies below no partition folder of that name. */
   private final Map<String, String> onlyInside = new HashMap<>();
 
-  /** By column, a file that has it only as pandas' index. */
-  private final Map<String, String> indexes = new HashMap<>();
-
   private final BitSet parquetFiles = new BitSet();
 
   /** The files whose row groups the layout has, and how many those are. */
@@ -75,12 +72,9 @@ final class Survey {
   private final FirstLines firstLines = new FirstLines();
   private final Kinship kinship = new Kinship();
   private final FolderConflicts conflicts = new FolderConflicts();
-  private final boolean small;
   private TextOptions textOptions;
 
-  /** A {@code small} table is one that scans may read whole, to check its partition folders. */
-  Survey(List<PinnedFile> files, TableSpec spec, Set<String> partitionKeys, boolean small) {
-    this.small = small;
+  Survey(List<PinnedFile> files, TableSpec spec, Set<String> partitionKeys) {
     this.spec = spec;
     textOptions = spec.options();
     this.files = files;
@@ -100,12 +94,6 @@ final class Survey {
     wholeFiles++;
     examinedBytes += files.get(file).size();
     examinedRows += footer.groups().stream().mapToLong(Footer.Group::rows).sum();
-    addKin(file, false, footer.columns().stream().map(FileColumn::name).toList());
-    if (footer.index() instanceof RangeIndex index
-        && !groups.isEmpty()
-        && indexes.size() < MAX_SEEN_COLUMNS) {
-      indexes.putIfAbsent(ScanRequest.keyOf(index.name()), files.get(file).url());
-    }
     Set<String> folders = folderColumns(file);
     for (int i = 0; i < footer.columns().size(); i++) {
       String name = footer.columns().get(i).name();
@@ -114,6 +102,14 @@ final class Survey {
         conflicts.add(footer, i, files.get(file).url());
       }
     }
+    List<String> names = new ArrayList<>(footer.columns().stream().map(FileColumn::name).toList());
+    if (footer.index() instanceof RangeIndex index) {
+      seen(index.name(), file, folders).addIndex(!groups.isEmpty(), files.get(file).url());
+      names.add(index.name());
+    }
+    if (!groups.isEmpty()) {
+      addKin(file, Kinship.Form.PARQUET, names);
+    }
   }
 
   void add(int file, TextSample sample) {
@@ -121,9 +117,6 @@ final class Survey {
     textOptions = sample.options().escape() == null ? textOptions : sample.options();
     if (sample.firstLine() != null) {
       firstLines.add(sample.firstLine());
-    }
-    if (sample.estimatedRows() > 0) {
-      addKin(file, sample.csv(), sample.columns().keySet());
     }
     wholeFiles += sample.whole() ? 1 : 0;
     examinedBytes += files.get(file).size();
@@ -138,11 +131,15 @@ final class Survey {
                 conflicts.add(name, sample, files.get(file).url());
               }
             });
+    if (sample.estimatedRows() > 0) {
+      addKin(file, Kinship.Form.of(sample), sample.columns().keySet());
+    }
   }
 
-  private void addKin(int file, boolean csv, Collection<String> columns) {
-    if (spec.columns().isEmpty()) {
-      kinship.add(files.get(file).url(), csv, columns);
+  private void addKin(int file, Kinship.Form form, Collection<String> columns) {
+    List<String> keys = columns.stream().map(ScanRequest::keyOf).toList();
+    if (!keys.isEmpty() && seen.keySet().containsAll(keys)) {
+      kinship.add(files.get(file).url(), form, keys);
     }
   }
 
@@ -189,7 +186,7 @@ final class Survey {
   }
 
   @Nullable FolderCheck folderCheck(String partitionColumn) {
-    return conflicts.checkOf(partitionColumn, sawEveryColumn(), small);
+    return conflicts.checkOf(partitionColumn, sawEveryColumn());
   }
 
   /** Takes from a survey of other files only which columns they have. */
@@ -220,12 +217,6 @@ final class Survey {
 
   /** The columns of the files, in order of first appearance. */
   Map<String, Inferred> columns() {
-    indexes.forEach(
-        (key, url) -> {
-          if (seen.get(key) instanceof ColumnEvidence column) {
-            column.addIndex(url);
-          }
-        });
     Map<String, Inferred> columns = new LinkedHashMap<>();
     seen.values().forEach(column -> columns.put(column.name(), column.inferred()));
     return columns;
@@ -239,9 +230,9 @@ final class Survey {
         : null;
   }
 
-  Durations durationsOf(String column) {
+  ColumnUnits unitsOf(String column) {
     ColumnEvidence evidence = seen.get(ScanRequest.keyOf(column));
-    return evidence == null ? new Durations(column) : evidence.durations();
+    return evidence == null ? new ColumnUnits(column) : evidence.units();
   }
 
   boolean isText(String column) {
@@ -251,7 +242,8 @@ final class Survey {
   /** How to read the text files of a table with these columns. */
   TextSchema text(List<Field> columns) {
     firstLines.requireAgreement();
-    kinship.requireOneFamily();
+    kinship.requireNoStranger(
+        spec.columns().stream().map(column -> ScanRequest.keyOf(column.name())).toList());
     Map<Field, TextValues> values = new HashMap<>();
     for (Field column : columns) {
       ColumnEvidence evidence = seen.get(ScanRequest.keyOf(column.name()));

@@ -61,6 +61,13 @@ final class TableLogs {
   private static final Pattern HUDI_DATA =
       Pattern.compile(UUID + "(-\\d+)?_\\d+-\\d+-\\d+_\\d{14,17}\\.parquet");
 
+  /**
+   * The path of an engine's part below its table's top folder. Delta Lake may put a random prefix
+   * of two characters in place of partition folders.
+   */
+  private static final Pattern BELOW_TOP =
+      Pattern.compile("(data/|\\p{Alnum}{2}/)?([^/=]+=[^/]*/)*+(part-|[^/]*" + UUID + ")[^/]*");
+
   private enum Format {
     DELTA("Delta Lake", "_delta_log/", ".+", "00000000000000000000.json", "_last_checkpoint"),
     HUDI("Hudi", ".hoodie/", ".+", "hoodie.properties"),
@@ -87,6 +94,14 @@ final class TableLogs {
     }
   }
 
+  /** What a look for a log found. */
+  enum Presence {
+    PRESENT,
+    ABSENT,
+    /** Its folder may be neither listed nor read. */
+    CLOSED
+  }
+
   /** The log that a table with this top folder would have. */
   private record Log(String top, Format format) {
     String folder() {
@@ -98,13 +113,20 @@ final class TableLogs {
     }
   }
 
-  private final FileMemo<String, Boolean> underWay;
+  private final FileMemo<String, Presence> underWay;
 
   private final ObjectStore store;
-  private final Map<Log, CompletableFuture<Boolean>> probes = new LinkedHashMap<>();
+  private final boolean declaredPlain;
+  private final Map<Log, CompletableFuture<Presence>> probes = new LinkedHashMap<>();
 
-  /** Takes the looks that other tables have under way, by folder. */
-  TableLogs(ObjectStore store, FileMemo<String, Boolean> underWay) {
+  /**
+   * Takes the looks that other tables have under way, by folder.
+   *
+   * @param declaredPlain whether the job declares the files' format, so that only a log that is
+   *     seen refuses them
+   */
+  TableLogs(ObjectStore store, FileMemo<String, Presence> underWay, boolean declaredPlain) {
+    this.declaredPlain = declaredPlain;
     this.underWay = underWay;
     this.store = store;
   }
@@ -117,8 +139,8 @@ final class TableLogs {
             new Log(top, format),
             log ->
                 ObjectStores.isLocal(top)
-                    ? CompletableFuture.completedFuture(exists(log))
-                    : underWay.get(log.folder(), () -> exists(log)));
+                    ? CompletableFuture.completedFuture(lookFor(log))
+                    : underWay.get(log.folder(), () -> lookFor(log)));
       }
     }
   }
@@ -144,16 +166,44 @@ final class TableLogs {
     }
     fileByFolder.forEach(TableLogs::refuseIfHiveDelta);
     Map<String, Format> tables = tablesAmong(listed);
+    Map<String, List<Log>> closed = new HashMap<>();
     probes.forEach(
         (log, probe) -> {
-          if (BackgroundReads.await(probe, null)) {
-            tables.put(log.top, log.format);
+          switch (BackgroundReads.await(probe, null)) {
+            case PRESENT -> tables.put(log.top, log.format);
+            case CLOSED -> closed.computeIfAbsent(log.top, _ -> new ArrayList<>()).add(log);
+            case ABSENT -> {}
           }
         });
     if (!tables.isEmpty()) {
       fileByFolder.forEach((folder, file) -> refuseIfBelow(tables, folder, file));
     }
+    if (!closed.isEmpty() && !declaredPlain) {
+      fileByFolder.forEach((folder, file) -> refuseIfLogMayHide(closed, folder, file));
+    }
     DatabricksCommits.refuseDeadFiles(store, named, listed);
+  }
+
+  /**
+   * Credentials often reach one prefix only, and a table below it must still be read. So a closed
+   * log counts only if it is singled out from the folders beside it, or if it is where the log of
+   * this very file would be, as {@code t/_delta_log} is for {@code t/day=1/part-0.parquet}.
+   */
+  private static void refuseIfLogMayHide(
+      Map<String, List<Log>> closed, String folder, String file) {
+    for (String top : foldersAbove(folder).reversed()) {
+      List<Log> logs = closed.getOrDefault(top, List.of());
+      String path = folder.substring(top.length()) + file.substring(file.lastIndexOf('/') + 1);
+      if (!logs.isEmpty()
+          && (2 * logs.size() <= Format.values().length || BELOW_TOP.matcher(path).matches())) {
+        throw new JobException(
+            ErrorCode.ACCESS_DENIED,
+            """
+            Cannot tell whether %s holds rows that were deleted or replaced: a table's log, such as \
+            %s, may not be read. Allow that, or declare the format if these are plain files."""
+                .formatted(file, logs.getFirst().folder()));
+      }
+    }
   }
 
   /** For files above which no log was found, since a table may keep its data anywhere. */
@@ -225,13 +275,16 @@ final class TableLogs {
     return tables;
   }
 
-  /** Credentials often reach one prefix only, and a table below it must still be read. */
-  private boolean exists(Log log) {
+  private Presence lookFor(Log log) {
     try {
-      return store.list(log.folder(), PROBED_FILES).stream().anyMatch(log::holds);
+      return store.list(log.folder(), PROBED_FILES).stream().anyMatch(log::holds)
+          ? Presence.PRESENT
+          : Presence.ABSENT;
     } catch (StoreException e) {
       rethrowUnlessRefused(e);
-      return log.format.usualEntries.stream().anyMatch(name -> isReadable(log.folder() + name));
+      return log.format.usualEntries.stream().anyMatch(name -> isReadable(log.folder() + name))
+          ? Presence.PRESENT
+          : Presence.CLOSED;
     }
   }
 

@@ -52,13 +52,6 @@ public final class Tables {
 
   private static final int MAX_SAMPLE_BYTES = 4 << 20;
 
-  /**
-   * So many are opened, though a filter rules out their folders, to see that they agree with them.
-   */
-  private static final int MAX_CHECKED_FILES = 8_192;
-
-  private static final int MAX_CHECKED_TEXT_BYTES = 1 << 30;
-
   /** So much text is read to its end for a declared column that its samples lack. */
   private static final int MAX_SEARCHED_TEXT_BYTES = 128 << 20;
 
@@ -86,7 +79,8 @@ public final class Tables {
       new FileMemo<>(CACHE_BYTES, table -> 512 * table.files().size(), BURST);
 
   /** Tables that are pinned at once have most of their folders in common. No answer is kept. */
-  private final FileMemo<String, Boolean> looks = new FileMemo<>(0, _ -> 1, Duration.ZERO);
+  private final FileMemo<String, TableLogs.Presence> looks =
+      new FileMemo<>(0, _ -> 1, Duration.ZERO);
 
   private final ObjectStore store;
   private final Catalog catalog;
@@ -139,7 +133,9 @@ public final class Tables {
         };
     Listing listing;
     try {
-      listing = Listing.of(store, new TableLogs(store, looks), spec, allowed, awaitTurn);
+      listing =
+          Listing.of(
+              store, new TableLogs(store, looks, spec.format() != null), spec, allowed, awaitTurn);
     } catch (StoreException e) {
       throw e.asJobException();
     }
@@ -176,7 +172,8 @@ public final class Tables {
   }
 
   private PinnedTable describe(TableSpec spec, Listing listing) {
-    Runnable refuseLogged = listing.lookForLogsAbove(new TableLogs(store, looks));
+    Runnable refuseLogged =
+        listing.lookForLogsAbove(new TableLogs(store, looks, spec.format() != null));
     try {
       PartitionColumns partitions = new PartitionColumns(listing, spec);
       var examiner = new Examiner(i -> footers.of(listing.files().get(i)), littleBytes);
@@ -198,9 +195,7 @@ public final class Tables {
       List<PinnedFile> files, PartitionColumns partitions, TableSpec spec, Examiner examiner) {
     List<FileKind> kinds =
         files.stream().map(file -> FileKind.of(file.url(), spec.format())).toList();
-    long textBytes = textBytes(files, kinds);
-    boolean small = textBytes <= MAX_CHECKED_TEXT_BYTES && files.size() <= MAX_CHECKED_FILES;
-    Survey survey = new Survey(files, spec, partitions.keys(), small);
+    Survey survey = new Survey(files, spec, partitions.keys());
     TextDeclaration declared = TextDeclaration.of(spec, partitions.keys());
     int count = Math.min(files.size(), MAX_EXAMINED);
     int sampleBytes = Math.min(MAX_SAMPLE_BYTES, SAMPLED_TEXT_BYTES / Math.max(1, count));
@@ -208,6 +203,7 @@ public final class Tables {
     for (int i = 0; i < count; i++) {
       chosen.set((int) ((long) i * (files.size() - 1) / Math.max(1, count - 1)));
     }
+    chosen.or(oneOfEachOtherName(files, chosen));
     chosen.or(oneOfEachOtherFolder(files, chosen, partitions.keys()));
     examiner.each(
         chosen.stream().toArray(),
@@ -222,7 +218,7 @@ public final class Tables {
     // A declared column may be in few files or records, and is refused if it is in none.
     Predicate<Survey> lacksOne = known -> !declared.columns().stream().allMatch(known::has);
     if (lacksOne.test(survey) && !survey.sawEveryColumn()) {
-      boolean whole = textBytes <= MAX_SEARCHED_TEXT_BYTES;
+      boolean whole = textBytes(files, kinds) <= MAX_SEARCHED_TEXT_BYTES;
       int bytes = whole ? MAX_SEARCHED_TEXT_BYTES : sampleBytes;
       int[] rest =
           IntStream.range(0, files.size())
@@ -230,7 +226,7 @@ public final class Tables {
               .toArray();
       int step = Examiner.READS_IN_FLIGHT;
       for (int from = 0; from < rest.length && lacksOne.test(survey); from += step) {
-        Survey more = new Survey(files, spec, partitions.keys(), small);
+        Survey more = new Survey(files, spec, partitions.keys());
         examiner.each(
             Arrays.copyOfRange(rest, from, Math.min(rest.length, from + step)),
             i -> examine(i, files.get(i), kinds.get(i), declared, bytes),
@@ -260,6 +256,27 @@ public final class Tables {
           i, !complete.computeIfAbsent(folder, _ -> Partitions.keysIn(folder).containsAll(keys)));
     }
     return lacking;
+  }
+
+  /**
+   * A file that is named unlike the examined ones, as a manifest is, may be no part of the table.
+   */
+  private static BitSet oneOfEachOtherName(List<PinnedFile> files, BitSet chosen) {
+    BitSet more = new BitSet();
+    Set<String> styles = new HashSet<>();
+    chosen.stream().forEach(i -> styles.add(styleOfName(files.get(i).url())));
+    for (int i = 0; i < files.size() && styles.size() <= MAX_EXAMINED; i++) {
+      more.set(i, styles.add(styleOfName(files.get(i).url())));
+    }
+    return more;
+  }
+
+  /** A name's first letter, if it begins with one, and its extension. */
+  private static String styleOfName(String url) {
+    String name = url.substring(url.lastIndexOf('/') + 1);
+    int dot = name.lastIndexOf('.');
+    return (!name.isEmpty() && Character.isLetter(name.charAt(0)) ? name.substring(0, 1) : "")
+        + (dot < 0 ? "" : name.substring(dot));
   }
 
   /** A partition that was filled later, or by another writer, may be unlike the rest. */

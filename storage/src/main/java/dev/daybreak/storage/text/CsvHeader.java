@@ -9,6 +9,7 @@ import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.Utf8;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 record CsvHeader(
     CsvDialect dialect, List<String> names, Basis basis, boolean quoted, long start, long end) {
   static final int RECORDS_COMPARED = 8;
+  private static final int RECORDS_SEARCHED = 100;
   static final String TITLE =
       "it looks like a title, and the header must come first. Remove the lines above the header";
   static final String DECLARE =
@@ -68,7 +70,7 @@ record CsvHeader(
     boolean quoted = IntStream.range(0, tokens.fields()).anyMatch(tokens::quoted);
     List<String> fields = fieldsOf(tokens, text.bytes());
     int length = end - text.position();
-    Basis basis = basisOf(file, fields, lines(text, length, dialect));
+    Basis basis = basisOf(file, fields, count -> lines(text, length, dialect, count));
     long start = text.offset();
     text.moveTo(text.position() + length);
     return new CsvHeader(
@@ -80,8 +82,10 @@ record CsvHeader(
         text.offset());
   }
 
-  private static Basis basisOf(TextFile file, List<String> fields, List<List<String>> lines) {
-    List<List<String>> below = records(lines);
+  private static Basis basisOf(
+      TextFile file, List<String> fields, IntFunction<List<List<String>>> nextLines) {
+    List<List<String>> below = records(nextLines.apply(RECORDS_COMPARED));
+    boolean evident = FirstLine.isHeader(fields, below);
     boolean declared =
         file.options().header() != null
             || fields.stream()
@@ -90,13 +94,20 @@ record CsvHeader(
     if (!declared) {
       // Data frames are saved with an unnamed first column, which is no sign of a title.
       long unnamed = fields.stream().skip(1).filter(String::isEmpty).count();
+      require(unnamed * 2 < fields.size(), TITLE + ". " + DECLARE);
+      // Most files need no further look: their first record has a number below a name.
+      boolean plain =
+          evident && below.getFirst().stream().anyMatch(field -> Look.of(field).isMeasure());
       require(
-          unnamed * 2 < fields.size() && !FirstLine.isTitle(fields, lines), TITLE + ". " + DECLARE);
+          plain || !FirstLine.hasHeaderBelow(fields, nextLines.apply(RECORDS_SEARCHED)),
+          """
+          a line below it looks like a header, so it may be a title or the first of two headers. \
+          Leave only one header above the records, or declare the option header=true if it is the only one""");
       require(
           !FirstLine.isData(fields, below),
           "its values make it look like data, not a header. " + DECLARE);
     }
-    if (FirstLine.isHeader(fields, below)) {
+    if (evident) {
       return Basis.EVIDENT;
     }
     if (declared) {
@@ -107,7 +118,7 @@ record CsvHeader(
 
   private static CsvHeader byPosition(TextFile file, TextWindow text) {
     CsvDialect dialect = CsvDialect.of(CsvDelimiter.of(file, text), file.options());
-    List<List<String>> first = records(lines(text, 0, dialect));
+    List<List<String>> first = records(lines(text, 0, dialect, RECORDS_COMPARED));
     List<String> names = file.declared().columns();
     if (names.isEmpty()) {
       int count = first.isEmpty() ? 1 : first.getFirst().size();
@@ -196,12 +207,13 @@ record CsvHeader(
    * The fields of the first few records from {@code skip} bytes after the window's position. A run
    * of blank lines is one line with none.
    */
-  private static List<List<String>> lines(TextWindow text, int skip, CsvDialect dialect) {
+  private static List<List<String>> lines(
+      TextWindow text, int skip, CsvDialect dialect, int wanted) {
     CsvTokenizer tokens = new CsvTokenizer(dialect);
     List<List<String>> records = new ArrayList<>();
     try {
       int count = 0;
-      while (count < RECORDS_COMPARED
+      while (count < wanted
           && skip <= MAX_RECORD_BYTES
           && !(text.ended() && text.position() + skip == text.limit())) {
         int next = tokens.read(text, text.position() + skip, false);

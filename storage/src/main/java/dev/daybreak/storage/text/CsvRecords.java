@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +52,6 @@ final class CsvRecords implements Records {
 
   /** The text of the last record so far that is not empty. */
   private String last = "";
-
-  /** That of the one before it, or nothing if this piece has no other. */
-  private String beforeLast = "";
 
   /** Whether empty rows follow the last, which may go on to the end of the file. */
   private boolean endsEmpty;
@@ -137,8 +135,6 @@ final class CsvRecords implements Records {
     int rows = 0;
     int lastStart = 0;
     int lastEnd = 0;
-    int earlierStart = 0;
-    int earlierEnd = 0;
     try {
       while (rows < cells.capacity && text.offset() < end && !text.exhausted()) {
         int next = tokens.read(text, text.position(), false);
@@ -152,8 +148,6 @@ final class CsvRecords implements Records {
               store(cells, rows++);
             }
             if (!endsEmpty) {
-              earlierStart = lastStart;
-              earlierEnd = lastEnd;
               lastStart = text.position();
               lastEnd = next;
             }
@@ -177,10 +171,6 @@ final class CsvRecords implements Records {
     cells.bytes = text.bytes();
     cells.semicolons = header.dialect().delimiter() == ';';
     if (lastEnd > 0) {
-      beforeLast =
-          earlierEnd > 0
-              ? new String(cells.bytes, earlierStart, earlierEnd - earlierStart, UTF_8)
-              : last;
       last = new String(cells.bytes, lastStart, lastEnd - lastStart, UTF_8);
     } else if (rows == 0) {
       checkLastRow();
@@ -201,19 +191,17 @@ final class CsvRecords implements Records {
         && (end == Long.MAX_VALUE
             || endsEmpty
             || file.file().size() - text.offset() <= MAX_BLANK_TAIL_BYTES)) {
-      boolean labelled = TotalRow.resembles(last);
-      List<String> lastRow = fieldsOf(last);
-      if (labelled || TotalRow.mayEndInMargin(List.of(), lastRow)) {
-        LastRow.judge(file, labelled, fieldsOf(beforeLast), lastRow);
-      }
+      LastRow.judge(file, fieldsOf(last));
     }
   }
 
-  /** A quoted delimiter gives too many, and then the whole file is judged. */
+  /** A quoted delimiter gives too many, which still show whether the record has a label. */
   private List<String> fieldsOf(String record) {
     CsvDialect dialect = header.dialect();
     String unquoted = record.replace(Character.toString(dialect.quote()), "");
-    return List.of(unquoted.split(Pattern.quote(Character.toString(dialect.delimiter())), -1));
+    return Stream.of(unquoted.split(Pattern.quote(Character.toString(dialect.delimiter())), -1))
+        .map(String::strip)
+        .toList();
   }
 
   private void check(int recordEnd) {
@@ -272,11 +260,9 @@ final class CsvRecords implements Records {
     for (int field : wantedFields) {
       int column = columnOfField[field];
       cells.starts.get(column)[row] = tokens.start(field);
-      boolean isNull =
-          tokens.length(field) > 0
-              && !tokens.quoted(field)
-              && spelling.isDeclaredNull(text.bytes(), tokens.start(field), tokens.length(field));
-      cells.lengths.get(column)[row] = isNull ? Cells.NULL : tokens.unescape(text.bytes(), field);
+      int length = tokens.unescape(text.bytes(), field);
+      boolean isNull = spelling.isDeclaredNull(text.bytes(), tokens.start(field), length);
+      cells.lengths.get(column)[row] = isNull ? Cells.NULL : length;
     }
   }
 

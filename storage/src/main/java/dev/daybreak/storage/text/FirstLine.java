@@ -1,5 +1,6 @@
 package dev.daybreak.storage.text;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -11,6 +12,7 @@ final class FirstLine {
   private static final Pattern CODE = Pattern.compile("\\d\\D*+\\d\\D*+\\d");
   private static final Pattern ADDRESS = Pattern.compile("\\w@\\w|://");
   private static final int LEAST_COUNTED = 3;
+  private static final int MAX_TITLE_LINES = 16;
 
   /** Words that many columns are named by, and that few values are. */
   private static final Pattern USUAL_NAME =
@@ -45,30 +47,55 @@ final class FirstLine {
   }
 
   /**
-   * Whether the line is the first of a title. It then ends its label in a colon or has a gap below
-   * it, and a later line is plainly the header.
+   * Whether a record near the top is a header, so that the line is a title or the first of two
+   * headers. Such a record has no number or date, and either stands out from the records around it
+   * or has a usual name where the line has none.
    *
    * @param lines those below it, of which a blank one has no fields
    */
-  static boolean isTitle(List<String> fields, List<List<String>> lines) {
-    if (fields.size() < 2
-        || isHeader(fields, lines)
-        || fields.stream().anyMatch(FirstLine::isUsualName)) {
-      return false;
-    }
+  static boolean hasHeaderBelow(List<String> fields, List<List<String>> lines) {
+    boolean nameless = fields.stream().noneMatch(FirstLine::isUsualName);
+    boolean evident = isHeader(fields, lines.subList(0, Math.min(lines.size(), MAX_TITLE_LINES)));
     boolean setApart = fields.getFirst().endsWith(":") && !fields.getLast().endsWith(":");
-    for (int i = 0; i < lines.size(); i++) {
+    List<List<String>> above = new ArrayList<>();
+    for (int i = 0; i < lines.size() && above.size() < (evident ? 1 : MAX_TITLE_LINES); i++) {
       List<String> line = lines.get(i);
       if (line.stream().allMatch(String::isEmpty)) {
         setApart = true;
-      } else if (setApart
-          && line.stream().allMatch(field -> !field.isEmpty() && Look.of(field) == Look.TEXT)
-          && line.stream().anyMatch(FirstLine::isUsualName)
-          && isHeader(line, lines.subList(i + 1, lines.size()))) {
-        return true;
+        continue;
       }
+      if (line.stream().noneMatch(field -> Look.of(field).isMeasure())) {
+        List<List<String>> below = lines.subList(i + 1, lines.size());
+        boolean named = nameless && !evident && line.stream().anyMatch(FirstLine::isUsualName);
+        boolean apart = setApart && below.stream().limit(2).noneMatch(List::isEmpty);
+        if (headsAColumn(line, apart ? List.of() : above, below)
+            || (named && (apart || isHeader(line, below.stream().limit(2).toList())))) {
+          return true;
+        }
+      }
+      above.add(line);
+      setApart = line.getFirst().endsWith(":");
     }
     return false;
+  }
+
+  /**
+   * Whether a word has only numbers or dates below it, two or more, and none of their kind above.
+   */
+  private static boolean headsAColumn(
+      List<String> line, List<List<String>> above, List<List<String>> below) {
+    return IntStream.range(0, line.size())
+        .filter(i -> !line.get(i).isEmpty() && Look.of(line.get(i)) == Look.TEXT)
+        .filter(i -> looksOf(below, i).allMatch(Look::isMeasure))
+        .anyMatch(
+            i -> {
+              List<Look> first = looksOf(below, i).limit(2).toList();
+              return first.size() == 2 && looksOf(above, i).noneMatch(first::contains);
+            });
+  }
+
+  private static Stream<Look> looksOf(List<List<String>> records, int column) {
+    return valuesOf(records, column).map(Look::of).filter(look -> look != Look.STAND_IN);
   }
 
   /** A single letter is as usual a value. */

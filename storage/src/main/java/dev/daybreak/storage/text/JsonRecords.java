@@ -36,6 +36,7 @@ final class JsonRecords implements Records {
   private final long end;
   private final TextWindow text;
   private final Columns columns;
+  private final Spelling spelling;
   private final Map<String, Integer> columnByName = new HashMap<>();
   private final TextWriter values = new TextWriter();
   private final Utf8 utf8 = new Utf8();
@@ -50,6 +51,7 @@ final class JsonRecords implements Records {
     this.file = file;
     this.text = text;
     this.columns = columns;
+    spelling = new Spelling(file.options().nullText());
     try {
       if (start == 0) {
         text.begin();
@@ -177,6 +179,9 @@ final class JsonRecords implements Records {
         values.append(text.bytes(), from, to - from);
       } else {
         append(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
+      }
+      if (spelling.isDeclaredNull(values.bytes(), start, values.size() - start)) {
+        continue;
       }
       if (token == JsonToken.VALUE_STRING && values.size() > start) {
         columns.sawString(column, row);

@@ -8,12 +8,22 @@ import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Follows all of a CSV file's rows, and refuses a last one that totals or counts the others. */
 final class LastRow {
+  /** What a database's shell prints below a result. */
+  private static final Pattern ROW_COUNT =
+      Pattern.compile(
+          "(?i)\\(\\d+ (rows?|row\\(s\\))( affected)?\\)|\\d+ rows? (selected|in set).{0,30}");
+
   private final TextFile file;
-  private final List<TotalRow> columns = new ArrayList<>();
+
+  /** Has seen the rows above the last. */
+  private @Nullable TotalRow total;
+
+  private List<String> last = List.of();
   private long offset;
 
   LastRow(TextFile file) {
@@ -21,44 +31,37 @@ final class LastRow {
   }
 
   /**
-   * Reads the file again from its start, for a scan that has found a likely last row.
+   * Reads the file again from its start, if the last row that a scan found could be refused.
    *
-   * @param labelled whether that {@link TotalRow#resembles} a total, and not only a margin
+   * @param lastFields stripped; more than the file has columns, if one holds a quoted delimiter
    */
-  static void judge(TextFile file, boolean labelled, List<String> rowAbove, List<String> lastRow) {
-    if (!labelled && TotalRow.repeatsMargin(rowAbove, lastRow)) {
+  static void judge(TextFile file, List<String> lastFields) {
+    if (!isCount(lastFields) && !TotalRow.resembles(lastFields)) {
       return;
     }
-    try (TextWindow text = file.open(0, file.file().size(), TextFile.USUAL_BLOCK_BYTES)) {
-      judge(file, text, labelled, rowAbove, lastRow);
+    long size = file.file().size();
+    try (TextWindow text = file.open(0, size, TextFile.USUAL_BLOCK_BYTES)) {
+      var cells = new Cells(0, ScanRequest.MAX_COLUMNS);
+      Records records =
+          Records.open(file, new FilePiece(file.file(), 0, size), text, new EveryField(cells));
+      var seen = new LastRow(file);
+      for (int rows; (rows = records.read(cells)) > 0; ) {
+        if (file.task() instanceof TaskContext task) {
+          task.checkCancelled();
+        }
+        seen.add(cells, rows);
+        if (!isCount(lastFields) && seen.total != null && seen.total.rulesOut(lastFields)) {
+          return;
+        }
+      }
+      seen.require();
     }
   }
 
-  private static void judge(
-      TextFile file,
-      TextWindow text,
-      boolean labelled,
-      List<String> rowAbove,
-      List<String> lastRow) {
-    long size = file.file().size();
-    var cells = new Cells(0, ScanRequest.MAX_COLUMNS);
-    Records records =
-        Records.open(file, new FilePiece(file.file(), 0, size), text, new EveryField(cells));
-    var last = new LastRow(file);
-    for (int rows; (rows = records.read(cells)) > 0; ) {
-      if (file.task() instanceof TaskContext task) {
-        task.checkCancelled();
-      }
-      last.add(cells, rows);
-      boolean mayBeTotal =
-          labelled
-              && (!TotalRow.isCategory(last.columns, lastRow)
-                  || TotalRow.mayCloseSubtotals(last.columns, rowAbove, lastRow));
-      if (!mayBeTotal && !TotalRow.mayEndInMargin(last.columns, lastRow)) {
-        return;
-      }
-    }
-    last.require();
+  private static boolean isCount(List<String> row) {
+    return !row.isEmpty()
+        && ROW_COUNT.matcher(row.getFirst()).matches()
+        && row.stream().skip(1).allMatch(String::isEmpty);
   }
 
   private record EveryField(Cells cells) implements Records.Columns {
@@ -78,9 +81,6 @@ final class LastRow {
   }
 
   void add(Cells cells, int rows) {
-    while (columns.size() < cells.starts.size()) {
-      columns.add(new TotalRow(file.options()));
-    }
     for (int i = 0; i < rows; i++) {
       int row = i;
       if (cells.lengths.stream().anyMatch(lengths -> lengths[row] > 0)) {
@@ -90,21 +90,26 @@ final class LastRow {
   }
 
   private void addRow(Cells cells, int row) {
-    List<@Nullable String> values = new ArrayList<>(columns.size());
-    for (int i = 0; i < columns.size(); i++) {
+    List<String> values = new ArrayList<>();
+    for (int i = 0; i < cells.starts.size(); i++) {
       int length = cells.lengths.get(i)[row];
       int start = cells.starts.get(i)[row];
-      values.add(length > 0 ? new String(cells.bytes, start, length, UTF_8) : null);
+      values.add(length > 0 ? new String(cells.bytes, start, length, UTF_8).strip() : "");
     }
-    TotalRow.add(columns, values);
+    if (total == null) {
+      total = new TotalRow(values.size(), file.options());
+    } else {
+      total.add(last);
+    }
+    last = values;
     offset = cells.offsets[row];
   }
 
   void require() {
-    if (TotalRow.endsInCount(columns)) {
+    if (isCount(last)) {
       refuse("it counts the rows above, and would be read as one more");
     }
-    if (TotalRow.ends(columns) || TotalRow.endsInMargin(columns)) {
+    if (total != null && total.matches(last)) {
       refuse("it is the total of the rows above, which would count twice");
     }
   }

@@ -40,9 +40,10 @@ final class Spelling {
     this.nullTexts = nullTexts.stream().map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new);
   }
 
+  /** The empty string stays one: an empty null_text only says that no other text is null. */
   boolean isDeclaredNull(byte[] bytes, int start, int length) {
     for (byte[] text : nullTexts) {
-      if (Arrays.equals(text, 0, text.length, bytes, start, start + length)) {
+      if (length > 0 && Arrays.equals(text, 0, text.length, bytes, start, start + length)) {
         return true;
       }
     }

@@ -185,8 +185,8 @@ final class TextColumn {
       String value = new String(bytes, start, length, UTF_8).strip();
       throw new MalformedException(
           """
-          %s may stand for null. Declare the option null_text=%s if it does and has no quotes. \
-          Otherwise declare the column as VARCHAR, and use nullif if it is no value"""
+          %s may stand for null. Declare the option null_text=%s if it does, or the column as \
+          VARCHAR if it is text"""
               .formatted(Utf8.show(value), value));
     }
   }

@@ -79,9 +79,9 @@ class DataFramesTest {
   }
 
   @Test
-  void aRangeAddsNoColumn() throws IOException {
+  void aNamedRangeIsAColumn() throws IOException {
     indexed("a", 2, 1, 3, 1);
-    assertThat(table().csv()).isEqualTo("kg\n0\n1\n");
+    assertThat(table().csv()).isEqualTo("kg,hub\n0,1\n1,2\n");
   }
 
   /** Polars 1.44.2 wrote it. */

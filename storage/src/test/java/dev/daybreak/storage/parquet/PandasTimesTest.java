@@ -11,7 +11,6 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
 import dev.daybreak.storage.DuckFiles;
 import dev.daybreak.storage.Reading;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -135,10 +134,7 @@ class PandasTimesTest {
     writePeriod("t/months.parquet", 683, "TS");
     writePeriod("t/days.parquet", 20_454, "RC");
     var schema = Reading.of(folder.resolve("t")).table().schema();
-    KnownIssue.shows(
-        "periods-mix-frequencies",
-        "Expecting code to raise a throwable",
-        () -> assertThatThrownBy(() -> schema.requireUsable("d")).hasMessageContaining("months"));
+    assertThatThrownBy(() -> schema.requireUsable("d")).hasMessageContaining("months");
   }
 
   @Test

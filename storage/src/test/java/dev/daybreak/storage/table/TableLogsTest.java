@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.TableFormat;
 import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.MemoryStore;
 import dev.daybreak.storage.Reading;
 import dev.daybreak.storage.store.Condition;
@@ -92,6 +94,35 @@ class TableLogsTest {
     assertThatThrownBy(() -> readRemote("lake/t")).hasMessageContaining("Hudi");
     failListsAbove(StoreException.Kind.TRY_AGAIN);
     assertThatThrownBy(() -> readRemote("lake/t")).hasMessageContaining("TRY_AGAIN");
+  }
+
+  @Test
+  void aLogThatAloneIsClosedCountsUnlessTheFormatIsDeclared() {
+    write("lake/t/x/a.csv");
+    store.beforeList =
+        url -> {
+          if (url.equals("s3://b/lake/t/_delta_log/")) {
+            throw new StoreException(StoreException.Kind.REFUSED, "denied");
+          }
+        };
+    assertThatThrownBy(() -> readRemote("lake/t/x")).hasMessageContaining("lake/t/_delta_log/");
+    var plain =
+        new TableSpec("s3://b/lake/t/x", TableFormat.CSV, List.of(), List.of(), TextOptions.NONE);
+    assertThat(new Reading(store, plain).csv()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aPartitionIsRefusedIfItsTablesTopFolderIsClosed() {
+    write("lake/t/d=1/part-0.csv");
+    failListsAbove(StoreException.Kind.REFUSED);
+    assertThat(readRemote("lake/t/d=1")).isEqualTo(ROWS);
+    store.beforeList =
+        url -> {
+          if (!url.startsWith("s3://b/lake/t/d=1/")) {
+            throw new StoreException(StoreException.Kind.REFUSED, "denied");
+          }
+        };
+    assertThatThrownBy(() -> readRemote("lake/t/d=1")).hasMessageContaining("lake/t/_delta_log/");
   }
 
   @Test

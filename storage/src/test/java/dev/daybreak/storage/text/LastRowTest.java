@@ -48,15 +48,21 @@ class LastRowTest {
   void endsWhenItsTaskIsCancelled() throws IOException {
     TextFile file = fileOf("hub,n\nOslo,1\nAll,9\n");
     task.cancel();
-    assertThatThrownBy(() -> LastRow.judge(file, false, List.of("Oslo", "1"), LAST))
-        .isInstanceOf(CancellationException.class);
+    assertThatThrownBy(() -> LastRow.judge(file, LAST)).isInstanceOf(CancellationException.class);
   }
 
   @Test
-  void isNotMadeIfTheRowAboveIsNamedAllToo() throws IOException {
-    TextFile file = fileOf("hub,n\nOslo,1\nAll,2\nAll,9\n");
+  void isNotMadeForARowWithNoLabel() throws IOException {
+    TextFile file = fileOf("hub,n\nOslo,1\nLyon,9\n");
     Files.delete(folder.resolve("a.csv"));
-    assertThatCode(() -> LastRow.judge(file, false, List.of("All", "2"), LAST))
-        .doesNotThrowAnyException();
+    assertThatCode(() -> LastRow.judge(file, List.of("Lyon", "9"))).doesNotThrowAnyException();
+  }
+
+  @Test
+  void endsEarlyIfTheLabelIsAUsualValue() throws IOException {
+    TextFile file = fileOf("hub,n\n" + "Oslo,1\nAll,2\n".repeat(400_000) + "a,torn,line\nAll,9\n");
+    assertThatCode(() -> LastRow.judge(file, LAST)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> LastRow.judge(file, List.of("All", "400000")))
+        .hasMessageContaining("3 fields");
   }
 }

@@ -101,10 +101,10 @@ class TextOptionsTest {
   }
 
   @Test
-  void nullTextInQuotesIsNullOnlyWhereItCannotBeText() throws IOException {
+  void nullTextIsNullInQuotesToo() throws IOException {
     var options = new TextOptions(null, null, null, null, List.of("NA", "-999"), null, null, null);
     Path csv = file("t.csv", "n,s\nNA,NA\n\"-999\",\"NA\"\n7,x\n");
-    assertThat(Reading.of(csv, options).csv()).isEqualTo("n,s\n,\n,NA\n7,x\n");
+    assertThat(Reading.of(csv, options).csv()).isEqualTo("n,s\n,\n,\n7,x\n");
     Reading json = Reading.of(file("t.jsonl", "{\"n\": \"NA\"}\n{\"n\": 7}\n"), options);
     assertThat(json.columns()).containsExactly("n BIGINT");
     assertThat(json.csv()).isEqualTo("n\n\n7\n");

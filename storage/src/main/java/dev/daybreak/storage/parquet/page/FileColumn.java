@@ -1,7 +1,7 @@
 package dev.daybreak.storage.parquet.page;
 
 import dev.daybreak.plan.Type;
-import java.time.temporal.ChronoUnit;
+import dev.daybreak.plan.table.CountUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ public record FileColumn(
     @Nullable String zone,
     boolean infinities,
     boolean missingTimes,
-    @Nullable ChronoUnit unit,
+    @Nullable CountUnit unit,
     @Nullable Integer fieldId) {
   /** Each value has its length before it. */
   public static final int VARIABLE = -1;
