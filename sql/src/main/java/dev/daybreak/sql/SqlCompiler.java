@@ -5,6 +5,8 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SqlText;
@@ -37,7 +39,9 @@ public final class SqlCompiler {
 
   /** The type that a name such as {@code DECIMAL(12,2)} means in a cast. */
   public static Type type(String name) {
-    return Coercion.named(name);
+    return name.matches("(?is)\\s*(array|map|struct)\\b.*|.*]\\s*")
+        ? Dialect.DUCKDB.type(Parser.type(name, Language.DUCKDB))
+        : Coercion.named(name);
   }
 
   /** Checks a query against its tables, and builds its operator tree. */

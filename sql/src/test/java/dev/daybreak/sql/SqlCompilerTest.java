@@ -91,8 +91,8 @@ class SqlCompilerTest {
       SELECT sum(charge) BY shipment_id FROM scans | SYNTAX_ERROR | 23 | near "shipment_id"
       SELECT 1 LIMIT -1 | INVALID_ARGUMENT | 16 | 0 or more
       SELECT 1 + | SYNTAX_ERROR | 11 | ends too early
-      SELECT array_agg(charge ORDER BY 1) FROM scans | NOT_SUPPORTED | 8 | array_to_string
-      SELECT [1, 2] | NOT_SUPPORTED | 8 | list
+      SELECT list_filter([1], lambda x: sum(x) > 0) | NOT_SUPPORTED | 35 | lambda
+      SELECT upper([1, 2]) | TYPE_MISMATCH | 8 | INTEGER[]
       WITH RECURSIVE r AS (FROM r) SELECT * FROM r | NOT_SUPPORTED | 16 | reads itself
       SELECT charge FORM scans | SYNTAX_ERROR | 20 | Is "FORM" meant to be FROM?
       SELECT "express" FROM scans | UNKNOWN_NAME | 8 | single quotes

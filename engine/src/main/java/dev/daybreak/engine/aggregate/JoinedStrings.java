@@ -92,7 +92,7 @@ final class JoinedStrings implements Accumulator {
     if (length >= MAX_GROUP_BYTES - groupBytes[group]) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
-          "The values of one STRING_AGG group pass %d MiB. Group more finely, or filter the rows."
+          "The values of one STRING_AGG group or collected list pass %d MiB. Group more finely, or filter the rows."
               .formatted(MAX_GROUP_BYTES >> 20));
     }
     groupBytes[group] += length + 1;

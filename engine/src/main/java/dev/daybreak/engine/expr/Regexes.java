@@ -198,16 +198,19 @@ final class Regexes {
     }
   }
 
-  /** An empty match at either end of a part divides nothing. */
+  /** An empty match at the start of a part makes one character that part. */
   private void split(Row row, NestedWriter out) {
     Text text = row.text(0);
     requireCertain(0);
     int from = 0;
     for (Utf8Matcher matcher = over(row); findNext(row, matcher); ) {
-      if (matcher.end() > from && matcher.start() < text.size()) {
-        out.addBytes(text.bytes(), text.start() + from, matcher.start() - from);
-        from = matcher.end();
+      int to =
+          matcher.end() > from ? matcher.start() : text.next(text.start() + from) - text.start();
+      if (to >= text.size()) {
+        break;
       }
+      out.addBytes(text.bytes(), text.start() + from, to - from);
+      from = Math.max(to, matcher.end());
     }
     out.addBytes(text.bytes(), text.start() + from, text.size() - from);
   }

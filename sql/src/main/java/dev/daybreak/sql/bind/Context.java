@@ -10,6 +10,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.SqlText;
@@ -24,6 +25,7 @@ final class Context {
   final SqlText text;
   final Map<String, TableSchema> tables;
   final LocalDateTime now;
+  final Dialect dialect = Dialect.DUCKDB;
   final Ids ids = new Ids(0);
   final Subqueries subqueries = new Subqueries(this);
 

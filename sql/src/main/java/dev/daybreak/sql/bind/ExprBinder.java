@@ -46,6 +46,7 @@ import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Syntax;
+import dev.daybreak.sql.syntax.TypeName;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,6 +79,7 @@ final class ExprBinder {
   private final SqlText text;
   private final Scope scope;
   private final Memberships tests;
+  private final NestedBinder nested;
   private final Map<String, Alias> aliases = new HashMap<>();
 
   /** An output column's value in a group, and inside an aggregate. */
@@ -108,6 +110,7 @@ final class ExprBinder {
     this.text = context.text;
     this.scope = scope;
     this.tests = new Memberships(context, this);
+    this.nested = new NestedBinder(context, scope, this);
     this.aggregation = new Aggregation(context);
     this.windows = new Windows(context);
     this.windowBinder = new WindowBinder(text, windows, this);
@@ -216,7 +219,9 @@ final class ExprBinder {
 
   /** A call that repeats a key is that key, whatever aliases have the names in it. */
   private Expr bindKeyOrOperand(Expression node) {
-    if (!(node instanceof Name || node instanceof Constant) && seesKeys()) {
+    if (!(node instanceof Name || node instanceof Constant)
+        && seesKeys()
+        && !nested.usesParameter(node)) {
       Optional<Expr> key = text.at(node, () -> aggregation.keys().withShape(shapes.of(node)));
       if (key.isPresent()) {
         context.charge(key.get());
@@ -241,6 +246,21 @@ final class ExprBinder {
 
   List<Expr> bindAll(List<Expression> nodes) {
     return nodes.stream().map(this::bind).toList();
+  }
+
+  private Expr columnOrField(Name name) {
+    Optional<Expr> parameter = nested.parameter(name);
+    if (parameter.isPresent()) {
+      return parameter.get();
+    }
+    return scope.withFields(name, start -> aliases.containsKey(Names.fold(start.toString())))
+            instanceof Member field
+        ? bind(field)
+        : column(name);
+  }
+
+  Expr sortKey(Expr value) {
+    return context.dialect.sortKey(value);
   }
 
   private Expr column(Name name) {
@@ -295,12 +315,17 @@ final class ExprBinder {
 
   private Expr bindParts(Expression node) {
     return switch (node) {
-      case Name name -> column(name);
+      case Name name -> columnOrField(name);
       case Null _ -> Literals.NULL;
       case Truth truth -> Literal.of(truth.value());
       case Numeral number -> number(number.written());
       case Text string -> string(string);
       case Invocation call -> call(call);
+      case Cast cast when !(cast.type() instanceof TypeName.Simple) ->
+          context.dialect.cast(
+              cast.lenient() ? Function.TRY_CAST : Function.CAST,
+              bind(cast.value()),
+              context.dialect.type(cast.type()));
       case Cast cast ->
           Coercion.written(
               cast.lenient() ? Function.TRY_CAST : Function.CAST,
@@ -317,9 +342,13 @@ final class ExprBinder {
       case In test -> test.negated() ? Build.not(tests.in(test)) : tests.in(test);
       case Quantified test -> tests.quantified(test);
       case LikeAny test -> tests.like(test);
-      case Row _ ->
-          throw text.unsupported(node, "A row of values outside IN, a comparison and COUNT");
-      case Member _ -> throw text.unsupported(node, "A field of a struct");
+      case Row row ->
+          invoke(
+              Invocation.function(
+                  row.at(),
+                  context.dialect.functions().contains("row") ? "row" : "struct",
+                  row.items()));
+      case Member member -> context.dialect.field(bind(member.owner()), member.name());
       case Expression.Lambda _ -> throw misplaced(node, "A lambda cannot stand here.");
       case Aliased _, NamedArgument _ ->
           throw misplaced(node, "This value cannot be given a name here.");
@@ -361,21 +390,27 @@ final class ExprBinder {
                           : bind(term))
               .toList());
     }
-    return call.isOperator() && COMPARE_ROWS.contains(call.name()) && args.getFirst() instanceof Row
+    return call.isOperator()
+            && COMPARE_ROWS.contains(call.name())
+            && args.stream().allMatch(Row.class::isInstance)
         ? Comparisons.ofRows(call.name(), tests.row(args.getFirst()), tests.row(args.getLast()))
         : invoke(call);
   }
 
   Expr invoke(Invocation call) {
-    Optional<Expr> ofList = new Lists(this).bind(call);
+    if (call.window() != null || Generators.generates(call)) {
+      nested.requireNoParameter(call);
+    }
+    Optional<Expr> ofList = nested.special(call);
     if (ofList.isPresent()) {
       return ofList.get();
     }
-    if (TableFunctions.unnests(call) && mayUnnest) {
-      mayUnnest = false;
-      Table items = new TableFunctions(context).bind(call, scope);
-      unnested = items;
-      return items.values().getFirst();
+    if (Generators.generates(call)) {
+      List<Column> columns = generate(call);
+      if (columns.size() > 1) {
+        throw misplaced(call, call.name() + " gives several columns here, so it must stand alone.");
+      }
+      return columns.getFirst().value();
     }
     Optional<String> advice = Advice.forFunction(call.name());
     if (advice.isPresent()) {
@@ -417,8 +452,22 @@ final class ExprBinder {
     }
     return DigitColumns.call(
         context,
-        Functions.takesMonths(name) ? args.stream().map(this::bindOperand).toList() : bindAll(args),
+        nested.arguments(call, Functions.takesMonths(name) ? this::bindOperand : this::bind),
         values -> Functions.callWritten(name, values));
+  }
+
+  /** The columns of a select list's one generator. */
+  List<Column> generate(Invocation call) {
+    if (!mayUnnest) {
+      throw text.error(
+          ErrorCode.NOT_SUPPORTED,
+          call,
+          call.name() + " of one list may stand in FROM, or once among a SELECT's columns.");
+    }
+    mayUnnest = false;
+    Table items = text.at(call, () -> new TableFunctions(context).bind(call, scope));
+    unnested = items;
+    return items.columns();
   }
 
   /** Without the operators, whose names are symbols or several words. */
@@ -438,6 +487,7 @@ final class ExprBinder {
         && skip.value()) {
       return aggregate(call.with("any_value", call.args().subList(0, 1)));
     }
+    nested.requireNoParameter(call);
     aggregateDepth++;
     int named = ownColumnsNamed;
     List<Expr> args =
@@ -447,7 +497,7 @@ final class ExprBinder {
             .map(
                 key ->
                     new Ordering(
-                        bindPerRow(key.value(), "another aggregate"),
+                        sortKey(bindPerRow(key.value(), "another aggregate")),
                         key.descending(),
                         key.nullsFirst()))
             .toList();
@@ -460,7 +510,9 @@ final class ExprBinder {
               .flatMap(parts -> parts)
               .toList());
     }
-    if (call.distinct() && !order.stream().allMatch(key -> args.contains(key.value()))) {
+    if (call.distinct()
+        && !order.stream()
+            .allMatch(key -> args.stream().map(this::sortKey).anyMatch(key.value()::equals))) {
       throw new JobException(
           ErrorCode.SYNTAX_ERROR,
           "With DISTINCT, an aggregate can be ordered by its arguments only.");
@@ -488,6 +540,7 @@ final class ExprBinder {
   }
 
   Table subquery(Query query) {
+    nested.requireNoParameter(query);
     Keys keys = aggregation.keys();
     List<Column> named =
         aliases.entrySet().stream()

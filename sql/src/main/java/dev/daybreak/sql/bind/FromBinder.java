@@ -17,6 +17,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Expression;
@@ -83,7 +84,7 @@ final class FromBinder {
     Deque<Source.Join> joins = new ArrayDeque<>();
     Source first = from;
     for (; first instanceof Source.Join join; first = join.left()) {
-      joins.addFirst(join);
+      joins.addFirst(context.dialect.equals(Dialect.DUCKDB) ? join : Generators.asInner(join));
     }
     Table done = null;
     Table item = item(first, scope);

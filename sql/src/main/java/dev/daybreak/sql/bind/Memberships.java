@@ -3,6 +3,8 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.NestedExprs;
+import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.ForeignTextFunctions;
@@ -121,8 +123,14 @@ final class Memberships {
     }
     List<Expression> items = Lists.written(test.among());
     if (items == null) {
-      throw context.text.unsupported(
-          test.among(), "ANY or ALL of anything but a query or a written list");
+      Expr list = new Arguments("ANY", List.of(exprs.bind(test.among()))).list(0);
+      return Build.and(
+          Build.isNotNull(list),
+          NestedExprs.reduce(
+              list,
+              Exprs.FALSE,
+              (found, item) ->
+                  Build.or(found, context.dialect.call(comparison, List.of(value, item)))));
     }
     return Exprs.connect(
         Function.OR,

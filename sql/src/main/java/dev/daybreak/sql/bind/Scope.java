@@ -3,6 +3,7 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.SqlText;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,27 @@ record Scope(List<Column> columns, Map<String, WithQuery> withQueries, @Nullable
                   .toList()));
     }
     return passed;
+  }
+
+  /**
+   * A name such as {@code address.city} as a field, if only a start of it names a value. Otherwise
+   * the name.
+   *
+   * @param isOwn which other bare names have values
+   */
+  Expression withFields(Name name, Predicate<Name> isOwn) {
+    if (name.isSimple() || has(name)) {
+      return name;
+    }
+    Name start = new Name(name.at(), name.parts().subList(0, name.parts().size() - 1));
+    Expression owner = withFields(start, isOwn);
+    return owner instanceof Expression.Member || has(start) || isOwn.test(start)
+        ? new Expression.Member(name.at(), owner, name.last())
+        : name;
+  }
+
+  private boolean has(Name name) {
+    return !matching(name).isEmpty() || isOuter(name);
   }
 
   /** Whether some query around this one has such a column. */

@@ -14,6 +14,7 @@ import dev.daybreak.sql.syntax.Expression.Numeral;
 import dev.daybreak.sql.syntax.Expression.Row;
 import dev.daybreak.sql.syntax.Expression.Star;
 import dev.daybreak.sql.syntax.Expression.Text;
+import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.OrderItem;
 import dev.daybreak.sql.syntax.SqlText;
@@ -22,6 +23,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,16 @@ final class SelectList {
         Expr value = put(Column.of(name, exprs.bind(written)), written);
         exprs.addAlias(name, value, perRow(value));
         exprs.shapes.addAlias(name, shapes.getLast());
+      }
+      case Invocation call when Generators.generates(call) -> {
+        List<Column> made = exprs.generate(call);
+        for (Column column : made) {
+          put(
+              column.name().equals("unnest")
+                  ? Column.of(ColumnNames.of(call), column.value())
+                  : column,
+              exprs.shapes.of(column));
+        }
       }
       default -> {
         Expr value = exprs.bind(item);
@@ -211,7 +223,9 @@ final class SelectList {
           item.value() instanceof EveryColumn
               ? columns.stream().map(Column::value).toList()
               : List.of(byName(item.value()));
-      values.forEach(value -> order.add(new Ordering(value, item.descending(), item.nullsFirst())));
+      values.forEach(
+          value ->
+              order.add(new Ordering(exprs.sortKey(value), item.descending(), item.nullsFirst())));
     }
     return order;
   }
@@ -236,13 +250,12 @@ final class SelectList {
     return output < 0 ? exprs.bind(node) : columns.get(output).value();
   }
 
-  private List<Column> expand(Star star) {
-    String table =
-        switch (star.owner()) {
-          case null -> "";
-          case Name name -> name.toString();
-          default -> throw text.unsupported(star, "A star after a value");
-        };
+  List<Column> expand(Star star) {
+    if (star.owner() instanceof Expression owner
+        && !(owner instanceof Name name && !isStruct(name))) {
+      return text.at(star, () -> NestedBinder.fields(exprs.bind(owner)));
+    }
+    String table = Objects.toString(star.owner(), "");
     List<Column> found =
         from.stream()
             .filter(column -> table.isEmpty() ? !column.qualifiedOnly() : column.isIn(table))
@@ -275,5 +288,12 @@ final class SelectList {
                         "column",
                         name.toString(),
                         among.stream().map(Column::name).toList())));
+  }
+
+  /** Whether the name before a star is that of no table, and has a column's in it. */
+  private boolean isStruct(Name name) {
+    return from.stream().noneMatch(column -> column.isIn(name.toString()))
+        && from.stream()
+            .anyMatch(column -> name.parts().stream().anyMatch(NameCase.sameAs(column.name())));
   }
 }

@@ -63,7 +63,10 @@ final class Shapes {
     if (shape == null) {
       shape =
           switch (node) {
-            case Name name -> ofName(name);
+            case Name name ->
+                scope.withFields(name, _ -> false) instanceof Member field
+                    ? of(field)
+                    : ofName(name);
             case Text text -> number("'" + text.value());
             case Numeral number -> number(ExprBinder.number(number.written()));
             case Constant _, Subquery _, Exists _ -> number(node);

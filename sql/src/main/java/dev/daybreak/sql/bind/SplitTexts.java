@@ -1,9 +1,11 @@
 package dev.daybreak.sql.bind;
 
+import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
+import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
@@ -15,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Unnests the parts of a text.
+ * Unnests the parts of a text, or the elements of an array.
  *
  * <p>Invariant: no part carries its whole text to say which it is of, since that would cost the
  * square of the parts. It carries a short fingerprint.
@@ -28,7 +30,8 @@ final class SplitTexts {
   static Table unnest(Expr text, String separator, Context context) {
     Relation rows = new Relation(context, FromBinder.ONE_ROW);
     List<Symbol> columns = rows.compute(List.of(text, fingerprint(text)));
-    Symbol part = context.ids.symbol("part", Type.VARCHAR);
+    Symbol part =
+        context.ids.symbol("part", text.type().nested() ? text.type().element() : Type.VARCHAR);
     Symbol position = context.ids.symbol("position", Type.BIGINT);
     return new Table(
         new Node.Unnest(
@@ -71,6 +74,9 @@ final class SplitTexts {
 
   /** A short text itself; of a longer one, its start and its digest. */
   private static Expr fingerprint(Expr text) {
+    if (text.type().nested()) {
+      return Lambdas.let(Call.of(Function.HEX, Type.VARCHAR, text), SplitTexts::fingerprint);
+    }
     Expr start = Functions.call("left", List.of(text, Build.bigint(PLAIN_LENGTH)));
     Expr size = Functions.call("strlen", List.of(text));
     return Build.ifElse(

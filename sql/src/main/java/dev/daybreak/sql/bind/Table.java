@@ -33,7 +33,7 @@ record Table(Node node, List<Column> columns, List<SortKey> order, List<Column> 
    * so that the items of one list stay together. The parts of a text have such a key already.
    */
   List<SortKey> orderBeside(Node rows) {
-    if (node instanceof Node.Unnest) {
+    if ((node instanceof Node.Project columns ? columns.input() : node) instanceof Node.Unnest) {
       return order;
     }
     return Nodes.concat(

@@ -15,8 +15,8 @@ import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Arithmetic;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
+import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
-import dev.daybreak.sql.scalar.Parts;
 import dev.daybreak.sql.scalar.Series;
 import dev.daybreak.sql.syntax.Advice;
 import dev.daybreak.sql.syntax.Expression;
@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables that a call makes: a series of numbers or times, or the items of a list. */
 final class TableFunctions {
@@ -47,14 +48,8 @@ final class TableFunctions {
   Table bind(Invocation call, Scope scope) {
     call.requirePlain();
     ExprBinder exprs = new ExprBinder(context, scope.nested(List.of()));
-    if (unnests(call)) {
-      Table items = unnest(call, exprs, scope);
-      return new Table(
-          items.node(),
-          List.of(
-              Column.of(
-                  call.name().equals("explode") ? "col" : "unnest", items.values().getFirst())),
-          items.order());
+    if (Generators.generates(call)) {
+      return unnest(call, exprs, scope);
     }
     if (!SERIES.contains(call.name())) {
       throw new JobException(
@@ -84,13 +79,26 @@ final class TableFunctions {
         List.of(new SortKey(value.getFirst(), series.falls(), false)));
   }
 
-  static boolean unnests(Invocation call) {
-    return (call.name().equals("unnest") || call.name().equals("explode"))
-        && call.args().size() == 1;
+  private Table unnest(Invocation call, ExprBinder exprs, Scope scope) {
+    boolean simple =
+        context.dialect.equals(Dialect.DUCKDB)
+            && call.args().size() == 1
+            && call.name().matches("unnest|explode");
+    if (simple && withoutList(call, scope) instanceof Table items) {
+      return new Table(
+          items.node(),
+          List.of(
+              Column.of(
+                  call.name().equals("explode") ? "col" : "unnest", items.values().getFirst())),
+          items.order());
+    }
+    List<Expr> args = call.args().stream().map(arg -> exprs.bindPerRow(arg, "UNNEST")).toList();
+    return new Generators(context, new Arguments(call.name(), args)).bind();
   }
 
-  /** One column, with the items of a written list or the parts of a text. */
-  private Table unnest(Invocation user, ExprBinder exprs, Scope scope) {
+  /** The items of a written list or a series, which are rows from the start. */
+  private @Nullable Table withoutList(Invocation user, Scope scope) {
+    Lists.requirePlainSplit(user);
     Expression list = user.args().getFirst();
     List<Expression> items = Lists.written(list);
     if (items != null && !items.isEmpty()) {
@@ -104,16 +112,7 @@ final class TableFunctions {
     if (list instanceof Invocation call && SERIES.contains(call.name())) {
       return bind(call, scope);
     }
-    Parts parts =
-        new Lists(exprs)
-            .parts(list, user)
-            .orElseThrow(
-                () ->
-                    new JobException(
-                        ErrorCode.NOT_SUPPORTED,
-                        "Only a written list, a series or string_split can be unnested."));
-    return SplitTexts.unnest(
-        exprs.requirePerRow(parts.text(), list, "UNNEST"), parts.separator(), context);
+    return null;
   }
 
   /** The items of rows whose last column is their position. */

@@ -146,7 +146,9 @@ final class WindowBinder {
         .map(
             item ->
                 new Ordering(
-                    exprs.bindWindowInput(item.value()), item.descending(), item.nullsFirst()))
+                    exprs.sortKey(exprs.bindWindowInput(item.value())),
+                    item.descending(),
+                    item.nullsFirst()))
         .toList();
   }
 

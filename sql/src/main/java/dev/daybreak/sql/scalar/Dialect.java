@@ -1,8 +1,11 @@
 package dev.daybreak.sql.scalar;
 
+import com.google.common.collect.Streams;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,18 @@ public interface Dialect {
 
   /** The type with this name, which is no array, map or struct. */
   Type named(String name);
+
+  /** The type that is written so. */
+  default Type type(TypeName name) {
+    return switch (name) {
+      case TypeName.Simple(var words) -> named(words);
+      case TypeName.ArrayOf(var element) -> Type.array(type(element));
+      case TypeName.MapOf(var key, var value) -> Type.map(type(key), type(value));
+      case TypeName.StructOf(var names, var types) ->
+          Type.struct(
+              Streams.zip(names.stream(), types.stream().map(this::type), Field::new).toList());
+    };
+  }
 
   /** CAST or TRY_CAST, as the query wrote it. */
   Expr cast(Function function, Expr value, Type type);

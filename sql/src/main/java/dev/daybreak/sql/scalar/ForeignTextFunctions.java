@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** As {@link ForeignFunctions}, for strings, patterns and JSON. */
 public final class ForeignTextFunctions {
-  /** Gives an item of Spark's array_join as Spark writes it, where a cast would differ. */
-  public static final String JOINED_ITEM = "item to join";
-
   private static final Literal EMPTY = Literal.of("");
 
   /** The option of a regular expression that asks for Java's syntax. */
@@ -35,14 +32,6 @@ public final class ForeignTextFunctions {
 
   static void define(Functions functions) {
     functions.define("string", 1, 1, ForeignTextFunctions::string);
-    functions.define(
-        JOINED_ITEM,
-        1,
-        1,
-        args ->
-            args.get(0).type().floating() || args.get(0).type().zoned()
-                ? string(args)
-                : args.get(0));
     functions.define("space", 1, 1, args -> call("repeat", Literal.of(" "), args.integer(0)));
     functions.define("btrim", 1, 2, args -> call("trim", args.text(0), args.textOr(1, " ")));
     functions.overload("replace", 2, args -> call("replace", args.text(0), args.text(1), EMPTY));

@@ -254,6 +254,11 @@ final class ListFunctions {
   }
 
   private static Expr at(Expr list, Expr position) {
+    if (position instanceof Literal.Exact exact && exact.value().signum() == 0) {
+      throw new JobException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Positions count from 1, as in DuckDB and Trino. Spark's [0] is [1] here.");
+    }
     return NestedExprs.element(
         list,
         Lambdas.let(

@@ -79,6 +79,8 @@ final class MapFunctions {
         1,
         Functions.MANY,
         args -> Nested.struct(Collections.nCopies(args.size(), ""), args.all()));
+    // The binder knows their arguments' names, and makes a struct of those first.
+    functions.define("struct_pack,struct_insert", 1, 2, args -> call("struct_concat", args.all()));
     functions.define("struct_extract,struct_extract_at", 2, 2, MapFunctions::field);
     functions.overload("list_extract", args -> takes(args, Type.Kind.STRUCT), MapFunctions::field);
     functions.define(

@@ -59,9 +59,6 @@ public final class Advice {
               "A template was not filled in. Write $name, and give --param name=VALUE"),
           rule("; \\S+", "A job is one query. Remove what follows the semicolon"));
 
-  private static final String LISTS =
-      "A list can only be subscripted, counted, searched or joined where it is made, as in array_to_string(list(x ORDER BY y), ',')";
-
   private Advice() {}
 
   /** For the token at which the parser stopped. */
@@ -95,26 +92,8 @@ public final class Advice {
   public static Optional<String> forFunction(String name) {
     return Optional.ofNullable(
         switch (name) {
-          case "list_value",
-              "array",
-              "list",
-              "array_agg",
-              "collect_list",
-              "collect_set",
-              "string_split",
-              "str_split",
-              "split",
-              "string_to_array",
-              "regexp_extract_all",
-              "regexp_split_to_array",
-              "sequence" ->
-              LISTS + ".";
-          case "unnest", "explode" ->
-              name + " of one list may stand in FROM, or once among a SELECT's columns.";
-          case "generate_series", "range" ->
-              name + " stands in FROM, as in FROM " + name + "(1, 10) numbers(n).";
-          case "struct_pack", "struct", "named_struct", "map", "histogram" ->
-              "Structs and maps are not supported.";
+          case "struct", "named_struct" -> "Write a struct as {name: value}.";
+          case "histogram" -> "histogram is not supported. Use GROUP BY and count.";
           case "hash", "xxhash64" ->
               "Each engine has its own " + name + ", so it is refused. Use md5 or sha256.";
           case "columns" -> "COLUMNS is not supported. Name the columns, or use * EXCLUDE (...).";

@@ -6,6 +6,8 @@ import dev.daybreak.engine.expr.Constants;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Parser;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -74,7 +76,13 @@ final class DocumentFunctions {
     if (c.size() > 2) {
       throw c.unsupported("with options");
     }
-    Type type = c.session().named(c.args().constantText(1));
+    String schema = c.args().constantText(1);
+    Type type =
+        c.session()
+            .type(
+                schema.matches("(?is)\\s*(array|map|struct)\\s*<.*")
+                    ? Parser.type(schema, Language.SPARK)
+                    : Parser.fields(schema, Language.SPARK));
     requireJson(c, type, Type.VARCHAR::equals);
     return kernel(false, "from_json", type, c.get(0), c.session().zoneName());
   }
