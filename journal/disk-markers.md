@@ -26,7 +26,8 @@ These were weighed, and not built.
 
 - Each pool with allowed folders takes one upgrade step. A disk that nobody can write to, or a single mounted file, cannot be marked.
 - Where only `/` allows it, a path that a job names on an unmarked disk is used as it stands. 0.3.0 noted such a disk at its first use, and refused its bare mount point afterwards.
-  Now an output lands below that mount point, and a table with declared columns whose folder is the mount point reads as empty. Marking the disk prevents both.
+  Now an output lands below that mount point, and stray files there are read, unless the disk is marked. An empty mount point gives an error, since a table with declared columns
+  needs a marker if its folder is the mount point, and no other table may be empty.
 - A glob may pass over an unmarked disk that has none of its files. If that disk is filled and unmounted before the next job, nothing misses it.
   To refuse every disk that a glob passes would stop `home/*/sales.csv` whenever a phone is plugged in.
 

@@ -9,6 +9,7 @@ import dev.daybreak.storage.source.Partitions;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,25 @@ public final class SharedDisks {
             .distinct()
             .toList();
     var _ = using(folders, _ -> true);
+  }
+
+  /** For a table that may be empty, as which its bare mount point would be read. */
+  public void requireMarkedIfMountPoint(String table) {
+    if (!table.startsWith("/")) {
+      return;
+    }
+    try {
+      Path start = Reach.of(table).start();
+      if (allowed.holding(start) instanceof Path top
+          && !top.equals(start)
+          && MountPoints.read(mountinfo).has(start)
+          && Files.isDirectory(start)
+          && !DiskMarkers.exists(DiskMarkers.beside(start))) {
+        throw UnmarkedDiskException.ofMount(start);
+      }
+    } catch (IOException e) {
+      throw cannotLook(e);
+    }
   }
 
   private <T> T holding(

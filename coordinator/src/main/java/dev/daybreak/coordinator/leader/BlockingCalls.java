@@ -176,6 +176,9 @@ public final class BlockingCalls {
         onDisk(
             job.output(),
             _ -> disks.reading(tables, grants, () -> planning.compile(job, at, grants)));
+    job.tables().values().stream()
+        .filter(table -> !table.columns().isEmpty())
+        .forEach(table -> disks.requireMarkedIfMountPoint(table.path()));
     job.tables()
         .forEach(
             (name, table) ->

@@ -189,6 +189,16 @@ class SharedDisksTest {
   }
 
   @Test
+  void soMustADiskThatIsAllOfATableWhichMayBeEmpty() throws IOException {
+    allowEverything();
+    Path disk = mount("usb");
+    assertUnmarked(disk.toString(), () -> disks.requireMarkedIfMountPoint(disk.toString()));
+    assertUnmarked(disk.toString(), () -> disks.requireMarkedIfMountPoint(disk + "/*.csv"));
+    disks.requireMarkedIfMountPoint(disk + "/sales");
+    disks.requireMarkedIfMountPoint(mark(disk).toString());
+  }
+
+  @Test
   void aDiskIsMissedAfterItsParentIsRenamed() throws IOException {
     allowEverything();
     unmount(mark(mount("sales/old")));
