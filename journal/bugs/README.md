@@ -416,7 +416,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Many empty gzip members overflowed the stack](empty-gzip-members.md)
 - [An EXISTS whose outer side was the smaller tried every pair of each key](exists-on-few-keys.md)
 - [An `EXISTS` over two tables that only the outer row ties makes every matching pair](exists-over-two-tables-pairs-rows.md)
-- [An `EXISTS` over two tables with a time window on each makes all pairs of a key](exists-time-window-pairs.md) (open)
+- [An `EXISTS` over two tables with a time window on each makes all pairs of a key](exists-time-window-pairs.md)
 - [A table's commit that had no room could not be given up](full-disk-table-commit-uncancellable.md)
 - [A glob needed a disk that gave it no file](glob-needs-unrelated-disk.md)
 - [A subquery's guard pairs all rows when a cast filter comes before a cast key](guard-before-cast-key-pairs.md)
@@ -621,7 +621,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`day` of a sum with `INTERVAL (trunc(x)) DAY` was refused](truncated-days-refused.md)
 - [A test asked which of two limits a plan meets first](costly-jobs-test-races-collector.md)
 - [The browser tests' pool lost a port now and then](ui-pool-port-taken.md)
-- [An uncorrelated subquery fails the job in a branch that no row reaches](unreached-subquery-fails.md) (open)
+- [An uncorrelated subquery fails the job in a branch that no row reaches](unreached-subquery-fails.md)
 - [A job that never ran can end as `OUTCOME_UNKNOWN`](unrun-job-is-unknown.md) (open)
 - [`up` took the nodes of a deleted folder for a new cluster's](up-adopts-deleted-pool.md)
 - [Two local clusters were given one port](up-shares-a-port.md)

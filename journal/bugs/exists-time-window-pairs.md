@@ -2,8 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the later fixes to SQL
-- **Test:** `JoinKeysTest.anExistsThinsEachOfTwoTablesByItsOwnWindow`, for the first cause. The plan's estimates do not show the second
-- **Open**
+- **Test:** `JoinKeysTest.anExistsThinsEachOfTwoTablesByItsOwnWindow`
 
 ## How it showed
 
@@ -23,5 +22,8 @@ With `e.kind < 9`, which drops those rows first, it takes 0.3 s.
 
 ## Fix
 
-None was built, since each of the last two changes here made another query slow. Each table could first be thinned by a semi join on its own conditions.
-With no condition across the tables, the subquery is two `EXISTS`.
+`UnlinkedTables` makes one `EXISTS` for each set of tables that conditions link, so no pairs are made, and `OuterKeys` is not needed.
+The part with a cast is tested last. Where no order of the parts keeps each cast behind what is written before it, the subquery stays whole.
+
+That alone left `NOT EXISTS (… e.hub = o.hub AND e.t > o.t AND p.oid = o.id)` running after 10 s, since under `NOT` or `OR` each part is a count.
+A part with a range now counts a semi join of one row. With two tables of 500,000 rows, each of these queries takes 2 to 5 s in `reference`, start included, on a busy machine.

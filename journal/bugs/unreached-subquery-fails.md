@@ -2,8 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** an independent tester (a model), the clients and connectors
-- **Test:** `GuardsTest.anUncorrelatedSubqueryThatNoRowReachesDoesNotFail`
-- **Open:** the manual says that `CASE` raises no error for a row that does not reach the failing part
+- **Test:** `GuardsTest.anUncorrelatedSubqueryIsComputedThoughNoRowReachesIt`
 
 ## How it showed
 
@@ -15,7 +14,7 @@
 
 ## Fix
 
-None. A caveat in the manual was taken out again, since it mended nothing.
+The manual was wrong: it promised no error from any part that no row reaches. It now states the rule, which is DuckDB's too.
 
 A fix was built and taken back. It semi-joined each table and each total of the subquery with one row that exists only if some outer row reaches the branch. Both failures
 went, and a reached bad value still failed. But that row is made from a copy of the outer rows, which no later condition narrows, and every lookup such as

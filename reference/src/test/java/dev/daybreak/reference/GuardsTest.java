@@ -41,11 +41,11 @@ class GuardsTest extends StagedQueries {
   }
 
   @Test
-  void anUncorrelatedSubqueryThatNoRowReachesDoesNotFail() {
+  void anUncorrelatedSubqueryIsComputedThoughNoRowReachesIt() {
     String sql =
         "SELECT CASE WHEN n > 9 THEN (SELECT sum(body::INT) FROM events) END AS x FROM devices";
-    KnownIssue.shows(
-        "unreached-subquery-fails", "n/a", () -> write(sql, "csv", SMALL, new ArrayList<>()));
+    assertThatThrownBy(() -> write(sql, "csv", SMALL, new ArrayList<>()))
+        .hasMessageContaining("n/a");
   }
 
   @ParameterizedTest

@@ -273,17 +273,23 @@ class JoinKeysTest extends StagedQueries {
     KnownIssue.shows("chained-guards-too-large", "more than 1000000 parts", () -> explain(from));
   }
 
-  @Test
-  void anExistsThinsEachOfTwoTablesByItsOwnWindow() {
-    String plan =
-        explain(
-            """
-            few o WHERE EXISTS (FROM a, b WHERE a.kind = o.kind AND b.kind = o.kind
-              AND a.id BETWEEN o.id - 60 AND o.id + 60 AND b.id BETWEEN o.id - 60 AND o.id + 60)""");
-    KnownIssue.shows(
-        "exists-time-window-pairs",
-        TOO_MANY_ROWS,
-        () -> assertThat(plan).doesNotContainPattern(TOO_MANY_ROWS));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXISTS (FROM a, b WHERE a.kind = o.kind AND b.kind = o.kind AND a.id %1$s AND b.id %1$s)",
+        "EXISTS (FROM a, b WHERE a.kind = o.kind AND b.kind = o.kind AND a.id %1$s)",
+        "NOT EXISTS (FROM a, b WHERE a.kind = o.kind AND b.kind = o.kind AND a.id %1$s AND b.id %1$s)",
+        "o.id < 0 OR EXISTS (FROM a JOIN b ON o.id > 5 AND a.kind = o.kind WHERE b.kind = o.kind AND b.id %1$s)",
+        "EXISTS (FROM b, a WHERE b.kind = o.kind AND b.code::INT %1$s AND a.kind = o.kind)"
+      })
+  void anExistsThinsEachOfTwoTablesByItsOwnWindow(String condition) throws IOException {
+    String from = "few o WHERE " + condition.formatted("BETWEEN o.id - 90 AND o.id - 50");
+    assertThat(explain(from)).doesNotContainPattern(TOO_MANY_ROWS);
+    Path output =
+        write(
+            "SELECT count(*) AS n, min(id) AS least FROM " + from, "csv", SMALL, new ArrayList<>());
+    assertThat(Files.readAllLines(output))
+        .containsExactly("n,least", condition.startsWith("NOT") ? "50,0" : "50,50");
   }
 
   @ParameterizedTest

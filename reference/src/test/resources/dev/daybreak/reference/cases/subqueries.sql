@@ -36,3 +36,5 @@ SELECT id, (SELECT count(*) FROM (SELECT DISTINCT min(k) FROM mid WHERE mid.id =
 SELECT id, (SELECT sum((SELECT count(*) FROM mid WHERE mid.i < top.i))
             FROM (SELECT i, g FROM big ORDER BY ALL LIMIT 40) top WHERE top.g = few.g)
 FROM few;
+SELECT id, EXISTS (FROM few p, few q, mid r WHERE o.b AND p.k = o.k AND q.g = p.g AND r.g = o.g AND r.i > o.i + 900), EXISTS (FROM few p, zero WHERE p.k = o.k),
+       NOT EXISTS (FROM few p JOIN few q ON o.g > 0 JOIN few r ON r.i < o.i WHERE p.k = o.k AND q.d > (SELECT min(d) FROM mid)) FROM mid o;

@@ -10,6 +10,7 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Failures;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -19,6 +20,7 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Literals;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -115,16 +117,49 @@ final class Subqueries {
   }
 
   Expr exists(Node query) {
+    List<Node> parts = UnlinkedTables.split(withoutOutputs(query));
+    return Exprs.connect(
+        Function.AND,
+        parts.stream()
+            .map(part -> hasRows(part, parts.size() == 1 ? part : cutShort(part)))
+            .toList());
+  }
+
+  /** A count would visit all rows in a range of the outer row. A semi join stops at the first. */
+  private static Node cutShort(Node rows) {
+    Set<Symbol> outer = Trees.freeSymbols(rows);
+    boolean hasRange =
+        Trees.exprs(rows).stream()
+            .anyMatch(
+                each ->
+                    !Links.isEquality(each) && !Collections.disjoint(Exprs.symbols(each), outer));
+    return hasRange ? Trees.join(JoinKind.SEMI, FromBinder.ONE_ROW, rows, List.of()) : rows;
+  }
+
+  /** The tree below the operators that cannot change whether it has rows. */
+  private static Node withoutOutputs(Node query) {
     Node rows = query;
     while (rows instanceof Node.Project
         || (rows instanceof Node.Sort sort && sort.offset() == 0 && sort.limit() > 0)) {
       rows = ((Node.Unary) rows).input();
     }
+    return rows;
+  }
+
+  private Expr hasRows(Node query) {
+    Node rows = withoutOutputs(query);
+    return hasRows(rows, rows);
+  }
+
+  /**
+   * A filter tests the rows. Anything else counts the witnesses, which exist just when those do.
+   */
+  private Expr hasRows(Node rows, Node witnesses) {
     Symbol count = context.ids.symbol("count", Type.BIGINT);
     Symbol found = context.ids.symbol("exists", Type.BOOLEAN);
     Node counted =
         new Node.Aggregate(
-            rows,
+            witnesses,
             List.of(),
             List.of(AggregateCall.of(count, AggregateFunction.COUNT, List.of(), false)),
             false);
@@ -146,7 +181,7 @@ final class Subqueries {
     Summary summary = new Summary(table.node(), right);
     Expr found =
         switch (comparison) {
-          case EQUAL -> exists(Trees.copy(Nodes.filter(table.node(), List.of(compared)), context));
+          case EQUAL -> hasRows(Trees.copy(Nodes.filter(table.node(), List.of(compared)), context));
           case LESS, LESS_EQUAL -> Exprs.test(comparison, left, summary.max);
           case GREATER, GREATER_EQUAL -> Exprs.test(comparison, left, summary.min);
           default ->
@@ -172,11 +207,11 @@ final class Subqueries {
     List<Expr> equal =
         Streams.zip(values.stream(), table.values().stream(), Comparisons::equal).toList();
     List<Node> searches = new UnknownRows(context, table.node(), equal).searches();
-    Expr unknown = Exprs.connect(Function.OR, searches.stream().map(this::exists).toList());
+    Expr unknown = Exprs.connect(Function.OR, searches.stream().map(this::hasRows).toList());
     return Call.of(
         Function.CASE,
         Type.BOOLEAN,
-        exists(Nodes.filter(table.node(), equal)),
+        hasRows(Nodes.filter(table.node(), equal)),
         Exprs.TRUE,
         unknown,
         UNKNOWN,
