@@ -5,6 +5,7 @@ import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.memory.Effort;
 import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.Type;
 
 /** REDUCE. Each step takes the next element of every array that still has one. */
 final class Reduction implements Evaluator {
@@ -13,11 +14,13 @@ final class Reduction implements Evaluator {
   private final Evaluator source;
   private final Evaluator initial;
   private final Closure step;
-  private final Result elements;
+
   private final Result result;
 
-  /** A step's result may be a view of its argument, so they take turns. */
+  /** A step's result may share arrays with its arguments, so they take turns. */
   private final Result[] soFar;
+
+  private final Result[] next;
 
   private final NestedReader reader = new NestedReader();
   private final Effort effort = new Effort();
@@ -29,7 +32,8 @@ final class Reduction implements Evaluator {
     initial = compiler.compile(call.args().get(1));
     step = new Closure(call.args().getLast(), compiler);
     Workspace workspace = compiler.workspace();
-    elements = workspace.result(call.args().getFirst().type().element());
+    Type element = call.args().getFirst().type().element();
+    next = new Result[] {workspace.result(element), workspace.result(element)};
     result = workspace.result(call.type());
     soFar = new Result[] {workspace.result(call.type()), workspace.result(call.type())};
   }
@@ -40,6 +44,7 @@ final class Reduction implements Evaluator {
     Column values = initial.evaluate(batch);
     for (int turn = 0; count > 0; turn ^= 1) {
       Result carried = soFar[turn];
+      Result elements = next[turn];
       carried.start(count);
       elements.start(count);
       int left = 0;

@@ -28,9 +28,9 @@ final class NumberKernels {
             "rint",
             Math::rint,
             "acosh",
-            x -> StrictMath.log(x + Math.sqrt(x * x - 1)),
+            x -> area(x, -1),
             "asinh",
-            x -> x == Double.NEGATIVE_INFINITY ? x : StrictMath.log(x + Math.sqrt(x * x + 1)),
+            x -> Math.copySign(area(Math.abs(x), 1), x),
             "atanh",
             x -> 0.5 * (StrictMath.log1p(x) - StrictMath.log1p(-x)),
             "signum",
@@ -46,6 +46,8 @@ final class NumberKernels {
     kernels.define("add", args -> args.decimal(0).add(args.decimal(1)));
     kernels.define("subtract", args -> args.decimal(0).subtract(args.decimal(1)));
     kernels.define("multiply", args -> args.decimal(0).multiply(args.decimal(1)));
+    kernels.define(
+        "div", args -> args.decimal(0).divideToIntegralValue(args.decimal(1)).longValue());
     kernels.define("round", args -> round(args, RoundingMode.HALF_UP));
     kernels.define("floor", args -> round(args, RoundingMode.FLOOR));
     kernels.define("ceil", args -> round(args, RoundingMode.CEILING));
@@ -91,6 +93,13 @@ final class NumberKernels {
         });
     kernels.define("bin", args -> Long.toBinaryString(args.whole(0)));
     kernels.define("hex", args -> Long.toHexString(args.whole(0)).toUpperCase(Locale.ROOT));
+  }
+
+  /** asinh or acosh. The square of a large value would overflow. */
+  private static double area(double x, int one) {
+    return x > 0x1p500
+        ? StrictMath.log(x) + StrictMath.log(2)
+        : StrictMath.log(x + Math.sqrt(x * x + one));
   }
 
   private static boolean isLong(Args args) {

@@ -4,6 +4,7 @@ import static dev.daybreak.sql.scalar.spark.SparkCall.ONE;
 import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 
 import dev.daybreak.engine.spark.DatePatterns;
+import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
@@ -125,7 +126,13 @@ final class DateFunctions {
     functions.define(
         "unix_timestamp,to_unix_timestamp",
         "any string?",
-        c -> c.to(Type.BIGINT, c.call("to_timestamp", c.get(0), c.or(1, USUAL_PATTERN))));
+        c -> {
+          Expr time =
+              c.type(0).equals(Type.TIMESTAMP)
+                  ? c.get(0)
+                  : c.call("to_timestamp", c.get(0), c.or(1, USUAL_PATTERN));
+          return c.call("div", TimeArithmetic.micros(time), Build.bigint(Civil.MICROS_PER_SECOND));
+        });
     functions.define(
         "from_unixtime",
         "bigint string?",

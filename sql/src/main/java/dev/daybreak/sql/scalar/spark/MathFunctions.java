@@ -69,8 +69,8 @@ final class MathFunctions {
     functions.define("factorial", "int", c -> c.own(false, Type.BIGINT));
     functions.define("width_bucket", "double double double bigint", c -> c.own(false, Type.BIGINT));
     functions.define("round,bround", "number int?", MathFunctions::round);
-    functions.define("floor", "number int?", c -> toWhole(Function.FLOOR, c));
-    functions.define("ceil,ceiling", "number int?", c -> toWhole(Function.CEIL, c));
+    functions.define("floor", "any int?", c -> toWhole(Function.FLOOR, c));
+    functions.define("ceil,ceiling", "any int?", c -> toWhole(Function.CEIL, c));
     defineLogarithms(functions);
     defineBits(functions);
   }
@@ -153,7 +153,12 @@ final class MathFunctions {
     return from.integral() ? c.to(from, rounded) : rounded;
   }
 
-  private static Expr toWhole(Function direction, SparkCall c) {
+  private static Expr toWhole(Function direction, SparkCall written) {
+    if (written.size() == 2 && written.type(0).string()) {
+      return written.call(
+          written.name(), written.to(Type.decimal(38, 18), written.get(0)), written.get(1));
+    }
+    SparkCall c = Signature.of("number any?").bind(written.session(), written.args());
     Type from = c.type(0);
     if (c.size() == 2) {
       Type decimal =

@@ -127,8 +127,9 @@ record SparkArithmetic(SparkCasts.Mode mode, SparkDialect session) {
         operator == Function.DIVIDE
             ? Type.DOUBLE
             : operator == Function.INTEGER_DIVIDE ? Type.BIGINT : type;
+    SparkCasts casts = new SparkCasts(mode, session);
     return ofOneType(
-        operator, session.to(type, session.to(a, left)), session.to(type, session.to(b, right)));
+        operator, casts.cast(casts.cast(left, a), type), casts.cast(casts.cast(right, b), type));
   }
 
   private Type operand(Expr value, Expr other) {
@@ -177,7 +178,7 @@ record SparkArithmetic(SparkCasts.Mode mode, SparkDialect session) {
           default -> Math.max(a.wholeDigits(), b.wholeDigits()) + 1;
         };
     Type type = SparkTypes.adjusted(whole + scale, scale);
-    Type aligned = SparkTypes.bounded(Type.MAX_PRECISION, scale);
+
     return switch (operator) {
       case DIVIDE ->
           dividing(
@@ -186,17 +187,7 @@ record SparkArithmetic(SparkCasts.Mode mode, SparkDialect session) {
               (x, y) -> overflowing(x, y, (p, q) -> Call.of(Function.QUOTIENT, type, p, q)));
       case MODULO -> dividing(left, right, (x, y) -> Call.of(operator, type, x, y));
       case INTEGER_DIVIDE ->
-          dividing(
-              left,
-              right,
-              (x, y) ->
-                  session.to(
-                      Type.BIGINT,
-                      Call.of(
-                          operator,
-                          Type.HUGEINT,
-                          Coercion.to(aligned, x),
-                          Coercion.to(aligned, y))));
+          dividing(left, right, (x, y) -> SparkCall.kernel(false, "div", Type.BIGINT, x, y));
       default -> {
         boolean multiplies = operator == Function.MULTIPLY;
         yield type.scale() < scale || (!multiplies && whole + scale > Type.MAX_PRECISION + 1)

@@ -99,6 +99,15 @@ record SparkCasts(Mode mode, SparkDialect session) {
   }
 
   private @Nullable Expr parse(Expr text, Type to) {
+    // Spark reads these words only from a constant, and most of them from its clock.
+    if (to.moment()
+        && text instanceof Literal.Text word
+        && word.value().matches("(?i)\\s*(epoch|now|today|tomorrow|yesterday)\\b.*")) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "'%s' is not supported as a time. Use current_date, or write the date."
+              .formatted(word.value()));
+    }
     if (to.equals(Type.BINARY)) {
       return Call.of(Function.REINTERPRET, to, text);
     }

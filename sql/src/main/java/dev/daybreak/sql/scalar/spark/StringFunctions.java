@@ -145,9 +145,8 @@ final class StringFunctions {
                   distance,
                   c.get(2),
                   (found, most) ->
-                      Build.onlyIf(
-                          Build.isNotNull(most),
-                          Build.ifElse(c.call(">", found, most), integer(-1), found)));
+                      Build.ifElse(
+                          c.call(">", found, Build.coalesce(most, ZERO)), integer(-1), found));
         });
   }
 

@@ -123,7 +123,10 @@ final class TimeArithmetic {
         || SparkTypes.isNumber(c.type(1))) {
       throw SparkTypes.mismatch(c.type(0), c.type(1));
     }
-    Type both = SparkTypes.wider(c.type(0), c.type(1), true);
+    Type both =
+        c.type(0).equals(Type.TIMESTAMP) || c.type(1).equals(Type.TIMESTAMP)
+            ? Type.TIMESTAMP
+            : SparkTypes.wider(c.type(0), c.type(1), true);
     return Call.of(
         operator,
         both.equals(Type.DATE) ? Type.DAY_INTERVAL : Type.DAY_AND_TIME_INTERVAL,
