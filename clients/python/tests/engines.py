@@ -29,12 +29,19 @@ class PyIceberg:
         }
         self.catalogs["path"].create_namespace("lake")
 
-    def rows(self, kind: Kind, name: str, where: str = "true") -> list[str]:
+    def scan(self, kind: Kind, name: str, where: str = "true") -> pyarrow.Table:
         if kind == "path":
-            rows = StaticTable.from_metadata(str(self.folder / "lake" / name)).scan(where).to_arrow()
-        else:
-            rows = self.catalogs[kind].load_table(f"lake.{name}").scan(where).to_arrow()
-        return sorted(",".join(map(_text, row.values())) for row in rows.to_pylist())
+            return StaticTable.from_metadata(str(self.folder / "lake" / name)).scan(where).to_arrow()
+        return self.catalogs[kind].load_table(f"lake.{name}").scan(where).to_arrow()
+
+    def rows(self, kind: Kind, name: str, where: str = "true") -> list[str]:
+        return sorted(",".join(map(_text, row.values())) for row in self.scan(kind, name, where).to_pylist())
+
+    def copy(self, kind: Kind, name: str) -> str:
+        """Read a table, and write its rows to a new one. Return that table's name in Daybreak."""
+        rows = self.scan(kind, name)
+        self.catalogs["rest"].create_table(f"lake.{name}_{kind}", rows.schema).append(rows)
+        return f"catalog:lake.{name}_{kind}"
 
     def write_and_change(self, kind: Kind, name: str) -> str:
         """Write SALES, delete 1, update 2, rename amount, and add 6. Return the table's name in Daybreak."""
@@ -102,6 +109,10 @@ class Spark:
 
     def rows(self, kind: Kind, name: str, where: str = "true") -> list[str]:
         return self.sql(f"SELECT * FROM {kind}.lake.{name} WHERE {where}")
+
+    def copy(self, kind: Kind, name: str) -> str:
+        self.sql(f"CREATE TABLE rest.lake.{name}_{kind} USING iceberg AS SELECT * FROM {kind}.lake.{name}")
+        return f"catalog:lake.{name}_{kind}"
 
     def write_and_change(self, kind: Kind, name: str) -> str:
         """As pyiceberg does, but by position deletes."""

@@ -5,6 +5,7 @@ import uuid
 from collections.abc import Iterator
 from contextlib import closing
 
+import pyarrow.parquet
 import pytest
 from conftest import Cluster, running
 from engines import Kind, PyIceberg, Spark
@@ -84,3 +85,28 @@ def test_daybreak_reads_its_updates_deletes_and_renamed_column(
         job = cluster.client.submit(sql, tables={"t": table}, output=table, mode="overwrite_partitions")
         cluster.client.wait(job.id).check()
         assert engine.rows(kind, name) == ["2026-01-01,9,39", *later_days]
+
+
+def test_both_read_and_write_nested_columns(cluster: Cluster, engine: PyIceberg | Spark, kind: Kind) -> None:
+    name = f"nested_{engine.folder.name}"
+    table = f"iceberg:{engine.folder}/lake/{name}" if kind == "path" else f"lake.{name}"
+    stop = pyarrow.struct([("hub", pyarrow.string()), ("seals", pyarrow.list_(pyarrow.binary()))])
+    # pyiceberg 0.11 turns a null list of structs into an empty one, so there is none.
+    stops = [
+        [{"hub": "", "seals": None}],
+        [],
+        [None, {"hub": "Oslo", "seals": [b"a", None, b"\0"]}, {"hub": None, "seals": []}],
+    ]
+    rows = pyarrow.table(
+        {
+            "id": [1, 2, 3],
+            "stops": pyarrow.array(stops, pyarrow.list_(stop)),
+            "kg": pyarrow.array([[("net", 1.5), ("tare", None)], None, []], pyarrow.map_("string", "double")),
+        }
+    )
+    given, back = (cluster.folder / f"{uuid.uuid4()}.parquet" for _ in range(2))
+    pyarrow.parquet.write_table(rows, given)
+    cluster.client.wait(cluster.client.submit("FROM t", tables={"t": given}, output=table).id).check()
+    copy = engine.copy(kind, name)
+    cluster.client.wait(cluster.client.submit("FROM t", tables={"t": copy}, output=back).id).check()
+    assert pyarrow.parquet.read_table(back).to_pylist() == rows.to_pylist()

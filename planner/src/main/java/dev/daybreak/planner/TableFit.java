@@ -2,12 +2,9 @@ package dev.daybreak.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
-import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Field;
-import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -19,7 +16,6 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
-import dev.daybreak.storage.source.Widening;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,14 +36,7 @@ record TableFit(Select select, TableOutput output) {
   /** Takes a query that is not optimised, so that no plan can change which rows share a file. */
   static TableFit of(Select select, TableWrite write, @Nullable TargetTable table) {
     requireDistinct(write.partitionBy());
-    List<TableOutput.Column> columns = new ArrayList<>();
-    for (Field field : select.fields()) {
-      boolean onlyNull = isNull(select.root(), select.columns().get(columns.size()));
-      columns.add(
-          table == null
-              ? new TableOutput.Column(columns.size() + 1, field.name(), storedType(field), false)
-              : columnFor(field, onlyNull, table));
-    }
+    List<TableOutput.Column> columns = columnsFor(select, table);
     if (columns.stream().map(TableOutput.Column::id).distinct().count() < columns.size()) {
       throw invalid("Two of the query's columns %s name the same one.".formatted(select.names()));
     }
@@ -86,8 +75,9 @@ record TableFit(Select select, TableOutput output) {
   private static void requireEveryColumn(TargetTable table, Select select) {
     List<String> missing =
         table.columns().stream()
-            // No query can give a column of a type that cannot be written.
-            .filter(column -> column.type() != null || !column.omissible())
+            // No query can give a type that cannot be written. Those for 0.3.0 gave no nested one.
+            .filter(
+                column -> (column.type() != null && !column.type().nested()) || !column.omissible())
             .filter(
                 column ->
                     select.names().stream().noneMatch(name -> NameCase.same(name, column.name())))
@@ -105,19 +95,18 @@ record TableFit(Select select, TableOutput output) {
     }
   }
 
-  private static Type storedType(Field field) {
-    Type type = field.type();
-    if (type.interval() || type.nanos()) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED,
-          "Column \"%s\" is %s, which a table cannot hold. Cast it to another type."
-              .formatted(field.name(), type));
+  private static List<TableOutput.Column> columnsFor(Select select, @Nullable TargetTable table) {
+    List<Field> fields = select.fields();
+    if (table == null) {
+      return TableOutput.numbered(
+          fields.stream()
+              .map(field -> new Field(field.name(), TableCasts.storedType(field)))
+              .toList());
     }
-    return switch (type.kind()) {
-      case TINYINT, SMALLINT -> Type.INTEGER;
-      case HUGEINT -> Type.decimal(Type.MAX_PRECISION, 0);
-      default -> type;
-    };
+    return IntStream.range(0, fields.size())
+        .mapToObj(
+            i -> columnFor(fields.get(i), isNull(select.root(), select.columns().get(i)), table))
+        .toList();
   }
 
   private static TableOutput.Column columnFor(Field field, boolean onlyNull, TargetTable table) {
@@ -140,18 +129,14 @@ record TableFit(Select select, TableOutput output) {
           "The table's column \"%s\" is of a type that cannot be written."
               .formatted(column.name()));
     }
-    if (!onlyNull && !fits(field, type)) {
+    if (!onlyNull && !TableCasts.fits(field, type)) {
       throw new JobException(
           ErrorCode.TYPE_MISMATCH,
           "Column \"%s\" is %s in the query, and %s in the table. Cast it."
               .formatted(field.name(), field.type(), type));
     }
-    return new TableOutput.Column(column.id(), column.name(), type, column.required());
-  }
-
-  private static boolean fits(Field field, Type type) {
-    return Widening.keepsValues(storedType(field), type)
-        && !(type.floating() && field.type().exact());
+    return new TableOutput.Column(
+        column.id(), column.name(), type, column.required(), column.children());
   }
 
   /** How many of the query's columns the table would refuse. */
@@ -194,7 +179,7 @@ record TableFit(Select select, TableOutput output) {
   }
 
   private static void requirePartitionable(TableOutput.Column column) {
-    if (column.type().floating() || column.type().equals(Type.BINARY)) {
+    if (column.type().floating() || column.type().nested() || column.type().equals(Type.BINARY)) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           "Cannot partition by \"%s\", which is %s. Use a column of exact numbers, times or text."
@@ -213,7 +198,7 @@ record TableFit(Select select, TableOutput output) {
         exprs.add(
             isNull(select.root(), written.get(i))
                 ? new Literal.Null(column.type())
-                : cast(written.get(i), column));
+                : TableCasts.cast(written.get(i), column.name(), column.type()));
         outputs.add(ids.symbol(column.name(), column.type()));
         written.set(i, outputs.getLast());
       }
@@ -226,29 +211,6 @@ record TableFit(Select select, TableOutput output) {
         columns.stream().map(TableOutput.Column::name).toList(),
         select.order(),
         ids.next());
-  }
-
-  /** A number that is too wide fails the job with its column's name, which a CAST cannot give. */
-  private static Expr cast(Symbol value, TableOutput.Column column) {
-    Type type = column.type();
-    if (!value.type().exact() || type.equals(Widening.common(value.type(), type))) {
-      return Widening.cast(value, type);
-    }
-    Expr narrowed = Call.of(Function.TRY_CAST, type, value);
-    Expr lost =
-        Exprs.test(
-            Function.AND,
-            Exprs.test(Function.IS_NULL, narrowed),
-            Exprs.test(Function.IS_NOT_NULL, value));
-    Expr message =
-        Call.of(
-            Function.CONCAT,
-            Type.VARCHAR,
-            Literal.of(
-                "The table's column \"%s\" is %s, and cannot hold ".formatted(column.name(), type)),
-            Call.of(Function.CAST, Type.VARCHAR, value),
-            Literal.of(". Leave such rows out, or write to a table with a wider column."));
-    return Call.of(Function.CASE, type, lost, Call.of(Function.ERROR, type, message), narrowed);
   }
 
   /** Whether a column is a constant null, as all of a file with no rows are. It fits any type. */

@@ -171,11 +171,11 @@ class IcebergReadTest {
     DataFile file = append(table, ROWS, IDS);
     table
         .updateSchema()
-        .addColumn("tags", Types.ListType.ofOptional(9, Types.StringType.get()))
+        .addColumn("tags", Types.ListType.ofOptional(9, Types.VariantType.get()))
         .addColumn("five", Types.IntegerType.get(), org.apache.iceberg.expressions.Literal.of(5))
         .commit();
     assertThat(tables.query("SELECT count(id) FROM t")).containsExactly("30000");
-    assertRefused("SELECT tags FROM t", ErrorCode.NOT_SUPPORTED, "list<string>");
+    assertRefused("SELECT tags FROM t", ErrorCode.NOT_SUPPORTED, "list<variant>");
     assertRefused("SELECT id FROM t WHERE five = 5", ErrorCode.NOT_SUPPORTED, "default");
 
     long readable = table.currentSnapshot().snapshotId();

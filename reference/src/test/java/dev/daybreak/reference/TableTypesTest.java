@@ -77,12 +77,9 @@ class TableTypesTest {
   }
 
   @Test
-  void aFieldOfAStructIsRefusedAsNested() throws IOException {
+  void aStructIsRead() throws IOException {
     write("a.parquet", "SELECT 1 id, {'city': 'Oslo'} addr");
-    for (String field : List.of("addr.city", "t.addr.city", "addr['city']")) {
-      assertThatThrownBy(() -> run("SELECT %s FROM t".formatted(field)))
-          .hasMessageContaining("nested");
-    }
+    assertThat(run("SELECT addr FROM t")).contains("{'city': Oslo}");
   }
 
   @Test

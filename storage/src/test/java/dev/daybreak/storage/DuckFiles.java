@@ -46,6 +46,23 @@ public final class DuckFiles implements AutoCloseable {
         .formatted(rows);
   }
 
+  /**
+   * The rows of {@link #everyType} within lists, maps and structs that are null or empty at every
+   * depth.
+   */
+  public static String nested(int rows) {
+    return """
+        SELECT id, tiny,
+          CASE WHEN id %% 7 > 0 THEN [medium, NULL, small, id::INTEGER][:id %% 5] END AS numbers,
+          CASE WHEN id %% 5 > 0 THEN struct_pack(flag, large, price, wide, single, precise, day, clock,
+            moment, deep := CASE WHEN id %% 3 > 0 THEN {name: name} END) END AS fields,
+          CASE id %% 6 WHEN 0 THEN NULL WHEN 1 THEN MAP {}
+            ELSE MAP {'a': [amount], 'b' || id %% 9: NULL, 'c': []} END AS lookup,
+          [{label: label, parts: [[name, label], NULL, []][:id %% 4]}, NULL, {label: NULL, parts: NULL}][:id %% 11] AS items
+        FROM (%s) ORDER BY id"""
+        .formatted(everyType(rows));
+  }
+
   public Path write(String name, String query, String options) {
     Path file = folder.resolve(name);
     try {

@@ -53,6 +53,15 @@ public record FieldIds(
     return new FieldIds(columns, mapping, all, requireNonNullElse(children, Map.of()));
   }
 
+  /** Those of the nested column that now has this name, or null if there is none. */
+  public @Nullable FieldIds within(String name) {
+    return children.entrySet().stream()
+        .filter(child -> name.equals(columns.get(child.getKey())))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Every id that has had this name, dropped ones too, the latest last. */
   public List<Integer> holdersOf(String name) {
     return holders.getOrDefault(name, Stream.ofNullable(mapping.get(name)).toList());

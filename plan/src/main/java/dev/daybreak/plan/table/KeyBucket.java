@@ -28,8 +28,10 @@ public record KeyBucket(List<String> keys, int index, int count) {
       Pattern.compile("\\d+-\\d+\\." + HASH + "-([-a-z\\d]+)\\.(\\d{1,5})of(\\d{1,5})\\.parquet");
 
   public static KeyBucket of(List<TableOutput.Column> keys, int index, int count) {
+    // A name with a nested key would fix how such values are held, for as long as the file lasts.
     boolean named =
-        keys.size() <= MAX_KEYS && keys.stream().noneMatch(key -> key.type().floating());
+        keys.size() <= MAX_KEYS
+            && keys.stream().noneMatch(key -> key.type().floating() || key.type().nested());
     return new KeyBucket(
         named ? keys.stream().map(key -> key(key.id(), key.type())).toList() : List.of(),
         index,

@@ -23,7 +23,13 @@ public record TargetTable(Version version, List<Column> columns, List<Integer> p
    * @param type null if its values cannot be written
    * @param required whether it takes no nulls
    * @param omissible whether a writer may leave it out, to be null
+   * @param children the parts of a nested one
    */
   public record Column(
-      int id, String name, @Nullable Type type, boolean required, boolean omissible) {}
+      int id,
+      String name,
+      @Nullable Type type,
+      boolean required,
+      boolean omissible,
+      List<TableOutput.Column> children) {}
 }

@@ -117,9 +117,13 @@ public final class FieldPruning {
   /** What a lambda needs of its first parameter, to give this part of its value. */
   private Type ofParameter(Expr lambda, Type part) {
     List<Symbol> parameters = Lambdas.parametersOf(lambda);
+    // They may have the ids of an enclosing lambda's parameters, if this one does not use those.
+    Map<Symbol, Type> outer = new HashMap<>();
+    parameters.forEach(parameter -> outer.put(parameter, needOf(parameter)));
+    parameters.forEach(needs::remove);
     need(Lambdas.apply(lambda, parameters), part);
     Type needed = needOf(parameters.getFirst());
-    parameters.forEach(needs::remove);
+    needs.putAll(outer);
     return needed;
   }
 

@@ -48,7 +48,7 @@ final class FileMetrics {
       TableOutput.Column column = columns.get(i);
       FileReport.ColumnReport report = file.columns().get(i);
       MetricsMode mode = modes.get(i);
-      if (mode instanceof MetricsModes.None) {
+      if (mode instanceof MetricsModes.None || column.type().nested()) {
         continue;
       }
       sizes.put(column.id(), report.bytes());

@@ -3,12 +3,20 @@ package dev.daybreak.storage.iceberg;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableOutput;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type.NestedType;
 import org.apache.iceberg.types.Type.PrimitiveType;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +40,51 @@ final class IcebergTypes {
       case Types.TimestampNanoType time -> Type.timestamp(time.shouldAdjustToUTC(), true);
       case Types.StringType _, Types.UUIDType _ -> Type.VARCHAR;
       case Types.BinaryType _, Types.FixedType _ -> Type.BINARY;
+      case NestedType nested -> nestedType(nested);
       default -> null;
     };
+  }
+
+  private static @Nullable Type nestedType(NestedType nested) {
+    List<Field> fields = new ArrayList<>();
+    for (Types.NestedField field : nested.fields()) {
+      if (!(sqlType(field) instanceof Type type) || field.initialDefaultLiteral() != null) {
+        return null;
+      }
+      fields.add(new Field(field.name(), type));
+    }
+    if (fields.isEmpty()
+        || fields.stream().map(field -> NameCase.fold(field.name())).distinct().count()
+            < fields.size()) {
+      return null;
+    }
+    try {
+      return switch (nested) {
+        case Types.ListType _ -> Type.array(fields.getFirst().type());
+        case Types.MapType _ -> Type.map(fields.getFirst().type(), fields.getLast().type());
+        default -> Type.struct(fields);
+      };
+    } catch (JobException beyondLimits) {
+      return null;
+    }
+  }
+
+  static Types.NestedField fieldOf(TableOutput.Column column) {
+    List<Types.NestedField> parts = column.children().stream().map(IcebergTypes::fieldOf).toList();
+    org.apache.iceberg.types.Type type =
+        switch (column.type().kind()) {
+          case ARRAY ->
+              Types.ListType.ofOptional(parts.getFirst().fieldId(), parts.getFirst().type());
+          case MAP ->
+              Types.MapType.ofOptional(
+                  parts.getFirst().fieldId(),
+                  parts.getLast().fieldId(),
+                  parts.getFirst().type(),
+                  parts.getLast().type());
+          case STRUCT -> Types.StructType.of(parts);
+          default -> icebergType(column.type());
+        };
+    return Types.NestedField.optional(column.id(), column.name(), type);
   }
 
   static PrimitiveType icebergType(Type type) {
@@ -55,10 +106,28 @@ final class IcebergTypes {
     };
   }
 
-  /** The type that a column is written as, or null if it cannot be. */
-  static @Nullable Type writtenType(Types.NestedField column) {
-    Type type = sqlType(column);
-    return type != null && icebergType(type).equals(column.type()) ? type : null;
+  /** A column as it is written, or null if it cannot be. */
+  static TableOutput.@Nullable Column written(Types.NestedField column) {
+    if (!(sqlType(column) instanceof Type type)) {
+      return null;
+    }
+    List<TableOutput.Column> parts = writtenParts(column);
+    return (type.nested()
+            ? parts.size() == type.children().size()
+            : icebergType(type).equals(column.type()))
+        ? new TableOutput.Column(column.fieldId(), column.name(), type, column.isRequired(), parts)
+        : null;
+  }
+
+  /** Those of a nested column's parts that can be written. */
+  private static List<TableOutput.Column> writtenParts(Types.NestedField column) {
+    List<TableOutput.Column> parts = new ArrayList<>();
+    if (column.type() instanceof NestedType nested) {
+      nested.fields().stream()
+          .flatMap(field -> Stream.ofNullable(written(field)))
+          .forEach(parts::add);
+    }
+    return parts;
   }
 
   /** A literal in the form that the library holds it in. */

@@ -34,7 +34,6 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the version of a table that has a job's files, and writes its manifests. */
@@ -169,6 +168,7 @@ final class NextVersion {
       if (own == null
           ? base == null || !column.omissible()
           : !own.type().equals(column.type())
+              || !own.children().equals(column.children())
               || (column.required() && !own.required())
               || (base == null && !NameCase.same(own.name(), column.name()))) {
         throw changed("column \"%s\"".formatted(column.name()));
@@ -194,14 +194,7 @@ final class NextVersion {
 
   /** The library numbers a new table's columns from 1, as the planner did. */
   private TableMetadata emptyTable() {
-    Schema schema =
-        new Schema(
-            output.columns().stream()
-                .map(
-                    column ->
-                        Types.NestedField.optional(
-                            column.id(), column.name(), IcebergTypes.icebergType(column.type())))
-                .toList());
+    Schema schema = new Schema(output.columns().stream().map(IcebergTypes::fieldOf).toList());
     return TableMetadata.newTableMetadata(
         schema,
         specOf(schema),

@@ -232,6 +232,10 @@ public final class SnapshotReader {
           field.name(), value == null ? boundsOf(data, column, field.type()) : Bounds.of(value));
       bytes.compute(field.name(), (_, _) -> metric(data.columnSizes(), column));
     }
+    // Only leaves have sizes, so nested columns share what the others leave of the file.
+    List<Field> nested = measured.stream().filter(field -> field.type().nested()).toList();
+    long rest = data.fileSizeInBytes() - bytes.values().stream().mapToLong(Long::longValue).sum();
+    nested.forEach(field -> bytes.put(field.name(), Math.max(0, rest) / nested.size()));
     List<SnapshotEntry.Deletes> deletes =
         listed.deletes.stream()
             .sorted(Comparator.comparing(DeleteFile::location))
@@ -285,6 +289,9 @@ public final class SnapshotReader {
   }
 
   private static Bounds boundsOf(DataFile file, Types.NestedField column, Type type) {
+    if (type.nested()) {
+      return Bounds.UNKNOWN;
+    }
     Long nulls = metric(file.nullValueCounts(), column);
     if (nulls != null && nulls == file.recordCount()) {
       return Bounds.ALL_NULL;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.store.ObjectInfo;
@@ -192,14 +193,16 @@ public final class Targets {
   }
 
   private static TargetTable.Column columnOf(Types.NestedField column) {
+    TableOutput.Column written = IcebergTypes.written(column);
     return new TargetTable.Column(
         column.fieldId(),
         column.name(),
-        IcebergTypes.writtenType(column),
+        written == null ? null : written.type(),
         column.isRequired(),
         column.isOptional()
             && column.writeDefaultLiteral() == null
-            && column.initialDefaultLiteral() == null);
+            && column.initialDefaultLiteral() == null,
+        written == null ? List.of() : written.children());
   }
 
   private static int sourceOf(PartitionField field, TableMetadata table, String root) {

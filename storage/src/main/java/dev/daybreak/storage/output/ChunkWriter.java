@@ -16,6 +16,9 @@ public final class ChunkWriter {
   /** Wide rows end a chunk early, at the row that reaches this size, which bounds the memory. */
   static final long CHUNK_BYTES = 16 << 20;
 
+  /** A small number takes two bytes in a nested value, and eight once that is taken apart. */
+  private static final int NESTED_GROWTH = 4;
+
   /** A chunk is held as values, as a page and compressed. */
   private static final int COPIES_HELD = 3;
 
@@ -111,8 +114,9 @@ public final class ChunkWriter {
         StringColumn strings = flatteners[i].flatten(flat[i], count);
         flat[i] = strings;
         int[] lengths = strings.lengths();
+        long growth = types.get(i).nested() ? NESTED_GROWTH : 1;
         for (int row = 0; row < count; row++) {
-          rowBytes[row] += strings.isNull(row) ? 0 : lengths[row];
+          rowBytes[row] += strings.isNull(row) ? 0 : growth * lengths[row];
         }
       }
     }

@@ -1,12 +1,6 @@
 package dev.daybreak.storage.output;
 
-import static dev.daybreak.storage.parquet.page.Thrift.required;
-
-import dev.daybreak.engine.column.Column;
-import dev.daybreak.storage.source.LittleEndian;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
@@ -20,29 +14,26 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 
-/** One column of a row group: perhaps a dictionary page, then one data page. */
+/** One column or leaf of a row group: perhaps a dictionary page, then one data page. */
 final class ColumnChunkBuilder {
   private final SchemaElement element;
   private final ValueBuffer values;
   private final PageCodec codec;
-  private final BitSet nulls = new BitSet();
-  private int rows;
+  private final List<String> path;
+  private final LevelBuffer levels;
 
-  ColumnChunkBuilder(SchemaElement element, ValueBuffer values, PageCodec codec) {
+  /** Takes the names that lead to the column, and the buffers that it is appended to. */
+  ColumnChunkBuilder(
+      SchemaElement element,
+      List<String> path,
+      LevelBuffer levels,
+      ValueBuffer values,
+      PageCodec codec) {
     this.codec = codec;
     this.element = element;
+    this.path = path;
+    this.levels = levels;
     this.values = values;
-  }
-
-  void append(Column column, int from, int to) {
-    boolean[] isNull = column.nulls();
-    for (int row = from; isNull != null && row < to; row++) {
-      if (isNull[row]) {
-        nulls.set(rows + row - from);
-      }
-    }
-    rows += to - from;
-    values.append(column, from, to);
   }
 
   /** Appends the pages to {@code out}, and describes them by their offsets in it. */
@@ -63,42 +54,27 @@ final class ColumnChunkBuilder {
     }
 
     about.setData_page_offset(out.size());
-    Statistics statistics = new Statistics().setNull_count(nulls.cardinality());
+    int count = levels.entries();
+    Statistics statistics = new Statistics().setNull_count(levels.nulls());
     page.resize(0);
-    writeLevels(page);
+    levels.encode(page);
     Encoding encoding = values.encode(page, statistics);
     encodings.add(encoding);
     PageHeader header = new PageHeader().setType(PageType.DATA_PAGE);
-    header.setData_page_header(new DataPageHeader(rows, encoding, Encoding.RLE, Encoding.RLE));
+    header.setData_page_header(new DataPageHeader(count, encoding, Encoding.RLE, Encoding.RLE));
     uncompressed += writePage(header, page, compressed, out);
 
     about
         .setType(element.getType())
         .setEncodings(List.copyOf(encodings))
-        .setPath_in_schema(List.of(required(element.getName())))
+        .setPath_in_schema(path)
         .setCodec(codec.name())
-        .setNum_values(rows)
+        .setNum_values(count)
         .setTotal_uncompressed_size(uncompressed)
         .setTotal_compressed_size(out.size() - start)
         .setStatistics(statistics);
-    nulls.clear();
-    rows = 0;
-    return new ColumnChunk(0).setMeta_data(about);
-  }
 
-  private void writeLevels(ByteSink page) {
-    page.writeFixed(0, Integer.BYTES);
-    if (nulls.isEmpty()) {
-      page.writeVarint((long) rows << 1);
-      page.write(1);
-    } else {
-      int groups = (rows + 7) / 8;
-      page.writeVarint(groups << 1 | 1);
-      nulls.flip(0, rows);
-      byte[] present = Arrays.copyOf(nulls.toByteArray(), groups);
-      page.write(present, 0, groups);
-    }
-    LittleEndian.putInt(page.bytes(), 0, page.size() - Integer.BYTES);
+    return new ColumnChunk(0).setMeta_data(about);
   }
 
   /** Returns the page's size with its header, before compression. */
@@ -107,7 +83,7 @@ final class ColumnChunkBuilder {
     compressed.resize(0);
     codec.compress(page, compressed);
     int size = compressed.size();
-    OutputLimits.checkPage(required(element.getName()), Math.max(size, page.size()));
+    OutputLimits.checkPage(path.getFirst(), Math.max(size, page.size()));
     int start = out.size();
     Util.writePageHeader(
         header.setUncompressed_page_size(page.size()).setCompressed_page_size(size), out);

@@ -32,6 +32,7 @@ final class ParquetEncoder implements OutputEncoder {
   private static final String CREATED_BY = "daybreak version %d.0.0 (build 1)";
 
   private final List<Field> fields;
+  private final List<TableOutput.Column> columns;
   private final List<SchemaElement> elements;
 
   /**
@@ -43,24 +44,20 @@ final class ParquetEncoder implements OutputEncoder {
   private final boolean deltas;
 
   ParquetEncoder(List<Field> fields, int version) {
-    this(fields, version, true);
-  }
-
-  private ParquetEncoder(List<Field> fields, int version, boolean deltas) {
-    this.deltas = deltas;
-    this.version = version;
-    this.fields = fields;
-    this.elements = fields.stream().map(ParquetSchema::elementOf).toList();
+    this(TableOutput.numbered(fields), version, false);
   }
 
   ParquetEncoder(TableOutput table, int version) {
-    this(
-        table.columns().stream().map(column -> new Field(column.name(), column.type())).toList(),
-        version,
-        false);
-    for (int i = 0; i < elements.size(); i++) {
-      elements.get(i).setField_id(table.columns().get(i).id());
-    }
+    this(table.columns(), version, true);
+  }
+
+  private ParquetEncoder(List<TableOutput.Column> columns, int version, boolean ofTable) {
+    this.columns = columns;
+    this.version = version;
+    deltas = !ofTable;
+    fields = columns.stream().map(column -> new Field(column.name(), column.type())).toList();
+    elements =
+        columns.stream().flatMap(column -> ParquetSchema.treeOf(column, ofTable).stream()).toList();
   }
 
   @Override
@@ -76,43 +73,69 @@ final class ParquetEncoder implements OutputEncoder {
   @Override
   public void footer(Supplier<Stream<byte[]>> chunkMetadata, Consumer<byte[]> blocks) {
     List<SchemaElement> schema = new ArrayList<>(elements);
-    schema.addFirst(new SchemaElement("schema").setNum_children(elements.size()));
+    schema.addFirst(new SchemaElement("schema").setNum_children(columns.size()));
+    int leaves = (int) elements.stream().filter(SchemaElement::isSetType).count();
     ColumnOrder order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
     FileMetaData file =
         new FileMetaData(1, schema, 0, List.of())
             .setCreated_by(String.format(Locale.ROOT, CREATED_BY, version))
-            .setColumn_orders(Collections.nCopies(elements.size(), order));
+            .setColumn_orders(Collections.nCopies(leaves, order));
     FooterWriter.write(file, chunkMetadata, header(), blocks);
   }
 
+  /** Takes some rows of one column. */
+  private interface ColumnSink {
+    void append(Column column, int from, int to);
+  }
+
   private final class RowGroupBuilder implements ChunkWriter.Builder {
+    private final PageCodec codec = version == 1 ? new SnappyEncoder() : new ZstdEncoder();
+    private final List<ColumnSink> sinks = new ArrayList<>();
     private final List<ColumnChunkBuilder> builders = new ArrayList<>();
     private final ByteSink page = new ByteSink();
     private final ByteSink compressed = new ByteSink();
     private final ByteSink out = new ByteSink();
 
     RowGroupBuilder() {
-      PageCodec codec = version == 1 ? new SnappyEncoder() : new ZstdEncoder();
-      for (int i = 0; i < fields.size(); i++) {
-        Type type = fields.get(i).type();
-        SchemaElement element = elements.get(i);
-        ValueBuffer values =
-            type.bytes()
-                ? new TextBuffer(deltas && version > 1)
-                : type.nanos()
-                    ? new NanosBuffer(fields.get(i))
-                    : type.wide()
-                        ? new WideBuffer()
-                        : new NumberBuffer(
-                            required(element.getType()), !type.equals(Type.TIME_INTERVAL), deltas);
-        builders.add(new ColumnChunkBuilder(element, values, codec));
+      for (TableOutput.Column column : columns) {
+        sinks.add(
+            column.type().nested() ? new Shredder(column, this::addChunk)::append : flat(column));
       }
+    }
+
+    private ColumnSink flat(TableOutput.Column column) {
+      NullMarks nulls = new NullMarks();
+      ValueBuffer values = addChunk(column, List.of(column.name()), nulls);
+      return (rows, from, to) -> {
+        nulls.append(rows, from, to);
+        values.append(rows, from, to);
+      };
+    }
+
+    private ValueBuffer addChunk(TableOutput.Column leaf, List<String> path, LevelBuffer levels) {
+      Field field = new Field(path.getFirst(), leaf.type());
+      SchemaElement element = ParquetSchema.elementOf(field);
+      ValueBuffer values = bufferOf(field, element);
+      builders.add(new ColumnChunkBuilder(element, path, levels, values, codec));
+      return values;
+    }
+
+    private ValueBuffer bufferOf(Field field, SchemaElement element) {
+      Type type = field.type();
+      if (type.bytes()) {
+        return new TextBuffer(deltas && version > 1);
+      }
+      if (type.wide()) {
+        return type.nanos() ? new NanosBuffer(field) : new WideBuffer();
+      }
+      return new NumberBuffer(
+          required(element.getType()), !type.equals(Type.TIME_INTERVAL), deltas);
     }
 
     @Override
     public void append(Column[] columns, int from, int to) {
       for (int i = 0; i < columns.length; i++) {
-        builders.get(i).append(columns[i], from, to);
+        sinks.get(i).append(columns[i], from, to);
       }
     }
 

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.plan.table.CountUnit;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Base64;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
@@ -71,16 +74,34 @@ final class ArrowFields {
 
   /** The columns of integers that have more than 64 bits, as Polars has. */
   static Set<String> wideIntegersIn(String encoded, int columns) {
-    return read(
-            encoded,
-            columns,
-            field ->
-                field.typeType() == Type.Int
-                        && field.type(new Int()) instanceof Int integer
-                        && integer.bitWidth() > Long.SIZE
-                    ? integer
-                    : null)
-        .keySet();
+    return read(encoded, columns, field -> isWideInteger(field) ? field : null).keySet();
+  }
+
+  private static boolean isWideInteger(Field field) {
+    return field.typeType() == Type.Int
+        && field.type(new Int()) instanceof Int integer
+        && integer.bitWidth() > Long.SIZE;
+  }
+
+  /** The nested columns that hold a duration, a period or such an integer. */
+  static Set<String> hidersIn(String encoded, int columns) {
+    // Fields can share their children, so a damaged schema could have more than it has bytes.
+    var left = new AtomicInteger(encoded.length());
+    return read(encoded, columns, field -> hides(field, left) ? field : null).keySet();
+  }
+
+  private static boolean hides(Field column, AtomicInteger fieldsLeft) {
+    Deque<Field> unread = new ArrayDeque<>(List.of(column));
+    while (unread.poll() instanceof Field field) {
+      for (int i = 0; i < field.childrenLength() && fieldsLeft.decrementAndGet() > 0; i++) {
+        Field child = field.children(i);
+        if (unitOf(child) != null || isWideInteger(child)) {
+          return true;
+        }
+        unread.add(child);
+      }
+    }
+    return false;
   }
 
   /** By the column's name. A schema that is damaged, or of other columns, says nothing. */

@@ -1,6 +1,8 @@
 package dev.daybreak.storage.parquet;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.PinnedFile;
@@ -10,73 +12,144 @@ import dev.daybreak.storage.parquet.page.Storage;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Gives a file's columns the names that its table now has for their field ids. */
+/**
+ * Gives a file's columns, and the fields within them, the names that its table now has for their
+ * ids.
+ */
 final class ColumnsById {
-  private ColumnsById() {}
+  /** A column or a field, as the file has it. */
+  private record Stored(String name, @Nullable Integer id) {}
+
+  private final PinnedFile file;
+
+  private ColumnsById(PinnedFile file) {
+    this.file = file;
+  }
 
   /** The footer as a scan must see it. It is unchanged if the table goes by names. */
   static Footer rename(Footer footer, ScanRequest request, PinnedFile file) {
-    String url = file.url();
-    FieldIds ids = request.schema().fieldIds();
-    if (ids == null) {
+    if (!(request.schema().fieldIds() instanceof FieldIds ids)) {
       return footer;
     }
-    boolean hasIds = footer.columns().stream().anyMatch(column -> column.fieldId() != null);
-    if (!hasIds && ids.mapping().isEmpty()) {
-      throw new MalformedException(
-              ErrorCode.NOT_SUPPORTED,
-              "it has no field ids, and its table has no schema.name-mapping.default to find its columns by")
-          .at(url);
+    try {
+      return new ColumnsById(file).renamed(footer, ids, request.columns());
+    } catch (MalformedException e) {
+      throw e.at(file.url());
     }
-    SnapshotEntry entry = file.entry();
-    Set<String> constants = entry == null ? Set.of() : entry.partition().keySet();
-    ImportedNames imported = hasIds ? null : importedNames(footer, request, ids, file, constants);
-    List<FileColumn> renamed = new ArrayList<>();
-    for (FileColumn column : footer.columns()) {
-      Integer id = imported == null ? column.fieldId() : imported.idOf(column.name());
-      String name = id == null ? null : ids.columns().get(id);
-      // Files are skipped by their partition's value, so scans must see that value too.
-      name = name == null || constants.contains(name) ? null : name;
-      if (name != null && isBareUuid(column, name, request)) {
-        throw new MalformedException(
-                ErrorCode.NOT_SUPPORTED,
-                "column \"%s\" holds UUIDs without Parquet's type for them".formatted(name))
-            .at(url);
-      }
-      // A dropped column must not be taken for a later one of the same name.
-      renamed.add(column.withName(name == null ? "\0" + renamed.size() : name));
-    }
-    return footer.withColumns(renamed);
   }
 
-  private static ImportedNames importedNames(
-      Footer footer, ScanRequest request, FieldIds ids, PinnedFile file, Set<String> constants) {
+  private Footer renamed(Footer footer, FieldIds ids, List<Symbol> columns) {
+    List<Field> used =
+        columns.stream().map(column -> new Field(column.name(), column.type())).toList();
+    // Files are skipped by their partition's value, so scans must see that value too.
+    Set<String> constants =
+        file.entry() instanceof SnapshotEntry entry ? entry.partition().keySet() : Set.of();
+    List<String> names =
+        namesOf(
+            footer.columns().stream()
+                .map(column -> new Stored(column.name(), column.fieldId()))
+                .toList(),
+            ids,
+            used,
+            constants);
+    List<FileColumn> renamed = new ArrayList<>();
+    Map<Integer, FileField.Group> nested = new HashMap<>();
+    for (int i = 0; i < names.size(); i++) {
+      renamed.add(footer.columns().get(i).withName(names.get(i)));
+      requireNoBareUuid(renamed.getLast(), names.get(i), used);
+      if (footer.nestedAt(i) instanceof FileField.Group group) {
+        nested.put(i, (FileField.Group) renamed(group, names.get(i), ids, used));
+      }
+    }
+    return footer.withColumns(renamed, nested);
+  }
+
+  /** Takes the ids and the used fields of the level that holds this field. */
+  private FileField renamed(FileField field, String name, FieldIds outer, List<Field> usedBeside) {
+    if (field instanceof FileField.Leaf leaf) {
+      requireNoBareUuid(leaf.column(), name, usedBeside);
+    }
+    List<Field> used =
+        usedBeside.stream()
+            .filter(each -> each.name().equals(name) && each.type().kind() == field.type().kind())
+            .flatMap(each -> each.type().children().stream())
+            .filter(child -> !child.type().equals(Type.UNTYPED))
+            .toList();
+    if (used.isEmpty()
+        || !(field instanceof FileField.Group group
+            && outer.within(name) instanceof FieldIds ids)) {
+      return field.named(name);
+    }
+    List<FileField> children = group.children();
+    List<String> names =
+        group.type().kind() == Type.Kind.STRUCT
+            ? namesOf(
+                children.stream().map(child -> new Stored(child.name(), child.id())).toList(),
+                ids,
+                used,
+                Set.of())
+            : group.type().children().stream().map(Field::name).toList();
+    return group
+        .with(
+            IntStream.range(0, names.size())
+                .mapToObj(i -> renamed(children.get(i), names.get(i), ids, used))
+                .toList())
+        .named(name);
+  }
+
+  /** A field that is dropped, or is not to be read, gets a name that no other has. */
+  private List<String> namesOf(
+      List<Stored> fields, FieldIds ids, List<Field> used, Set<String> constants) {
+    ImportedNames imported =
+        fields.stream().anyMatch(field -> field.id != null)
+            ? null
+            : imported(fields, ids, used, constants);
+    List<String> names = new ArrayList<>();
+    for (Stored field : fields) {
+      Integer id = imported == null ? field.id : imported.idOf(field.name);
+      String name = id == null ? null : ids.columns().get(id);
+      names.add(name == null || constants.contains(name) ? "\0" + names.size() : name);
+    }
+    return names;
+  }
+
+  private ImportedNames imported(
+      List<Stored> fields, FieldIds ids, List<Field> used, Set<String> constants) {
+    if (ids.mapping().isEmpty()) {
+      throw new MalformedException(
+          ErrorCode.NOT_SUPPORTED,
+          "it has no field ids, and its table has no schema.name-mapping.default to find its columns by");
+    }
     var names =
         new ImportedNames(
-            footer.columns().stream().map(FileColumn::name).toList(),
-            ids,
-            file.imported(),
-            constants);
+            fields.stream().map(Stored::name).toList(), ids, file.imported(), constants);
     ids.columns()
         .forEach(
             (id, name) -> {
               if (names.doubtAbout(id) instanceof String doubt
                   && !constants.contains(name)
-                  && request.columns().stream().anyMatch(used -> used.name().equals(name))) {
-                throw new MalformedException(doubt).at(file.url());
+                  && used.stream().anyMatch(field -> field.name().equals(name))) {
+                throw new MalformedException(doubt);
               }
             });
     return names;
   }
 
   /** No string of an Iceberg table has a fixed width. */
-  private static boolean isBareUuid(FileColumn column, String name, ScanRequest request) {
-    return column.storage() == Storage.STRING
+  private static void requireNoBareUuid(FileColumn column, String name, List<Field> used) {
+    if (column.storage() == Storage.STRING
         && column.width() != FileColumn.VARIABLE
-        && request.columns().stream()
-            .anyMatch(used -> used.name().equals(name) && used.type().equals(Type.VARCHAR));
+        && used.contains(new Field(name, Type.VARCHAR))) {
+      throw new MalformedException(
+          ErrorCode.NOT_SUPPORTED,
+          "column \"%s\" holds UUIDs without Parquet's type for them".formatted(name));
+    }
   }
 }

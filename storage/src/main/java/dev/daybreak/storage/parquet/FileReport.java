@@ -21,10 +21,10 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 
 /**
  * What a table's manifest needs to know of a data file that a worker wrote. Readers believe it, so
@@ -47,6 +47,10 @@ public record FileReport(
   /** As in Iceberg's own writers, later columns have no bounds. */
   private static final int BOUNDED_COLUMNS = 100;
 
+  /** Stands in for a nested column, of which manifests say nothing. */
+  private static final ColumnReport NESTED =
+      new ColumnReport(0, 0, new Literal.Null(Type.UNTYPED), new Literal.Null(Type.UNTYPED));
+
   /** A bound that is not known is a null. */
   public record ColumnReport(long bytes, long nulls, Literal min, Literal max) {}
 
@@ -58,8 +62,16 @@ public record FileReport(
     Thrift.read(footer, tail, end - length, length);
     List<Long> offsets =
         required(footer.getRow_groups()).stream().map(RowGroup::getFile_offset).toList();
-    List<ColumnReport> columns =
-        IntStream.range(0, footer.getSchemaSize() - 1).mapToObj(i -> columnOf(footer, i)).toList();
+    List<SchemaElement> schema = required(footer.getSchema());
+    List<ColumnReport> columns = new ArrayList<>();
+    for (int at = 1, leaf = 0; at < schema.size(); ) {
+      columns.add(
+          NestedSchema.isNested(schema.get(at)) ? NESTED : columnOf(footer, schema.get(at), leaf));
+      for (int open = 1; open > 0; open--, at++) {
+        open += schema.get(at).getNum_children();
+        leaf += schema.get(at).isSetType() ? 1 : 0;
+      }
+    }
     return new FileReport(name, bytes, footer.getNum_rows(), offsets, partition, columns);
   }
 
@@ -69,10 +81,8 @@ public record FileReport(
         name, bytes, rows, offsets, partition, columns.stream().limit(most).toList());
   }
 
-  private static ColumnReport columnOf(FileMetaData footer, int position) {
-    FileColumn column =
-        ParquetTypes.columnOf(
-            required(footer.getSchema()).get(position + 1), new WriterMarks(footer));
+  private static ColumnReport columnOf(FileMetaData footer, SchemaElement element, int position) {
+    FileColumn column = ParquetTypes.columnOf(element, new WriterMarks(footer));
     var trust = StatisticsTrust.of(String.valueOf(footer.getCreated_by()));
     long bytes = 0;
     long nulls = 0;

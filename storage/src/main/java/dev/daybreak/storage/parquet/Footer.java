@@ -1,6 +1,7 @@
 package dev.daybreak.storage.parquet;
 
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.parquet.page.Bytes;
 import dev.daybreak.storage.parquet.page.FileColumn;
@@ -34,6 +35,8 @@ public final class Footer {
    * @param distinct how many values its writer counted, or 0
    * @param looksEmpty whether its statistics say that it has only nulls, which may be untrue
    * @param infinities as for a {@link FileColumn}
+   * @param entries how many values and nulls it has
+   * @param leaves the chunks of a nested column, which this one sums up
    */
   public record Chunk(
       long offset,
@@ -43,7 +46,9 @@ public final class Footer {
       Bounds bounds,
       long distinct,
       boolean looksEmpty,
-      boolean infinities) {
+      boolean infinities,
+      long entries,
+      List<Chunk> leaves) {
     public Chunk(
         long offset,
         long length,
@@ -59,7 +64,23 @@ public final class Footer {
           bounds,
           distinct,
           !bounds.mayHaveValues(),
-          false);
+          false,
+          0,
+          List.of());
+    }
+
+    static Chunk ofLeaves(List<Chunk> leaves) {
+      return new Chunk(
+          leaves.getFirst().offset,
+          leaves.stream().mapToLong(Chunk::length).sum(),
+          leaves.stream().mapToLong(Chunk::uncompressedLength).sum(),
+          leaves.getFirst().codec,
+          Bounds.UNKNOWN,
+          0,
+          false,
+          false,
+          leaves.stream().mapToLong(Chunk::entries).sum(),
+          leaves);
     }
 
     /** What holds of this chunk and another together. */
@@ -72,7 +93,11 @@ public final class Footer {
           bounds.union(other.bounds),
           0,
           looksEmpty && other.looksEmpty,
-          false);
+          false,
+          entries + other.entries,
+          IntStream.range(0, leaves.size())
+              .mapToObj(i -> leaves.get(i).and(other.leaves.get(i)))
+              .toList());
     }
   }
 
@@ -87,6 +112,10 @@ public final class Footer {
   private static final int[] NONE = {};
 
   private final List<FileColumn> columns;
+
+  /** The nested columns, by position. */
+  private final Map<Integer, FileField.Group> nested;
+
   private final List<Group> groups;
   private final List<Section> sections;
   private final @Nullable Bytes wholeFile;
@@ -96,6 +125,7 @@ public final class Footer {
 
   Footer(
       List<FileColumn> columns,
+      Map<Integer, FileField.Group> nested,
       List<Group> groups,
       List<Section> sections,
       @Nullable Bytes wholeFile,
@@ -103,6 +133,7 @@ public final class Footer {
     this.index = index;
     this.sections = sections;
     this.columns = columns;
+    this.nested = nested;
     this.groups = groups;
     this.wholeFile = wholeFile;
     for (int i = 0; i < columns.size(); i++) {
@@ -115,6 +146,37 @@ public final class Footer {
 
   public List<FileColumn> columns() {
     return columns;
+  }
+
+  /** Null unless the column at this position is nested. */
+  FileField.@Nullable Group nestedAt(int position) {
+    return nested.get(position);
+  }
+
+  /**
+   * The type of a column, in which each leaf that seems to have no value is {@link Type#UNTYPED}.
+   * Writers give the elements of empty lists any type.
+   */
+  public Type evidentType(int position) {
+    return nestedAt(position) instanceof FileField field
+        ? evidentType(field, position)
+        : columns.get(position).type();
+  }
+
+  private Type evidentType(FileField field, int position) {
+    return switch (field) {
+      case FileField.Group group ->
+          group
+              .type()
+              .holding(
+                  group.children().stream().map(child -> evidentType(child, position)).toList());
+      case FileField.Leaf leaf ->
+          groups.stream()
+                  .allMatch(
+                      group -> group.chunks.get(position).leaves.get(leaf.position()).looksEmpty)
+              ? Type.UNTYPED
+              : leaf.type();
+    };
   }
 
   /** All the row groups, unless the footer {@link #isLarge}. */
@@ -151,7 +213,7 @@ public final class Footer {
                         IntStream.range(0, columns.size())
                             .mapToObj(i -> a.chunks.get(i).and(b.chunks.get(i)))
                             .toList()));
-    return new Footer(columns, sum.stream().toList(), sections, null, index);
+    return new Footer(columns, nested, sum.stream().toList(), sections, null, index);
   }
 
   /** The rows of one of {@link #groups} and of those before it. */
@@ -160,8 +222,8 @@ public final class Footer {
   }
 
   /** The same file, with other names for its columns, and no index. */
-  Footer withColumns(List<FileColumn> renamed) {
-    return new Footer(renamed, groups, sections, wholeFile, null);
+  Footer withColumns(List<FileColumn> renamed, Map<Integer, FileField.Group> renamedWithin) {
+    return new Footer(renamed, renamedWithin, groups, sections, wholeFile, null);
   }
 
   /** The position of the column with this name, or -1. Among twins, case decides if it can. */
@@ -203,7 +265,9 @@ public final class Footer {
 
   /** About what it takes on the heap. */
   public int retainedBytes() {
-    long metadata = 256L * columns.size() * (groups.size() + 1) + 128L * sections.size() + 512;
+    long leaves = nested.values().stream().flatMap(FileField::leaves).count();
+    long metadata =
+        256L * (columns.size() + leaves) * (groups.size() + 1) + 128L * sections.size() + 512;
     metadata += index == null ? 0 : 2L * index.name().length();
     return (int) Math.min(Integer.MAX_VALUE, metadata + (wholeFile == null ? 0 : wholeFile.end()));
   }

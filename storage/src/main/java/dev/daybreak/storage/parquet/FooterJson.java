@@ -2,8 +2,10 @@ package dev.daybreak.storage.parquet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -16,6 +18,12 @@ import tools.jackson.core.json.JsonFactory;
 final class FooterJson {
   private static final JsonFactory JSON =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
+
+  /** In Spark's schema, a column is an object in the array of the top object's fields. */
+  private static final int COLUMN_DEPTH = 3;
+
+  private static final Set<String> TYPE_KEYS =
+      Set.of("type", "elementType", "keyType", "valueType");
 
   private FooterJson() {}
 
@@ -70,5 +78,28 @@ final class FooterJson {
       parser.skipChildren();
     }
     return scalars;
+  }
+
+  /** The columns of Spark's schema within which some type's name begins so. */
+  static Set<String> columnsHolding(String json, String typePrefix) {
+    Set<String> columns = new HashSet<>();
+    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
+      String column = "";
+      for (JsonToken token; (token = parser.nextValue()) != null; ) {
+        int depth = parser.streamReadContext().getNestingDepth();
+        boolean isName = "name".equals(parser.currentName());
+        if (token == JsonToken.VALUE_STRING && depth == COLUMN_DEPTH && isName) {
+          column = parser.getString();
+        } else if (token == JsonToken.VALUE_STRING
+            && depth > COLUMN_DEPTH
+            && TYPE_KEYS.contains(String.valueOf(parser.currentName()))
+            && parser.getString().startsWith(typePrefix)) {
+          columns.add(column);
+        }
+      }
+      return columns;
+    } catch (JacksonException _) {
+      return Set.of();
+    }
   }
 }

@@ -21,7 +21,9 @@ import dev.daybreak.storage.source.ReadBudget;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Versions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.parquet.format.ColumnChunk;
@@ -55,12 +57,14 @@ final class FooterReader {
   private static final int MAGIC_BYTES = 4;
   private static final int TRAILER_BYTES = Integer.BYTES + MAGIC_BYTES;
   private static final long MAX_GROUP_ROWS = 1L << 32;
+  private static final long MAX_ENTRIES = 1L << 40;
   private static final int MAX_DICTIONARY_HEADER_BYTES = 100;
 
   /** Before 1.2.9 it left a dictionary page's header out of its chunk's size: PARQUET-816. */
   private static final Pattern EARLY_PARQUET_MR =
       Pattern.compile("parquet-mr(?! version (?!0\\.|1\\.[01]\\.|1\\.2\\.[0-8]\\b)\\d).*");
 
+  private static final String WITHIN = "\0";
   static final String DAMAGED = "its Parquet footer is damaged";
   private static final Footer.Chunk NOT_READ =
       new Footer.Chunk(0, 0, 0, CompressionCodec.UNCOMPRESSED, Bounds.UNKNOWN, 0);
@@ -75,9 +79,8 @@ final class FooterReader {
   /** For each top-level column, the position of its first leaf among a row group's chunks. */
   private final List<Integer> firstLeaves = new ArrayList<>();
 
-  private final List<SchemaElement> elements = new ArrayList<>();
-
-  private int leaves;
+  private final Map<Integer, FileField.Group> nested = new HashMap<>();
+  private final List<SchemaElement> leaves = new ArrayList<>();
 
   private FooterReader(FileMetaData metadata, long fileSize) {
     this.metadata = metadata;
@@ -120,6 +123,7 @@ final class FooterReader {
     reader.readColumns();
     return new Footer(
         reader.columns,
+        reader.nested,
         reader.readGroups(required(metadata.getRow_groups()), 0),
         List.of(),
         tail.length() == fileSize ? tail : null,
@@ -151,7 +155,8 @@ final class FooterReader {
                                     reader.readGroups(
                                         large.groupsOf(section), section.firstNumber()))))
             .toList();
-    return new Footer(reader.columns, List.of(), sections, null, reader.marks.index());
+    return new Footer(
+        reader.columns, reader.nested, List.of(), sections, null, reader.marks.index());
   }
 
   private static <T> T located(ObjectStore store, PinnedFile file, Supplier<T> read) {
@@ -187,21 +192,40 @@ final class FooterReader {
     List<SchemaElement> schema = required(metadata.getSchema());
     require(!schema.isEmpty(), DAMAGED);
     for (int at = 1; at < schema.size(); ) {
-      FileColumn column = ParquetTypes.columnOf(schema.get(at), marks);
-      boolean binary =
-          column.storage() == Storage.STRING
-              && PlainBytes.areBinary(schema.get(at), leaves, metadata);
-      columns.add(binary ? column.withType(Type.BINARY) : column);
-      firstLeaves.add(leaves);
-      elements.add(schema.get(at));
+      int first = at;
+      firstLeaves.add(leaves.size());
       for (long open = 1; open > 0; open--, at++) {
         require(at < schema.size() && schema.get(at).getNum_children() >= 0, DAMAGED);
         SchemaElement element = schema.get(at);
         open += element.getNum_children();
-        leaves += element.getNum_children() == 0 && element.isSetType() ? 1 : 0;
+        if (element.getNum_children() == 0 && element.isSetType()) {
+          leaves.add(element);
+        }
       }
+      addColumn(schema.subList(first, at), firstLeaves.getLast());
     }
     require(columns.size() == schema.getFirst().getNum_children(), DAMAGED);
+  }
+
+  private void addColumn(List<SchemaElement> tree, int firstLeaf) {
+    FileColumn column = columnOf(tree.getFirst(), firstLeaf);
+    // What a footer says of a column by its name does not hold for a field of that name.
+    if (NestedSchema.isNested(tree.getFirst())
+        && !marks.hidesTypesIn(column.name())
+        && NestedSchema.of(tree, (leaf, i) -> columnOf(leaf.setName(WITHIN), firstLeaf + i))
+            instanceof FileField.Group group) {
+      nested.put(columns.size(), group);
+      column = column.withType(group.type()).withStorage(Storage.NESTED);
+    }
+    columns.add(column);
+  }
+
+  private FileColumn columnOf(SchemaElement element, int leaf) {
+    FileColumn column = ParquetTypes.columnOf(element, marks);
+    return column.storage() == Storage.STRING
+            && PlainBytes.areBinary(element, leaf, metadata, marks)
+        ? column.withType(Type.BINARY)
+        : column;
   }
 
   private List<Footer.Group> readGroups(List<RowGroup> described, int firstNumber) {
@@ -212,7 +236,7 @@ final class FooterReader {
       if (rows == 0) {
         continue;
       }
-      require(leaves > 0 && group.getColumnsSize() == leaves, DAMAGED);
+      require(!leaves.isEmpty() && group.getColumnsSize() == leaves.size(), DAMAGED);
       List<Footer.Chunk> chunks = new ArrayList<>(columns.size());
       for (int i = 0; i < columns.size(); i++) {
         chunks.add(columns.get(i).storage() == Storage.UNREADABLE ? NOT_READ : readChunk(group, i));
@@ -224,7 +248,23 @@ final class FooterReader {
   }
 
   private Footer.Chunk readChunk(RowGroup group, int column) {
-    int leaf = firstLeaves.get(column);
+    int first = firstLeaves.get(column);
+    return nested.get(column) instanceof FileField field
+        ? Footer.Chunk.ofLeaves(
+            field
+                .leaves()
+                .map(
+                    leaf ->
+                        readChunk(
+                            group,
+                            first + leaf.position(),
+                            leaf.column(),
+                            leaf.levels().repetition() > 0))
+                .toList())
+        : readChunk(group, first, columns.get(column), false);
+  }
+
+  private Footer.Chunk readChunk(RowGroup group, int leaf, FileColumn column, boolean repeated) {
     ColumnMetaData about = aboutOf(required(group.getColumns()).get(leaf));
     long start = startOf(about, fileSize);
     long length = about.getTotal_compressed_size();
@@ -233,10 +273,12 @@ final class FooterReader {
         understatesChunks
             ? Math.min(length + MAX_DICTIONARY_HEADER_BYTES, fileSize - start)
             : length;
-    require(about.getNum_values() == group.getNum_rows(), DAMAGED);
-    require(about.getType() == elements.get(column).getType(), DAMAGED);
-    FileColumn stored =
-        columns.get(column).withInfinities(marks.hasInfinities(columns.get(column), about));
+    long entries = about.getNum_values();
+    require(
+        entries >= group.getNum_rows() && entries <= (repeated ? MAX_ENTRIES : group.getNum_rows()),
+        DAMAGED);
+    require(about.getType() == leaves.get(leaf).getType(), DAMAGED);
+    FileColumn stored = column.withInfinities(marks.hasInfinities(column, about));
     boolean typeOrder =
         leaf < metadata.getColumn_ordersSize()
             && required(metadata.getColumn_orders()).get(leaf).isSetTYPE_ORDER();
@@ -251,7 +293,9 @@ final class FooterReader {
                 required(about.getStatistics()).getDistinct_count(), 0, group.getNum_rows())
             : 0,
         stored.storage() == Storage.NULL || ChunkStatistics.claimsOnlyNulls(stored, about),
-        stored.infinities());
+        stored.infinities(),
+        entries,
+        List.of());
   }
 
   private static ColumnMetaData aboutOf(ColumnChunk chunk) {

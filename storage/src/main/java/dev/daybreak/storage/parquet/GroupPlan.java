@@ -63,7 +63,11 @@ record GroupPlan(
         if (position >= 0
             && group.chunks().get(position).bounds().mayHaveValues()
             && (!allPass || request.outputs().contains(column))) {
-          chunks.add(group.chunks().get(position));
+          Footer.Chunk chunk = group.chunks().get(position);
+          chunks.addAll(
+              footer.nestedAt(position) instanceof FileField nested
+                  ? Projection.of(nested, column.type()).chunksIn(chunk)
+                  : List.of(chunk));
         }
       }
       GroupPlan plan = new GroupPlan(piece.file(), group, chunks, allPass, null);
@@ -95,7 +99,8 @@ record GroupPlan(
           && args.getFirst() instanceof Symbol key
           && args.stream().skip(1).allMatch(Literal.class::isInstance)
           && request.columns().contains(key)
-          && storedPosition(footer, key) >= 0) {
+          && storedPosition(footer, key) >= 0
+          && footer.nestedAt(storedPosition(footer, key)) == null) {
         Footer.Chunk chunk = group.chunks().get(storedPosition(footer, key));
         if (chunk.uncompressedLength() >= MIN_KEY_BYTES_PER_ROW * group.rows()
             && (double) chunk.length() < MAX_KEY_SHARE * (double) storedBytes()) {

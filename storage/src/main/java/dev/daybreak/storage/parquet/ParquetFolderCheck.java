@@ -11,6 +11,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.parquet.page.Windows;
 import dev.daybreak.storage.source.Bounds;
 import dev.daybreak.storage.source.FolderValue;
@@ -54,6 +55,9 @@ record ParquetFolderCheck(List<Symbol> columns, ChunkShelf shelf, TaskContext ta
   private void read(String name, Footer footer, GroupPlan plan) {
     int position = footer.positionOf(name);
     Symbol stored = new Symbol(0, name, footer.columns().get(position).type());
+    MalformedException.require(
+        !stored.type().nested(),
+        "\"%s\" is nested in it, and is also a partition folder's name".formatted(name));
     var folder = new FolderValue(name, plan.file().url());
     Predicate differs = Predicate.of(List.of(differs(stored, folder)), List.of(stored));
     List<Footer.Chunk> chunk = List.of(plan.group().chunks().get(position));
@@ -61,7 +65,10 @@ record ParquetFolderCheck(List<Symbol> columns, ChunkShelf shelf, TaskContext ta
     try (Reservation buffers = task.newReservation()) {
       var windows = new Windows(buffers, task.pool().capacityBytes(), 1);
       var column =
-          new ScannedColumn(stored, false, false, shelf, task, buffers, windows, BATCH_ROWS);
+          new FlatColumn(
+              stored,
+              new ScanContext(
+                  TableSchema.Origin.DECLARED, false, shelf, task, buffers, windows, BATCH_ROWS));
       column.start(footer, new GroupPlan(plan.file(), plan.group(), chunk, false, null));
       for (long left = plan.group().rows(); left > 0; ) {
         task.checkCancelled();
@@ -72,7 +79,7 @@ record ParquetFolderCheck(List<Symbol> columns, ChunkShelf shelf, TaskContext ta
           throw folder.contradictedBy(
               values.isNull(others[0])
                   ? null
-                  : ScannedColumn.textOf(stored.type(), values, others[0]));
+                  : Conversion.textOf(stored.type(), values, others[0]));
         }
         left -= rows;
       }

@@ -6,17 +6,22 @@ import dev.daybreak.engine.expr.Predicate;
 import dev.daybreak.engine.memory.Reservation;
 import dev.daybreak.engine.memory.TaskContext;
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.storage.parquet.page.Windows;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.RowSource;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +37,13 @@ public final class ParquetSource implements RowSource {
   private final int batchRows;
   private final Reservation buffers;
   private final Reservation chunks;
-  private final List<ScannedColumn> columns;
+  private final ScanContext scan;
+  private final List<FlatColumn> flat;
+  private final Map<Symbol, NestedColumn> nested = new HashMap<>();
+
+  /** Which of those reads each column in the current file. */
+  private final ScannedColumn[] columns;
+
   private final ParquetFolderCheck folders;
 
   private @Nullable Footer footer;
@@ -47,25 +58,34 @@ public final class ParquetSource implements RowSource {
     this.readAhead = readAhead;
     this.task = task;
     buffers = task.newReservation();
-    batchRows = Batch.rowsFor(request.columns().size());
-    buffers.resize(SCRATCH_BYTES_PER_VALUE * request.columns().size() * batchRows);
+    int leaves = request.columns().stream().mapToInt(column -> leavesOf(column.type())).sum();
+    batchRows = Batch.rowsFor(leaves);
+    buffers.resize(SCRATCH_BYTES_PER_VALUE * leaves * batchRows);
     chunks = task.newReservation();
     folders = new ParquetFolderCheck(request.checked(), readAhead.shelf(), task);
-    var windows = new Windows(buffers, task.pool().capacityBytes(), request.columns().size());
-    columns =
-        request.columns().stream()
-            .map(
-                symbol ->
-                    new ScannedColumn(
-                        symbol,
-                        request.inferred(),
-                        request.schema().ofFirstVersion(),
-                        readAhead.shelf(),
-                        task,
-                        buffers,
-                        windows,
-                        batchRows))
-            .toList();
+    var windows = new Windows(buffers, task.pool().capacityBytes(), leaves);
+    TableSchema schema = request.schema();
+    scan =
+        new ScanContext(
+            schema.origin(),
+            schema.ofFirstVersion(),
+            readAhead.shelf(),
+            task,
+            buffers,
+            windows,
+            batchRows);
+    flat = request.columns().stream().map(symbol -> new FlatColumn(symbol, scan)).toList();
+    columns = flat.toArray(ScannedColumn[]::new);
+  }
+
+  private static int leavesOf(Type type) {
+    return Math.max(
+        1,
+        type.children().stream()
+            .map(Field::type)
+            .filter(child -> !child.equals(Type.UNTYPED))
+            .mapToInt(ParquetSource::leavesOf)
+            .sum());
   }
 
   @Override
@@ -141,9 +161,9 @@ public final class ParquetSource implements RowSource {
 
   private int nextBatch() {
     int rows = (int) Math.min(leftInGroup, batchRows);
-    for (ScannedColumn column : columns) {
+    for (int column = 0; column < columns.length; column++) {
       try {
-        rows = Math.min(rows, column.available());
+        rows = Math.min(rows, columns[column].available());
       } catch (MalformedException e) {
         throw located(e, column);
       }
@@ -164,9 +184,14 @@ public final class ParquetSource implements RowSource {
         readAhead.request(file, plans.get(current + 1).firstPass());
       }
     }
-    for (ScannedColumn column : columns) {
+    for (int column = 0; column < columns.length; column++) {
+      Symbol symbol = request.columns().get(column);
+      columns[column] =
+          file.nestedAt(file.positionOf(symbol.name())) == null
+              ? flat.get(column)
+              : nested.computeIfAbsent(symbol, _ -> new NestedColumn(symbol, scan));
       try {
-        column.start(file, plan);
+        columns[column].start(file, plan);
       } catch (MalformedException e) {
         throw located(e, column);
       }
@@ -194,17 +219,18 @@ public final class ParquetSource implements RowSource {
   @Override
   public Column read(int column, int @Nullable [] rows, int count) {
     try {
-      return columns.get(column).read(rows, count);
+      return columns[column].read(rows, count);
     } catch (MalformedException e) {
-      throw located(e, columns.get(column));
+      throw located(e, column);
     }
   }
 
-  private JobException located(MalformedException failure, ScannedColumn column) {
+  private JobException located(MalformedException failure, int column) {
     GroupPlan plan = plans.get(current);
     return failure.at(
         "%s, row group %d, column \"%s\""
-            .formatted(plan.file().url(), plan.group().number(), column.name()));
+            .formatted(
+                plan.file().url(), plan.group().number(), request.columns().get(column).name()));
   }
 
   @Override

@@ -87,7 +87,7 @@ final class ParquetTypes {
       case FLOAT16 -> width == 2;
       case UUID -> width == 16;
       case STRING, DECIMAL_BYTES -> width != 0 && holdsBytes(element);
-      case BOOLEAN, INT96, FLOAT, DOUBLE, NULL, UNREADABLE -> true;
+      case BOOLEAN, INT96, FLOAT, DOUBLE, NULL, NESTED, UNREADABLE -> true;
     };
   }
 

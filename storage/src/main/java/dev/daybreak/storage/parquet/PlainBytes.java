@@ -20,11 +20,11 @@ final class PlainBytes {
 
   private PlainBytes() {}
 
-  static boolean areBinary(SchemaElement element, int leaf, FileMetaData file) {
+  static boolean areBinary(SchemaElement element, int leaf, FileMetaData file, WriterMarks marks) {
     if (element.isSetLogicalType() || element.isSetConverted_type()) {
       return false;
     }
-    return String.valueOf(file.getCreated_by()).startsWith("daybreak ")
+    return marks.annotatesText()
         || required(file.getRow_groups()).stream().anyMatch(group -> hasBinaryBound(group, leaf));
   }
 

@@ -8,6 +8,7 @@ import dev.daybreak.storage.parquet.page.FileColumn;
 import dev.daybreak.storage.parquet.page.LegacyCalendar;
 import dev.daybreak.storage.parquet.page.Storage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,6 +32,8 @@ final class WriterMarks {
   private Set<String> wideIntegers = Set.of();
   private @Nullable RangeIndex index;
   private final Set<String> sparksIntervals;
+  private final Set<String> hiders = new HashSet<>();
+  private final boolean annotatesText;
 
   WriterMarks(FileMetaData metadata) {
     if (metadata.isSetKey_value_metadata()) {
@@ -42,6 +45,9 @@ final class WriterMarks {
           int columns = required(metadata.getSchema()).getFirst().getNum_children();
           units = ArrowFields.unitsIn(String.valueOf(entry.getValue()), columns);
           wideIntegers = ArrowFields.wideIntegersIn(String.valueOf(entry.getValue()), columns);
+          if (metadata.getSchemaSize() > columns + 1) {
+            hiders.addAll(ArrowFields.hidersIn(String.valueOf(entry.getValue()), columns));
+          }
         }
         index = key.equals("pandas") ? RangeIndex.in(String.valueOf(entry.getValue())) : index;
         if (key.startsWith(PREFIX)) {
@@ -59,7 +65,16 @@ final class WriterMarks {
             || marks.containsKey("legacyDateTime")
             || marks.containsKey("legacyINT96")
             || (marks.containsKey("sql.parquet.row.metadata") && writer.startsWith("parquet-mr"));
-    sparksIntervals = intervalsIn(marks.getOrDefault("sql.parquet.row.metadata", ""));
+    String sparksSchema = marks.getOrDefault("sql.parquet.row.metadata", "");
+    sparksIntervals = intervalsIn(sparksSchema);
+    if (sparksSchema.contains(INTERVAL)) {
+      hiders.addAll(FooterJson.columnsHolding(sparksSchema, INTERVAL));
+    }
+    annotatesText =
+        byDaybreak
+            || byDuckDb
+            || marks.containsKey("version")
+            || writer.startsWith("parquet-cpp-arrow");
   }
 
   private static Set<String> intervalsIn(String sparksSchema) {
@@ -74,6 +89,16 @@ final class WriterMarks {
 
   boolean isSparksInterval(String column) {
     return sparksIntervals.contains(column);
+  }
+
+  /** Whether a nested column holds what Parquet's own types would misread, such as a duration. */
+  boolean hidesTypesIn(String column) {
+    return hiders.contains(column);
+  }
+
+  /** Whether the writer marks every string as one, so that bytes without a mark are binary. */
+  boolean annotatesText() {
+    return annotatesText;
   }
 
   boolean bySpark() {

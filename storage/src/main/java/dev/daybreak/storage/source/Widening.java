@@ -2,12 +2,18 @@ package dev.daybreak.storage.source;
 
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The type of a column that files give different types. */
@@ -28,6 +34,12 @@ public final class Widening {
     if (a.equals(b)) {
       return a;
     }
+    if (a.equals(Type.UNTYPED) || b.equals(Type.UNTYPED)) {
+      return a.equals(Type.UNTYPED) ? b : a;
+    }
+    if (a.nested() || b.nested()) {
+      return a.kind() == b.kind() ? commonNested(a, b) : null;
+    }
     if (a.string() && b.string()) {
       return Type.BINARY;
     }
@@ -43,6 +55,50 @@ public final class Widening {
       return Type.decimal(Math.min(precision, Type.MAX_PRECISION), scale);
     }
     return isNumber(a) && isNumber(b) ? Type.DOUBLE : null;
+  }
+
+  /** It has the fields of both, matched by name. */
+  private static @Nullable Type commonNested(Type a, Type b) {
+    Map<String, Field> fields = new LinkedHashMap<>();
+    a.children().forEach(field -> fields.put(NameCase.fold(field.name()), field));
+    for (Field field : b.children()) {
+      Field first = fields.getOrDefault(NameCase.fold(field.name()), field);
+      Type both = common(first.type(), field.type());
+      if (both == null) {
+        return null;
+      }
+      fields.put(NameCase.fold(field.name()), new Field(first.name(), both));
+    }
+    return a.kind() == Type.Kind.STRUCT
+        ? Type.struct(List.copyOf(fields.values()))
+        : a.holding(fields.values().stream().map(Field::type).toList());
+  }
+
+  /**
+   * Gives each {@link Type#UNTYPED} part of a type the type that the same part has in the first of
+   * these to have it, or else VARCHAR. A scan would take it for a part that is not to be read.
+   */
+  public static Type completed(Type type, List<Type> others) {
+    if (type.equals(Type.UNTYPED)) {
+      return others.isEmpty() ? Type.VARCHAR : others.getFirst();
+    }
+    if (!type.nested()) {
+      return type;
+    }
+    Map<String, List<Type>> parts =
+        others.stream()
+            .flatMap(other -> other.children().stream())
+            .collect(
+                Collectors.groupingBy(
+                    field -> NameCase.fold(field.name()),
+                    Collectors.mapping(Field::type, Collectors.toList())));
+    return type.holding(
+        type.children().stream()
+            .map(
+                field ->
+                    completed(
+                        field.type(), parts.getOrDefault(NameCase.fold(field.name()), List.of())))
+            .toList());
   }
 
   /** Whether a cast only widens, or else fails for a value that does not fit. */

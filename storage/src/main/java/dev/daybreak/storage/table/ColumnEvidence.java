@@ -67,12 +67,13 @@ final class ColumnEvidence {
     } else if (column.storage() == Storage.UNREADABLE && !values.isEmpty()) {
       refuse(
           ErrorCode.NOT_SUPPORTED,
-          """
-          Column "%s" of %s is nested (a struct, list or map), or of another type that cannot be \
-          read, such as an interval of months. Leave it out of the query, or write its fields as columns of their own."""
+          "Column \"%s\" of %s is or holds a type that cannot be read, such as an interval of months. Leave it out of the query, or write it as another type."
               .formatted(name, url));
     } else if (column.storage() != Storage.NULL && column.storage() != Storage.UNREADABLE) {
-      (values.isEmpty() ? typesOfNulls : types).putIfAbsent(column.type(), url);
+      (values.isEmpty() ? typesOfNulls : types).putIfAbsent(footer.evidentType(position), url);
+      if (column.type().nested()) {
+        typesOfNulls.putIfAbsent(column.type(), url);
+      }
     }
     if (column.unit() != null) {
       boolean hasValues =
@@ -180,6 +181,6 @@ final class ColumnEvidence {
           DECIMAL, or as DOUBLE to round."""
               .formatted(name, real, files.get(real), beyondDouble));
     }
-    return new Inferred.Typed(widest);
+    return new Inferred.Typed(Widening.completed(widest, List.copyOf(typesOfNulls.keySet())));
   }
 }

@@ -178,7 +178,11 @@ final class JsonRecords implements Records {
         int to = base + (int) parser.skipChildren().currentLocation().getByteOffset();
         values.append(text.bytes(), from, to - from);
       } else {
-        append(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
+        append(
+            parser.getStringCharacters(),
+            parser.getStringOffset(),
+            parser.getStringLength(),
+            values);
       }
       if (spelling.isDeclaredNull(values.bytes(), start, values.size() - start)) {
         continue;
@@ -203,7 +207,8 @@ final class JsonRecords implements Records {
     return known;
   }
 
-  private void append(char[] characters, int start, int length) {
+  /** Appends a string as UTF-8. */
+  static void append(char[] characters, int start, int length, TextWriter values) {
     int at = start;
     for (; at < start + length && characters[at] < 0x80; at++) {
       values.append((byte) characters[at]);

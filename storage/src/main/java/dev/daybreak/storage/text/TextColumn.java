@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.engine.column.Column;
 import dev.daybreak.engine.column.LongColumn;
+import dev.daybreak.engine.column.Reals;
 import dev.daybreak.engine.column.StringColumn;
 import dev.daybreak.engine.column.WideColumn;
+import dev.daybreak.engine.nested.NestedBuilder;
+import dev.daybreak.engine.nested.NestedWriter;
 import dev.daybreak.engine.text.TextParser;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
@@ -48,6 +51,8 @@ final class TextColumn {
   /** The rows of this batch that hold JSON strings, if it orders them in the belief that all do. */
   private final @Nullable BitSet strings;
 
+  private final @Nullable NestedJson nested;
+  private final NestedBuilder built = new NestedBuilder();
   private final Utf8 utf8 = new Utf8();
   private final boolean[] nulls;
   private final int[] starts;
@@ -78,6 +83,7 @@ final class TextColumn {
     refusesStandIns = text.assumed().withoutStandIns().contains(symbol.name());
     strings = text.assumed().onlyStrings().contains(symbol.name()) ? new BitSet() : null;
     parser = type.bytes() ? null : new TextParser(type);
+    nested = type.nested() ? new NestedJson(symbol.name(), type, request) : null;
     nulls = new boolean[capacity];
     starts = new int[type.bytes() ? capacity : 0];
     lengths = new int[starts.length];
@@ -103,6 +109,7 @@ final class TextColumn {
     boolean csv = file.kind().format() == TableFormat.CSV;
     boolean anyNull = false;
     long beyondLong = 0;
+    built.start();
     for (int i = 0; i < count; i++) {
       int row = rows == null ? i : rows[i];
       int length = cellLengths[row];
@@ -111,7 +118,9 @@ final class TextColumn {
               || (parser != null && spelling.isNoValue(cells.bytes, cellStarts[row], length));
       anyNull |= nulls[i];
       try {
-        if (parser == null) {
+        if (nested != null) {
+          addNested(nested, cells.bytes, cellStarts[row], length);
+        } else if (parser == null) {
           starts[i] = nulls[i] ? 0 : cellStarts[row];
           lengths[i] = Math.max(0, length);
           utf8.require(cells.bytes, starts[i], lengths[i]);
@@ -146,6 +155,9 @@ final class TextColumn {
         throw file.located(e, cells.offsets[row], ", column \"%s\"".formatted(symbol.name()));
       }
     }
+    if (nested != null) {
+      return built.finish();
+    }
     boolean[] isNull = anyNull ? nulls : null;
     if (parser == null) {
       return new StringColumn(cells.bytes, starts, lengths, isNull);
@@ -153,6 +165,34 @@ final class TextColumn {
     return type.wide() && beyondLong != 0
         ? new WideColumn(high, low, isNull)
         : new LongColumn(low, isNull);
+  }
+
+  private void addNested(NestedJson json, byte[] bytes, int start, int length) {
+    if (length < 0 || spelling.isNoValue(bytes, start, length)) {
+      built.addNull();
+    } else {
+      utf8.require(bytes, start, length);
+      json.read(bytes, start, length, built);
+    }
+    built.endRow();
+  }
+
+  /** Adds a scalar that lies within a nested value. */
+  void addTo(NestedWriter out, byte[] bytes, int length) {
+    if (parser == null
+        ? spelling.isDeclaredNull(bytes, 0, length)
+        : spelling.isNoValue(bytes, 0, length)) {
+      out.addNull();
+    } else if (parser == null) {
+      out.addBytes(bytes, 0, length);
+    } else {
+      parse(parser, bytes, 0, length, false);
+      if (type.floating()) {
+        out.addReal(Reals.value(parser.low()));
+      } else {
+        out.addWide(type.wide() ? parser.high() : parser.low() >> 63, parser.low());
+      }
+    }
   }
 
   /** A number in JSON has its own syntax, whatever decimal mark the table declares. */

@@ -133,7 +133,8 @@ public record TextSample(
 
   /** About what it takes on the heap. */
   public int retainedBytes() {
-    return 1024 * (1 + columns.size());
+    return 1024 * (1 + columns.size())
+        + 256 * columns.values().stream().mapToInt(values -> values.nested.places()).sum();
   }
 
   private static final class SampledColumn {
@@ -248,6 +249,11 @@ public record TextSample(
 
     private void takeIn(SampledColumn column, int start, int length, boolean string) {
       byte[] bytes = cells.bytes;
+      if (csv || string || length == 0 || (bytes[start] != '[' && bytes[start] != '{')) {
+        column.values.nested.addScalar();
+      } else {
+        column.values.nested.add(bytes, start, length);
+      }
       byte[] name = column.nameBytes;
       column.echoes += Arrays.equals(name, 0, name.length, bytes, start, start + length) ? 1 : 0;
       if (csv) {

@@ -39,6 +39,7 @@ public final class TextValues {
   /** Two at most of the measures' shapes, such as 99:99. Values of one shape sort as text does. */
   private final Set<String> shapes = new HashSet<>();
 
+  final JsonShape nested = new JsonShape();
   private final VersionTwins twins = new VersionTwins();
   private @Nullable String twinsFrom;
 
@@ -208,6 +209,7 @@ public final class TextValues {
     dateSeparators.addAll(other.dateSeparators);
     guess = guess.merge(other.guess);
     twins.addAll(other.twins);
+    nested.addAll(other.nested);
     code = code == null ? other.code : code;
     version = version == null ? other.version : version;
     sawNoCode |= other.sawNoCode;
@@ -234,6 +236,9 @@ public final class TextValues {
   }
 
   public Type type() {
+    if (nested.type() instanceof Type type) {
+      return type;
+    }
     boolean datesClear = dateSeparators.isEmpty() || dateOrder() != null;
     boolean numbersClear = maybeThousands() == null && twins.shorter() == null && version == null;
     return datesClear && numbersClear && (code == null || sawNoCode) ? guess.type() : Type.VARCHAR;

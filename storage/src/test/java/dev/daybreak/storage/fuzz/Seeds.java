@@ -13,7 +13,13 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 public final class Seeds {
   private static final List<String> COLUMNS =
       List.of(
-          "flag, medium", "large, wide", "single, precise", "day, clock, moment", "label, name");
+          "flag, medium",
+          "large, wide",
+          "single, precise",
+          "day, clock, moment",
+          "label, name",
+          "numbers, lookup",
+          "items");
 
   private Seeds() {}
 
@@ -28,7 +34,9 @@ public final class Seeds {
   static List<byte[]> make(Path scratch) throws IOException {
     List<byte[]> seeds = new ArrayList<>();
     try (DuckFiles files = new DuckFiles(scratch)) {
-      files.db.execute("CREATE TABLE t AS " + DuckFiles.everyType(40));
+      files.db.execute(
+          "CREATE TABLE t AS FROM (%s) JOIN (%s) USING (id, tiny) ORDER BY id"
+              .formatted(DuckFiles.everyType(40), DuckFiles.nested(40)));
       for (String columns : COLUMNS) {
         String query = "SELECT " + columns + " FROM t";
         for (String options :

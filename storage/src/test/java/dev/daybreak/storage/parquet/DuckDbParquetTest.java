@@ -2,7 +2,6 @@ package dev.daybreak.storage.parquet;
 
 import static dev.daybreak.testkit.DuckDb.quote;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
@@ -88,11 +87,11 @@ class DuckDbParquetTest {
   }
 
   @Test
-  void aNestedColumnMattersOnlyWhenItIsUsed() {
+  void columnsBesideNestedOnesAreFound() {
     String query = "SELECT i a, {x: i, y: [i, i]} b, MAP {i: 'v'} c, -i d FROM range(5000) t(i)";
     Reading reading = Reading.of(files.write("nested.parquet", query, "FORMAT parquet"));
     files.assertSame(reading.select("d", "a").csv(), "SELECT d, a FROM (" + query + ")");
-    assertThatThrownBy(() -> reading.select("b").csv()).hasMessageContaining("\"b\"", "nested");
+    files.assertSame(reading.select("b").csv(), "SELECT b FROM (" + query + ")");
   }
 
   @Test

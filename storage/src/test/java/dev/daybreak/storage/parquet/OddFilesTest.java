@@ -100,11 +100,14 @@ class OddFilesTest {
   }
 
   @Test
-  void bytesAreTextUnlessTheirBoundsOrADeclarationSayOtherwise() throws IOException {
+  void bytesAreTextUnlessTheirWriterTheirBoundsOrADeclarationSayOtherwise() throws IOException {
     Path text =
         files.write("text.parquet", "SELECT encode('a' || repeat('é', 40)) b", "FORMAT parquet");
+    assertThat(Reading.of(text).columns()).containsExactly("b BLOB");
+    FooterEdits.edit(text, footer -> footer.setCreated_by("impala version 4.0"));
     assertThat(Reading.of(text).columns()).containsExactly("b VARCHAR");
     Path file = files.write("t.parquet", "SELECT '\\xFF'::BLOB b", "FORMAT parquet");
+    FooterEdits.edit(file, footer -> footer.setCreated_by("impala version 4.0"));
     assertThat(Reading.of(file).columns()).containsExactly("b BLOB");
     FooterEdits.edit(file, footer -> eachChunk(footer, ColumnMetaData::unsetStatistics));
     assertThatThrownBy(Reading.of(file)::csv).hasMessageContaining("declare it as BLOB");

@@ -96,7 +96,7 @@ public final class ChunkStatistics {
           bound.length == 0 || bound.length > 2 * Long.BYTES
               ? null
               : new Literal.Exact(column.type(), new BigInteger(bound));
-      case UINT64, INT96, INTERVAL, FLOAT16, UUID, NULL, UNREADABLE -> null;
+      case UINT64, INT96, INTERVAL, FLOAT16, UUID, NULL, NESTED, UNREADABLE -> null;
       default -> number(column, bound);
     };
   }

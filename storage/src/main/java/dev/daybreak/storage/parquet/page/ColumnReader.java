@@ -102,15 +102,20 @@ public final class ColumnReader {
 
   private void loadPage() {
     Page page = Objects.requireNonNull(pages).load();
-    Bytes values = page.values();
     levels = column.optional() ? new HybridDecoder(page.levels(), 1) : null;
+    startValues(page);
+    loaded = true;
+  }
+
+  /** Starts on the values of the chunk's current page. */
+  void startValues(Page page) {
+    Bytes values = page.values();
     codes = null;
     if (page.coded() && values.length() > 0) {
       codes = new HybridDecoder(values.after(1), values.array()[values.start()]);
     } else {
       plain.start(values, page.checked());
     }
-    loaded = true;
   }
 
   /** Returns how many rows are not null. Unless all are, {@code presence} then says which. */
@@ -118,7 +123,7 @@ public final class ColumnReader {
     return levels == null || levels.skipIfAll(1, rows) ? rows : presence.read(levels, rows);
   }
 
-  private void skipValues(int count) {
+  void skipValues(int count) {
     if (codes == null) {
       plain.skip(count);
     } else {
@@ -126,7 +131,7 @@ public final class ColumnReader {
     }
   }
 
-  private Column readValues(int consumed, int @Nullable [] at, int count) {
+  Column readValues(int consumed, int @Nullable [] at, int count) {
     if (codes == null) {
       return plain.read(consumed, at, count);
     }

@@ -27,6 +27,7 @@ public final class LoadedChunk {
   public long retainedBytes() {
     Set<byte[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Page page : pages) {
+      arrays.add(page.repetitions().array());
       arrays.add(page.levels().array());
       arrays.add(page.values().array());
     }

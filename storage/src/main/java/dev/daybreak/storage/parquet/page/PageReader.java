@@ -24,6 +24,7 @@ public final class PageReader extends Pages {
   private static final String DAMAGED = "a page header is damaged";
 
   private final FileColumn column;
+  private final Levels highest;
   private final CompressionCodec codec;
   private final ChunkInput input;
   private final Supplier<Buffer> decompressed;
@@ -42,6 +43,7 @@ public final class PageReader extends Pages {
    */
   public PageReader(
       FileColumn column,
+      Levels highest,
       CompressionCodec codec,
       ChunkInput input,
       Supplier<Buffer> decompressed,
@@ -49,6 +51,7 @@ public final class PageReader extends Pages {
       Buffer dictionaryText) {
     this.dictionaryText = dictionaryText;
     this.column = column;
+    this.highest = highest;
     this.codec = codec;
     this.input = input;
     this.decompressed = decompressed;
@@ -139,25 +142,38 @@ public final class PageReader extends Pages {
     Bytes values =
         decompress(
             body(codec == CompressionCodec.UNCOMPRESSED), header.getUncompressed_page_size());
+    Bytes repetitions = Bytes.EMPTY;
+    if (highest.repetition() > 0) {
+      repetitions = levelsAt(values, about.getRepetition_level_encoding());
+      values = values.after(Integer.BYTES + repetitions.length());
+    }
     Bytes levels = Bytes.EMPTY;
-    if (column.optional()) {
-      if (about.getDefinition_level_encoding() != Encoding.RLE) {
-        throw new MalformedException(
-            ErrorCode.NOT_SUPPORTED, "its nulls have an obsolete encoding. Write the file again");
-      }
-      levels = values.lengthPrefixed();
+    if (highest.definition() > 0) {
+      levels = levelsAt(values, about.getDefinition_level_encoding());
       values = values.after(Integer.BYTES + levels.length());
     }
-    return page(about.getNum_values(), required(about.getEncoding()), levels, values);
+    return page(about.getNum_values(), required(about.getEncoding()), repetitions, levels, values);
+  }
+
+  private static Bytes levelsAt(Bytes rest, @Nullable Encoding encoding) {
+    if (encoding != Encoding.RLE) {
+      throw new MalformedException(
+          ErrorCode.NOT_SUPPORTED, "its nulls have an obsolete encoding. Write the file again");
+    }
+    return rest.lengthPrefixed();
   }
 
   private Page loadV2(DataPageHeaderV2 about) {
     boolean lasting =
         codec == CompressionCodec.UNCOMPRESSED
             || !about.isIs_compressed()
-            || about.getDefinition_levels_byte_length() > MAX_COPIED_LEVELS;
+            || Math.max(
+                    about.getRepetition_levels_byte_length(),
+                    about.getDefinition_levels_byte_length())
+                > MAX_COPIED_LEVELS;
     Bytes body = body(lasting);
-    Bytes rest = body.after(about.getRepetition_levels_byte_length());
+    Bytes repetitions = body.first(about.getRepetition_levels_byte_length());
+    Bytes rest = body.after(repetitions.length());
     Bytes levels = rest.first(about.getDefinition_levels_byte_length());
     Bytes values = rest.after(levels.length());
     if (about.isIs_compressed()) {
@@ -167,20 +183,21 @@ public final class PageReader extends Pages {
     return page(
         about.getNum_values(),
         required(about.getEncoding()),
+        highest.repetition() == 0 ? Bytes.EMPTY : lasting ? repetitions : repetitions.copy(),
         lasting ? levels : levels.copy(),
         values);
   }
 
-  private Page page(int rows, Encoding encoding, Bytes levels, Bytes values) {
+  private Page page(int rows, Encoding encoding, Bytes repetitions, Bytes levels, Bytes values) {
     if (encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY) {
-      return new Page(rows, levels, values, true, true);
+      return new Page(rows, repetitions, levels, values, true, true);
     }
     Bytes plain = Transcoder.toPlain(encoding, values, rows, column, transcoded.get());
     // Short lengths look like ASCII too, so one quick pass clears most pages.
     boolean checked =
         column.storage() == Storage.STRING
             && Utf8.isAscii(plain.array(), plain.start(), plain.end());
-    return new Page(rows, levels, plain, false, checked);
+    return new Page(rows, repetitions, levels, plain, false, checked);
   }
 
   /** The stored page. Unless it must last until the next, it is good only for copying at once. */

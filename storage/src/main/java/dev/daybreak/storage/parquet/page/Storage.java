@@ -28,6 +28,8 @@ public enum Storage {
   UUID,
   /** The writer knew no type, and every value is null. */
   NULL,
-  /** Nested, or of a type that the engine lacks. */
+  /** A list, map or struct, whose leaves each have their own. */
+  NESTED,
+  /** Of a type that the engine lacks. */
   UNREADABLE
 }

@@ -1,0 +1,21 @@
+# Nested columns in Parquet
+
+The engine [holds a nested value as ordered bytes](nested-values.md), a row at a time. Parquet holds each leaf as a column, with levels that say where lists end and what is null.
+
+## Reading
+
+`NestedSchema` turns every form of list and map into one tree, so nothing after it knows the older forms. `Projection` matches that tree to the scan's type by name,
+after `ColumnsById` has given an Iceberg file's fields today's names. `Assembler` then walks the leaves that are needed, and writes each row's bytes.
+
+A leaf is read in blocks of entries that ignore rows, by the decoders that flat columns use. So a list of a million elements needs no larger buffer than any other, and may cross pages.
+A block's values are decoded only if one of them is wanted. The first leaf's levels decide the shape, and every other leaf's are checked against them, so a damaged file fails and gives no shifted values.
+A struct of which a file has no wanted field still needs one leaf, for its nulls and its lists' lengths.
+
+parquet-java's record assembly was not tried. It needs Hadoop's classes, and would have meant a second set of page readers, with other rules for calendars and statistics.
+
+## Writing
+
+`Shredder` appends levels and values to the buffers of flat columns, and each leaf is one page in each row group. A nested value counts four times its bytes towards a row group's 16 MiB,
+since a small number grows from two bytes to eight as it is taken apart. The bytes of flat outputs are unchanged.
+
+Manifests get no metrics of nested fields. Daybreak skips no file by them, and other engines then read the file.

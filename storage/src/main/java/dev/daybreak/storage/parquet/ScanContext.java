@@ -1,0 +1,26 @@
+package dev.daybreak.storage.parquet;
+
+import dev.daybreak.engine.memory.Reservation;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.storage.parquet.page.Windows;
+
+/**
+ * What the columns of one scan share.
+ *
+ * @param dropsNanos whether nanoseconds are rounded down, as for a job of 0.1.0
+ * @param batchRows the most values that a column decodes at once
+ */
+record ScanContext(
+    TableSchema.Origin origin,
+    boolean dropsNanos,
+    ChunkShelf shelf,
+    TaskContext task,
+    Reservation buffers,
+    Windows windows,
+    int batchRows) {
+  /** Whether the table's types were inferred, and so must not change any value. */
+  boolean inferred() {
+    return origin != TableSchema.Origin.DECLARED;
+  }
+}

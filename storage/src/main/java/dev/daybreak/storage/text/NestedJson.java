@@ -1,0 +1,202 @@
+package dev.daybreak.storage.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.daybreak.engine.nested.NestedReader;
+import dev.daybreak.engine.nested.NestedWriter;
+import dev.daybreak.engine.text.TextWriter;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.storage.source.MalformedException;
+import dev.daybreak.storage.source.ScanRequest;
+import dev.daybreak.storage.source.Utf8;
+import java.io.StringWriter;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
+
+/** Reads JSON text as a nested type, or as a part of one. An object is a struct or a map. */
+final class NestedJson {
+  /** A factory that outlives its files must not keep the names that it has met. */
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          .build();
+
+  private final Type type;
+  private final String path;
+  private final boolean inferred;
+  private final List<NestedJson> children;
+  private final Map<String, Integer> positions = new HashMap<>();
+  private final @Nullable TextColumn scalar;
+  private final TextWriter text = new TextWriter();
+
+  /** An object's keys come in any order, so a struct's fields wait here. */
+  private final NestedWriter fields = new NestedWriter();
+
+  private final int[] starts;
+  private final int[] ends;
+
+  NestedJson(String path, Type type, ScanRequest request) {
+    this.type = type;
+    this.path = path;
+    inferred = request.inferred();
+    children =
+        type.children().stream()
+            .map(child -> new NestedJson(path + "." + child.name(), child.type(), request))
+            .toList();
+    type.children().forEach(child -> positions.put(NameCase.fold(child.name()), positions.size()));
+    scalar = type.nested() ? null : new TextColumn(new Symbol(0, "\0" + path, type), request, 1);
+    starts = new int[children.size()];
+    ends = new int[starts.length];
+  }
+
+  static JsonParser parserOf(byte[] bytes, int start, int length) {
+    return JSON.createParser(ObjectReadContext.empty(), new String(bytes, start, length, UTF_8));
+  }
+
+  /** Adds the value that these bytes of UTF-8 spell. */
+  void read(byte[] bytes, int start, int length, NestedWriter out) {
+    try (JsonParser parser = parserOf(bytes, start, length)) {
+      MalformedException.require(parser.nextToken() != null, "it holds no JSON value");
+      read(parser, out);
+      MalformedException.require(parser.nextToken() == null, "it holds several JSON values");
+    } catch (JacksonException e) {
+      throw new MalformedException(
+          "it is not valid JSON (%s)"
+              .formatted(e.getOriginalMessage().lines().findFirst().orElse("")));
+    }
+  }
+
+  private void read(JsonParser parser, NestedWriter out) {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_NULL || type.equals(Type.UNTYPED)) {
+      parser.skipChildren();
+      out.addNull();
+      return;
+    }
+    if (!takes(token)) {
+      throw new MalformedException(
+          "%s is %s, which is no %s%s"
+              .formatted(
+                  path,
+                  Utf8.show(jsonOf(parser)),
+                  type,
+                  inferred
+                      ? ", the type that was inferred from the start of the files. Declare the table's columns"
+                      : ""));
+    }
+    if (scalar != null) {
+      readScalar(token.isStructStart() ? jsonOf(parser) : parser.getString(), out);
+      return;
+    }
+    out.open();
+    switch (type.kind()) {
+      case STRUCT -> readFields(parser, out);
+      case MAP -> readEntries(parser, out);
+      default -> {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          children.getFirst().read(parser, out);
+        }
+      }
+    }
+    out.close();
+  }
+
+  /** A declared VARCHAR takes any value, as its JSON text. */
+  private boolean takes(JsonToken token) {
+    return switch (type.kind()) {
+      case ARRAY -> token == JsonToken.START_ARRAY;
+      case MAP, STRUCT -> token == JsonToken.START_OBJECT;
+      case VARCHAR -> !inferred || token == JsonToken.VALUE_STRING;
+      case BINARY -> false;
+      default -> token.isScalarValue();
+    };
+  }
+
+  private static String jsonOf(JsonParser parser) {
+    var json = new StringWriter();
+    try (JsonGenerator generator = JSON.createGenerator(ObjectWriteContext.empty(), json)) {
+      generator.copyCurrentStructureExact(parser);
+    }
+    return json.toString();
+  }
+
+  private void readScalar(String value, NestedWriter out) {
+    if (scalar == null) {
+      throw new MalformedException("an object's key cannot be a " + type);
+    }
+    text.clear();
+    JsonRecords.append(value.toCharArray(), 0, value.length(), text);
+    scalar.addTo(out, text.bytes(), text.size());
+  }
+
+  private void readEntries(JsonParser parser, NestedWriter out) {
+    Set<String> keys = new HashSet<>();
+    for (String name; (name = parser.nextName()) != null; ) {
+      TextWriter key = fields.buffer();
+      key.clear();
+      children.getFirst().readScalar(name, fields);
+      if (new NestedReader().at(key.bytes(), 0).isNull()
+          || !keys.add(new String(key.bytes(), 0, key.size(), ISO_8859_1))) {
+        throw new MalformedException(
+            "the key %s of %s comes twice, or stands for null".formatted(Utf8.show(name), path));
+      }
+      out.open();
+      out.addEncoded(key.bytes(), 0, key.size());
+      parser.nextToken();
+      children.getLast().read(parser, out);
+      out.close();
+    }
+  }
+
+  private void readFields(JsonParser parser, NestedWriter out) {
+    Arrays.fill(ends, 0);
+    fields.buffer().clear();
+    for (String name; (name = parser.nextName()) != null; ) {
+      parser.nextToken();
+      if (!(positions.get(NameCase.fold(name)) instanceof Integer position)) {
+        requireUnwanted(name);
+        parser.skipChildren();
+      } else if (ends[position] > 0) {
+        throw new MalformedException(
+            "the key %s comes twice in %s, if case is ignored".formatted(Utf8.show(name), path));
+      } else {
+        starts[position] = fields.buffer().size();
+        children.get(position).read(parser, fields);
+        ends[position] = fields.buffer().size();
+      }
+    }
+    for (int i = 0; i < ends.length; i++) {
+      if (ends[i] == 0) {
+        out.addNull();
+      } else {
+        out.addEncoded(fields.buffer().bytes(), starts[i], ends[i]);
+      }
+    }
+  }
+
+  /** A key that the sample missed must not be dropped from a struct that is read whole. */
+  private void requireUnwanted(String key) {
+    if (inferred && children.stream().noneMatch(child -> child.type.equals(Type.UNTYPED))) {
+      throw new MalformedException(
+          "%s has a key %s that was not at the start of the files. Declare the column's fields, or declare it as VARCHAR to read its JSON text"
+              .formatted(path, Utf8.show(key)));
+    }
+  }
+}
