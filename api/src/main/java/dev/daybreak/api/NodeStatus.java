@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedBytes in runs on its disk
  * @param drainOrdered whether an operator has drained it, which lasts until that is undone
  * @param stopped whether it is down without having been lost, since it was drained first
- * @param reason why a worker is suspect, if that is known
+ * @param reason why a worker is suspect or still draining, if that is known
  */
 public record NodeStatus(
     String name,

@@ -31,7 +31,7 @@ public record PoolView(
       int slots,
       int tasksRunning,
       long storedBytes,
-      @Nullable String quarantinedFor) {
+      @Nullable String reason) {
     /** More tasks can have started, since one that waits or is paused lends its slot. */
     public int slotsInUse() {
       return Math.min(slots, tasksRunning);

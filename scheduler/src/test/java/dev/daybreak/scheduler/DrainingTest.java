@@ -32,6 +32,24 @@ class DrainingTest {
   }
 
   @Test
+  void theLastWorkerKeepsItsRunsForASuccessorAndSaysWhoseTheyAre() {
+    Rig rig = new Rig(1, 1);
+    rig.submit("job", Rig.scan(0, 20));
+    Held task = rig.on("w0").getFirst();
+    rig.begin(task);
+    rig.say("w0", new ToLeader.Leaving());
+    rig.finish(task);
+    rig.pass(3 * SECOND);
+    assertThat(rig.sent("w0", ToWorker.MayStop.class)).isEmpty();
+    assertThat(rig.scheduler.pool().workers().getFirst().reason()).contains("data of job job");
+
+    rig.start("w1");
+    rig.pass(SECOND);
+    assertThat(rig.disks.get("w1")).contains(task.order().run());
+    assertThat(rig.sent("w0", ToWorker.MayStop.class)).isNotEmpty();
+  }
+
+  @Test
   void onlyAnOperatorsDrainOutlastsARestart() {
     Rig rig = new Rig(2, 1);
     rig.tell(new Event.Drain("w1", true));

@@ -21,7 +21,7 @@ class StoreBlameTest {
     assertThat(rig.scheduler.pool().workers())
         .filteredOn(worker -> worker.state() == PoolView.State.SUSPECT)
         .singleElement()
-        .satisfies(worker -> assertThat(worker.quarantinedFor()).contains("denies", "the cause"));
+        .satisfies(worker -> assertThat(worker.reason()).contains("denies", "the cause"));
   }
 
   @Test

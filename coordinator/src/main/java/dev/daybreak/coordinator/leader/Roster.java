@@ -137,7 +137,7 @@ final class Roster {
               worker.storedBytes(),
               drainOrdered.contains(entry.name()),
               entry.stopped(),
-              worker.quarantinedFor()));
+              worker.reason()));
     }
     return List.copyOf(nodes.values());
   }

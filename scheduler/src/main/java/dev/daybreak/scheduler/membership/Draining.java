@@ -5,13 +5,20 @@ import dev.daybreak.scheduler.Command;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Attempts;
 import dev.daybreak.scheduler.lineage.Run;
+import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.replication.Replicator;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Empties a worker that is to be stopped: its tasks end, and its needed runs are copied away. */
 public final class Draining {
+  /** The notice may end first, so the stages whose bytes took most work to make go first. */
+  private static final Comparator<Run> COSTLIEST_FIRST =
+      Comparator.comparingDouble(run -> -microsPerByte(run.stage));
+
   private final State state;
   private final Attempts attempts;
   private final Replicator replicator;
@@ -59,7 +66,7 @@ public final class Draining {
         continue;
       }
       worker.unstarted().forEach(attempts::recall);
-      List<Run> stranded = worker.runs.stream().filter(Draining::stranded).toList();
+      List<Run> stranded = strandedOn(worker).sorted(COSTLIEST_FIRST).toList();
       stranded.forEach(replicator::enqueue);
       boolean drained =
           stranded.isEmpty() && worker.attempts.isEmpty() && adoption.undecidedOn(worker).isEmpty();
@@ -69,11 +76,22 @@ public final class Draining {
                 Command.Notice.Kind.DRAINED, member.name, "can be stopped", List.of()));
       }
       member.drained = drained;
-      // When the whole pool is stopping, runs have nowhere to go.
-      if (member.leaving && worker.attempts.isEmpty() && (drained || state.pool.usable.isEmpty())) {
+      // If no worker can take its runs, it waits out its notice, since its successor may yet join.
+      if (member.leaving && drained) {
         state.outbox.send(worker, new ToWorker.MayStop());
       }
     }
+  }
+
+  /** A stage's inputs may have to be made again too, which its depth stands for. */
+  private static double microsPerByte(StageState stage) {
+    long doneCost = stage.splits.totalCost() - stage.splits.missingCost();
+    return stage.depth * stage.micros(doneCost) / (stage.madeBytes + 1.0);
+  }
+
+  /** Its needed runs that only draining workers hold. */
+  public static Stream<Run> strandedOn(Worker worker) {
+    return worker.runs.stream().filter(Draining::stranded);
   }
 
   private static boolean stranded(Run run) {

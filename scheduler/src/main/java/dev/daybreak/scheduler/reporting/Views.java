@@ -10,6 +10,7 @@ import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Adoption;
+import dev.daybreak.scheduler.membership.Draining;
 import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Worker;
 import dev.daybreak.scheduler.sharing.Team;
@@ -217,7 +218,7 @@ public final class Views {
                 last.slots,
                 last.running,
                 last.disk.usedBytes(),
-                member.quarantined && last.live ? member.quarantinedFor : null));
+                last.live ? reasonOf(last) : null));
       }
     }
     return new PoolView(
@@ -236,6 +237,32 @@ public final class Views {
             .orElse(null),
         workers,
         teams());
+  }
+
+  /** Why it is set aside, or which job keeps it from being drained. */
+  private static @Nullable String reasonOf(Worker worker) {
+    Member member = worker.member;
+    if (!member.draining || member.drained) {
+      return member.quarantined ? member.quarantinedFor : null;
+    }
+    return Stream.concat(
+            worker.attempts.stream()
+                .map(task -> "It is running a task of job " + payer(task.job()) + "."),
+            Draining.strandedOn(worker)
+                .map(
+                    run ->
+                        "No other worker has yet taken its data of job "
+                            + payer(run.stage.job)
+                            + "."))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A shared stage is no job that people know, so one of its readers stands for it. */
+  private static String payer(Job job) {
+    return job.shared == null
+        ? job.id
+        : job.shared.readers.stream().map(Views::payer).findFirst().orElse(job.id);
   }
 
   private static PoolView.State stateOf(Member member) {
