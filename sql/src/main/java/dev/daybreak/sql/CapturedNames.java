@@ -9,9 +9,7 @@ import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.Unusable;
 import dev.daybreak.sql.bind.ValuelessColumns;
-import dev.daybreak.sql.syntax.Query;
-import dev.daybreak.sql.syntax.SqlText;
-import java.time.LocalDateTime;
+import dev.daybreak.sql.syntax.Script;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,11 +24,12 @@ final class CapturedNames {
 
   /** Each sampled table that lacks such a name has it as an unusable column. */
   static Map<String, PinnedTable> guard(
-      Query query, SqlText text, Map<String, PinnedTable> tables, Environment environment) {
+      Script script, Map<String, PinnedTable> tables, Environment environment) {
     Map<String, TableSchema> schemas = Maps.transformValues(tables, PinnedTable::schema);
-    LocalDateTime now = LocalDateTime.ofInstant(environment.now(), environment.zone());
+
     SetMultimap<String, String> names =
-        new ValuelessColumns(query, text, schemas, now, _ -> 0).namesPassedOn();
+        new ValuelessColumns(script, schemas, environment.now().atZone(environment.zone()), _ -> 0)
+            .namesPassedOn();
     Map<String, PinnedTable> marked = new TreeMap<>(tables);
     marked.replaceAll((name, table) -> marked(table, names.get(name)));
     return marked;

@@ -5,8 +5,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.syntax.Expression.Name;
-import dev.daybreak.sql.syntax.Query;
-import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TableNames;
 import java.util.Map;
@@ -20,15 +19,15 @@ import java.util.TreeSet;
 final class DoubtfulHeaders {
   private DoubtfulHeaders() {}
 
-  static void check(Query query, SqlText text, Map<String, TableSchema> tables) {
+  static void check(Script script, Map<String, TableSchema> tables) {
     if (tables.values().stream().allMatch(table -> table.text().headerDoubt() == null)) {
       return;
     }
-    Set<String> used = TableNames.usedBy(query, tables.keySet(), false, text);
+    Set<String> used = TableNames.usedBy(script, tables.keySet(), false);
     tables.forEach(
         (name, table) -> {
           if (used.contains(name) && table.text().headerDoubt() instanceof String doubt) {
-            Set<String> names = namesIn(query);
+            Set<String> names = namesIn(script);
             tables.values().stream()
                 .filter(other -> !other.url().equals(table.url()))
                 .forEach(other -> other.columns().forEach(column -> names.add(column.name())));
@@ -41,9 +40,9 @@ final class DoubtfulHeaders {
         });
   }
 
-  private static Set<String> namesIn(Query query) {
+  private static Set<String> namesIn(Script script) {
     Set<String> names = new TreeSet<>(NameCase.ORDER);
-    SyntaxTrees.find(query, Name.class).forEach(name -> names.addAll(name.parts()));
+    SyntaxTrees.find(script, Name.class).forEach(name -> names.addAll(name.parts()));
     return names;
   }
 }

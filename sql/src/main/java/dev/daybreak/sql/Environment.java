@@ -1,5 +1,7 @@
 package dev.daybreak.sql;
 
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Script;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -10,9 +12,19 @@ import java.util.Map;
  *
  * @param parameters the value of each {@code $name}, which is typed as a string literal would be
  */
-public record Environment(Instant now, ZoneId zone, Map<String, String> parameters) {
+public record Environment(
+    Instant now, ZoneId zone, Map<String, String> parameters, Language language) {
+  /** In DuckDB's dialect. */
+  public Environment(Instant now, ZoneId zone, Map<String, String> parameters) {
+    this(now, zone, parameters, Language.DUCKDB);
+  }
+
   /** In UTC, without parameters. */
   public static Environment at(Instant now) {
     return new Environment(now, ZoneOffset.UTC, Map.of());
+  }
+
+  Script parse(String sql) {
+    return Script.parse(sql, language, zone, parameters);
   }
 }

@@ -3,10 +3,8 @@ package dev.daybreak.sql;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema.Origin;
 import dev.daybreak.sql.syntax.Expression.Star;
-import dev.daybreak.sql.syntax.Parser;
-import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Source;
-import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.Map;
@@ -26,10 +24,9 @@ public final class PartialStars {
     if (tables.values().stream().noneMatch(PartialStars::isSampled)) {
       return tables;
     }
-    SqlText text = new SqlText(sql);
-    Query query = Parser.parse(text, environment.parameters());
-    if (SyntaxTrees.find(query, Syntax.class).noneMatch(PartialStars::isPartial)) {
-      return CapturedNames.guard(query, text, tables, environment);
+    Script script = environment.parse(sql);
+    if (SyntaxTrees.find(script, Syntax.class).noneMatch(PartialStars::isPartial)) {
+      return CapturedNames.guard(script, tables, environment);
     }
     Map<String, PinnedTable> marked = new TreeMap<>(tables);
     marked.replaceAll(

@@ -8,17 +8,15 @@ import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Parser;
-import dev.daybreak.sql.syntax.Query;
-import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.TableNames;
-import java.time.LocalDateTime;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /**
- * The way into this module. It parses the text, and resolves names, types and subqueries by
- * DuckDB's rules. Whatever is wrong with a query is thrown as a {@link SqlException}.
+ * The way into this module. It parses the text, and resolves names, types and subqueries by its
+ * dialect's rules. Whatever is wrong with a query is thrown as a {@link SqlException}.
  */
 public final class SqlCompiler {
   private SqlCompiler() {}
@@ -32,9 +30,7 @@ public final class SqlCompiler {
   /** The same. With a catalog, each {@code namespace.table} that is not known is among them too. */
   public static Set<String> tablesUsed(
       String sql, Set<String> knownTables, boolean hasCatalog, Environment environment) {
-    SqlText text = new SqlText(sql);
-    return TableNames.usedBy(
-        Parser.parse(text, environment.parameters()), knownTables, hasCatalog, text);
+    return TableNames.usedBy(environment.parse(sql), knownTables, hasCatalog);
   }
 
   /** The type that a name such as {@code DECIMAL(12,2)} means in a cast. */
@@ -56,16 +52,17 @@ public final class SqlCompiler {
       Map<String, TableSchema> tables,
       Environment environment,
       ToIntFunction<Select> misfits) {
-    SqlText text = new SqlText(sql);
-    Query query = Parser.parse(text, environment.parameters());
-    LocalDateTime now = LocalDateTime.ofInstant(environment.now(), environment.zone());
+    Script script = environment.parse(sql);
     try {
-      Select select = new ValuelessColumns(query, text, tables, now, misfits).bind();
-      DoubtfulHeaders.check(query, text, tables);
+      Select select =
+          new ValuelessColumns(
+                  script, tables, environment.now().atZone(environment.zone()), misfits)
+              .bind();
+      DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);
       return DoubtfulColumns.check(select, tables);
     } catch (SqlException e) {
-      UnusableColumns.blame(e, query, text, tables.values());
+      UnusableColumns.blame(e, script, tables.values());
       throw e;
     }
   }

@@ -7,7 +7,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.Unusable;
 import dev.daybreak.sql.syntax.Expression.Name;
-import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.Collection;
@@ -25,8 +25,7 @@ final class UnusableColumns {
   private UnusableColumns() {}
 
   /** Throws why a column that the query names is unusable, if that may explain the failure. */
-  static void blame(
-      SqlException failure, Query query, SqlText text, Collection<TableSchema> tables) {
+  static void blame(SqlException failure, Script script, Collection<TableSchema> tables) {
     Map<String, Unusable> unusable = new TreeMap<>(NameCase.ORDER);
     tables.forEach(table -> unusable.putAll(table.unusable()));
     if (failure.code() == ErrorCode.TYPE_MISMATCH
@@ -41,7 +40,8 @@ final class UnusableColumns {
     if (unusable.isEmpty()) {
       return;
     }
-    for (Name name : SyntaxTrees.find(query, Name.class).toList()) {
+    SqlText text = script.text();
+    for (Name name : SyntaxTrees.find(script, Name.class).toList()) {
       for (String part : suspects(name, failure, text)) {
         if (unusable.get(part) instanceof Unusable why) {
           throw text.error(why.code(), name, why.reason());

@@ -30,8 +30,11 @@ public boolean spark;
 }
 
 script : statement? (';' statement?)* EOF ;
+wholePath : path EOF ;
 wholeType : type EOF ;
 wholeFields : fields EOF ;
+wholeParameter : (parameterItem (',' parameterItem)*)? EOF ;
+parameterItem : '-'? literal | word (STRING | ('.' anyName)*) ;
 
 // Statements
 
@@ -61,7 +64,7 @@ command
     ('(' name comment? (',' name comment?)* ')')? tableOption* (AS query)?                # createView
   | CREATE (OR REPLACE)? (TEMP | TEMPORARY)? FUNCTION ifNotExists? path
     ( AS string (USING word string (',' word string)*)?
-    | '(' columnDefinitions? ')' (RETURNS (TABLE ('(' columnDefinitions ')')? | type))?
+    | '(' parameters=columnDefinitions? ')' (RETURNS (TABLE ('(' columns=columnDefinitions ')')? | type))?
       functionOption* RETURN (bareQuery | expr))                                          # createFunction
   | CREATE schema ifNotExists? target tableOption*                                        # createSchema
   | ALTER (TABLE | VIEW | schema) target partition? alteration                            # alter
@@ -135,7 +138,7 @@ simpleQuery
 row : '(' exprs ')' | '-'? literal ;
 select : SELECT (ALL | DISTINCT (ON '(' exprs ')')?)? items ;
 items : item (',' item)* ','? ;
-item : expr (starOption+ | AS (anyName | string) | word)? ;
+item : expr (starOption+ | AS (anyName | string | names) | word)? ;
 starOption : (EXCLUDE paths | EXCEPT pathList) | REPLACE '(' items ')' ;
 clauses : where? groupBy? (HAVING having=expr)? (WINDOW namedWindow (',' namedWindow)*)? (QUALIFY qualify=expr)? ;
 where : WHERE expr ;
@@ -336,6 +339,7 @@ QUOTED_NAME : '"' {!spark}? (~'"' | '""')* '"' | '`' (~'`' | '``')* '`' ;
 ARRAY_BRACKET : [aA] [rR] [rR] [aA] [yY] [ \t\r\n]* '[' {!spark}? ;
 WORD : LETTER (LETTER | [0-9$])* ;
 PARAMETER : '$' (LETTER | [0-9])+ ;
+REFERENCE : '${' [A-Za-z0-9_.:-]+ '}' {spark}? ;
 // These two are only the openings. Lexer finds their ends.
 DOLLAR_STRING : '$' ([A-Za-z_] [A-Za-z_0-9]*)? '$' ;
 BLOCK_COMMENT : '/*' ;

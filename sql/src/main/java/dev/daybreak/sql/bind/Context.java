@@ -4,28 +4,43 @@ import com.google.common.collect.Sets;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.TimeFunctions;
+import dev.daybreak.sql.scalar.Unrounded;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Limits;
+import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.SqlText;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** What all parts of one statement share while it is bound. */
 final class Context {
   final SqlText text;
   final Map<String, TableSchema> tables;
-  final LocalDateTime now;
-  final Dialect dialect = Dialect.DUCKDB;
+  final Dialect dialect;
+
+  /** Whether names and clauses follow Spark's rules. Those of values are the dialect's. */
+  final boolean spark;
+
   final Ids ids = new Ids(0);
   final Subqueries subqueries = new Subqueries(this);
 
@@ -41,18 +56,61 @@ final class Context {
   /** The parameters whose values are written as numbers are, by identity. */
   final Set<Expr> numberParameters = Sets.newIdentityHashSet();
 
+  Session session = Session.EMPTY;
+  int definitionDepth;
   int expressionsBound;
+  private final ZonedDateTime now;
   private long size;
 
   Context(
-      SqlText text,
+      Script script,
       Map<String, TableSchema> tables,
-      LocalDateTime now,
+      ZonedDateTime now,
       Map<ValuelessColumns.Name, Type> valuelessTypes) {
     this.valuelessTypes = valuelessTypes;
-    this.text = text;
+    this.text = script.text();
     this.tables = tables;
-    this.now = now;
+    SparkSettings settings = script.spark();
+    this.spark = settings != null;
+    this.dialect =
+        settings == null ? Dialect.DUCKDB : new SparkDialect(settings.ansi(), settings.zone());
+    this.now = settings == null ? now : now.withZoneSameInstant(settings.zone());
+  }
+
+  /** The value of a function without arguments, if it reads the pinned clock. */
+  Optional<Expr> clock(String name) {
+    if (!spark) {
+      return TimeFunctions.clock(name, now.toLocalDateTime());
+    }
+    return switch (name) {
+      case "current_date", "curdate" -> TimeFunctions.clock("current_date", now.toLocalDateTime());
+      case "localtimestamp" -> TimeFunctions.clock(name, now.toLocalDateTime());
+      case "current_timestamp", "now" ->
+          TimeFunctions.clock(name, LocalDateTime.ofInstant(now.toInstant(), ZoneOffset.UTC));
+      case "unix_timestamp" -> Optional.of(Build.bigint(now.toEpochSecond()));
+      default -> Optional.empty();
+    };
+  }
+
+  Expr cast(Expr value, Type type) {
+    return dialect.cast(Function.CAST, value, type);
+  }
+
+  Expr equal(Expr left, Expr right) {
+    return dialect.call("=", List.of(left, right));
+  }
+
+  /**
+   * The values of one column, cast to one type.
+   *
+   * @param orText whether DuckDB lets unlike types meet as strings there
+   */
+  List<Expr> unify(List<Expr> values, boolean orText) {
+    if (spark && !values.stream().allMatch(Literals::isUntypedNull)) {
+      return dialect.unify(values);
+    }
+    Type type = Coercion.common(values, orText);
+    return values.stream().map(value -> Unrounded.to(type, value)).toList();
   }
 
   /** Notes a name that is resolved in the scope. */

@@ -9,6 +9,7 @@ import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Build;
@@ -18,10 +19,10 @@ import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Intervals;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
-import dev.daybreak.sql.scalar.TimeFunctions;
 import dev.daybreak.sql.syntax.Advice;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.AliasedColumns;
 import dev.daybreak.sql.syntax.Expression.Case;
 import dev.daybreak.sql.syntax.Expression.Cast;
 import dev.daybreak.sql.syntax.Expression.Constant;
@@ -46,8 +47,8 @@ import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Syntax;
+import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TypeName;
-import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +56,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +77,7 @@ final class ExprBinder {
   final List<Ordering> rowOrder;
   final Shapes shapes;
 
-  private final Context context;
+  final Context context;
   private final SqlText text;
   private final Scope scope;
   private final Memberships tests;
@@ -88,6 +90,14 @@ final class ExprBinder {
   /** Where each column was first named outside an aggregate. */
   private final Map<Expr, Name> mentions = new HashMap<>();
 
+  /** What a name means that is both an output's alias and a column. Only Spark has the last two. */
+  enum Aliases {
+    AFTER_COLUMNS,
+    BEFORE_COLUMNS,
+    HIDDEN
+  }
+
+  private Aliases aliasRule = Aliases.AFTER_COLUMNS;
   private boolean mayUnnest;
   private @Nullable Table unnested;
   private boolean afterGrouping;
@@ -136,6 +146,25 @@ final class ExprBinder {
     afterGrouping = aggregation.isNeeded();
   }
 
+  /** Binds a clause in which Spark has its own rule for aliases. */
+  <T> T inSparkWith(Aliases rule, Supplier<T> clause) {
+    aliasRule = context.spark ? rule : Aliases.AFTER_COLUMNS;
+    T bound = clause.get();
+    aliasRule = Aliases.AFTER_COLUMNS;
+    return bound;
+  }
+
+  private Map<String, Alias> visibleAliases() {
+    return aliasRule == Aliases.HIDDEN ? Map.of() : aliases;
+  }
+
+  private boolean meansAlias(Expression node) {
+    return aliasRule == Aliases.BEFORE_COLUMNS
+        && aggregateDepth == 0
+        && SyntaxTrees.find(node, Name.class)
+            .anyMatch(name -> aliases.containsKey(Names.fold(name.toString())));
+  }
+
   Optional<Name> mentionOf(Symbol column) {
     return Optional.ofNullable(mentions.get(column));
   }
@@ -179,7 +208,7 @@ final class ExprBinder {
   }
 
   Expr bindCondition(Expression node) {
-    return text.at(node, () -> Coercion.condition(bind(node)));
+    return text.at(node, () -> context.dialect.condition(bind(node)));
   }
 
   boolean usesAggregate(Expr expr) {
@@ -221,7 +250,8 @@ final class ExprBinder {
   private Expr bindKeyOrOperand(Expression node) {
     if (!(node instanceof Name || node instanceof Constant)
         && seesKeys()
-        && !nested.usesParameter(node)) {
+        && !nested.usesParameter(node)
+        && !meansAlias(node)) {
       Optional<Expr> key = text.at(node, () -> aggregation.keys().withShape(shapes.of(node)));
       if (key.isPresent()) {
         context.charge(key.get());
@@ -267,7 +297,11 @@ final class ExprBinder {
 
     String folded = Names.fold(name.toString());
     Optional<Expr> alias =
-        Optional.ofNullable(name.isSimple() ? aliases.get(folded) : null).map(this::valueOf);
+        Optional.ofNullable(name.isSimple() ? visibleAliases().get(folded) : null)
+            .map(this::valueOf);
+    if (alias.isPresent() && meansAlias(name)) {
+      return alias.get();
+    }
     if (alias.isPresent()
         && afterGrouping
         && aggregateDepth == 0
@@ -288,15 +322,17 @@ final class ExprBinder {
             .or(
                 () ->
                     folded.startsWith("current_") || folded.startsWith("local")
-                        ? TimeFunctions.clock(folded, context.now)
+                        ? context.clock(folded)
                         : Optional.empty())
+            .or(() -> context.session.variable(folded, context))
             .orElseThrow(
                 () ->
                     text.unknown(
                         name,
                         "column",
                         name.toString(),
-                        Stream.concat(scope.names(!name.isSimple()), aliases.keySet().stream())
+                        Stream.concat(
+                                scope.names(!name.isSimple()), visibleAliases().keySet().stream())
                             .toList()));
     if (aggregateDepth == 0) {
       mentions.putIfAbsent(value, name);
@@ -318,10 +354,10 @@ final class ExprBinder {
       case Name name -> columnOrField(name);
       case Null _ -> Literals.NULL;
       case Truth truth -> Literal.of(truth.value());
-      case Numeral number -> number(number.written());
+      case Numeral number -> context.dialect.number(number.written());
       case Text string -> string(string);
       case Invocation call -> call(call);
-      case Cast cast when !(cast.type() instanceof TypeName.Simple) ->
+      case Cast cast when context.spark || !(cast.type() instanceof TypeName.Simple) ->
           context.dialect.cast(
               cast.lenient() ? Function.TRY_CAST : Function.CAST,
               bind(cast.value()),
@@ -332,7 +368,7 @@ final class ExprBinder {
               bindOperand(cast.value()),
               cast.type().toString());
       case Case choice ->
-          Functions.choose(
+          context.dialect.choose(
               tests.conditions(choice),
               Nodes.concat(choice.thens(), List.of(choice.otherwise())).stream()
                   .map(this::bindOperand)
@@ -350,7 +386,7 @@ final class ExprBinder {
                   row.items()));
       case Member member -> context.dialect.field(bind(member.owner()), member.name());
       case Expression.Lambda _ -> throw misplaced(node, "A lambda cannot stand here.");
-      case Aliased _, NamedArgument _ ->
+      case Aliased _, AliasedColumns _, NamedArgument _ ->
           throw misplaced(node, "This value cannot be given a name here.");
       case Star _ -> throw misplaced(node, "A star cannot stand inside an expression.");
       case EveryColumn _ -> throw misplaced(node, "ALL cannot stand here.");
@@ -359,13 +395,6 @@ final class ExprBinder {
 
   private SqlException misplaced(Expression node, String message) {
     return text.error(ErrorCode.SYNTAX_ERROR, node, message);
-  }
-
-  static Expr number(String written) {
-    // Adding zero takes the sign from -0e0.
-    return Names.fold(written).contains("e")
-        ? Build.real(Double.parseDouble(written) + 0.0)
-        : Literals.exact(new BigDecimal(written));
   }
 
   private Literal string(Text written) {
@@ -380,7 +409,7 @@ final class ExprBinder {
     List<Expression> args = call.args();
     if (call.isConnective()) {
       // A part of the chain is no key of GROUP BY, even in parentheses.
-      return Functions.call(
+      return context.dialect.call(
           call.name(),
           args.stream()
               .map(
@@ -390,7 +419,8 @@ final class ExprBinder {
                           : bind(term))
               .toList());
     }
-    return call.isOperator()
+    return !context.spark
+            && call.isOperator()
             && COMPARE_ROWS.contains(call.name())
             && args.stream().allMatch(Row.class::isInstance)
         ? Comparisons.ofRows(call.name(), tests.row(args.getFirst()), tests.row(args.getLast()))
@@ -401,7 +431,8 @@ final class ExprBinder {
     if (call.window() != null || Generators.generates(call)) {
       nested.requireNoParameter(call);
     }
-    Optional<Expr> ofList = nested.special(call);
+    Optional<Expr> ofList =
+        nested.special(call).or(() -> context.session.call(call, this, context));
     if (ofList.isPresent()) {
       return ofList.get();
     }
@@ -413,25 +444,30 @@ final class ExprBinder {
       return columns.getFirst().value();
     }
     Optional<String> advice = Advice.forFunction(call.name());
-    if (advice.isPresent()) {
+    if (advice.isPresent() && !context.spark) {
       throw text.error(ErrorCode.NOT_SUPPORTED, call, advice.get());
     }
     String name = call.name();
     List<Expression> args = call.args();
     if (call.ignoreNulls() && call.window() == null) {
+      if (context.spark && name.matches("(first|last)(_value)?|any_value")) {
+        return aggregate(call.with(name, Nodes.concat(args, List.of(new Truth(call.at(), true)))));
+      }
       throw text.unsupported(call, "IGNORE NULLS outside a window function");
     }
     if (call.window() != null) {
       return windowBinder.bind(call, call.window());
     }
-    if (Aggregates.names().contains(name)) {
+    if (context.dialect.aggregates().contains(name)) {
       return aggregate(call);
     }
     if (WindowBinder.FUNCTIONS.contains(name)) {
       throw text.error(ErrorCode.SYNTAX_ERROR, call, name + " needs an OVER clause.");
     }
-    Optional<Expr> clock = TimeFunctions.clock(name, context.now).filter(_ -> args.isEmpty());
-    if (clock.isEmpty() && !Functions.names().contains(name) && !SPECIAL_FUNCTIONS.contains(name)) {
+    Optional<Expr> clock = context.clock(name).filter(_ -> args.isEmpty());
+    if (clock.isEmpty()
+        && !context.dialect.functions().contains(name)
+        && !SPECIAL_FUNCTIONS.contains(name)) {
       throw call.isOperator()
           ? text.unsupported(call, "The operator " + name.toUpperCase(Locale.ROOT))
           : text.unknown(call, "function", name, functionNames());
@@ -440,15 +476,21 @@ final class ExprBinder {
 
     if (name.equals("age") && args.size() == 1) {
       return Functions.call(
-          name,
-          List.of(TimeFunctions.clock("today", context.now).orElseThrow(), bind(args.getFirst())));
+          name, List.of(context.clock("today").orElseThrow(), bind(args.getFirst())));
     }
     if (name.equals("grouping") || name.equals("grouping_id")) {
-      return aggregation.grouping(
-          args.stream().map(arg -> requirePerRow(bindKeyOrOperand(arg), arg, "GROUPING")).toList());
+      Expr bits =
+          aggregation.grouping(
+              args.stream()
+                  .map(arg -> requirePerRow(bindKeyOrOperand(arg), arg, "GROUPING"))
+                  .toList());
+      return context.spark && name.equals("grouping") ? Coercion.to(Type.TINYINT, bits) : bits;
     }
     if (clock.isPresent()) {
       return clock.get();
+    }
+    if (context.spark) {
+      return context.dialect.call(name, nested.arguments(call, this::bindOperand));
     }
     return DigitColumns.call(
         context,
@@ -471,9 +513,12 @@ final class ExprBinder {
   }
 
   /** Without the operators, whose names are symbols or several words. */
-  private static List<String> functionNames() {
+  private List<String> functionNames() {
     return Stream.of(
-            Functions.names(), Aggregates.names(), WindowBinder.FUNCTIONS, SPECIAL_FUNCTIONS)
+            context.dialect.functions(),
+            context.dialect.aggregates(),
+            WindowBinder.FUNCTIONS,
+            SPECIAL_FUNCTIONS)
         .flatMap(Set::stream)
         .filter(name -> name.matches("\\w+"))
         .toList();
@@ -481,7 +526,8 @@ final class ExprBinder {
 
   private Expr aggregate(Invocation call) {
     // Spark's way to ask for a value that is not null.
-    if (call.name().equals("first")
+    if (!context.spark
+        && call.name().equals("first")
         && call.args().size() == 2
         && call.args().getLast() instanceof Truth skip
         && skip.value()) {
@@ -502,7 +548,9 @@ final class ExprBinder {
                         key.nullsFirst()))
             .toList();
     Expr filter =
-        call.filter() == null ? null : Coercion.condition(bindPerRow(call.filter(), "FILTER"));
+        call.filter() == null
+            ? null
+            : context.dialect.condition(bindPerRow(call.filter(), "FILTER"));
     aggregateDepth--;
     if (ownColumnsNamed == named) {
       requireNotOuter(
@@ -518,8 +566,11 @@ final class ExprBinder {
           "With DISTINCT, an aggregate can be ordered by its arguments only.");
     }
     boolean inherits =
-        order.isEmpty() && !args.isEmpty() && !call.distinct() && Aggregates.seesOrder(call.name());
-    return Aggregates.call(
+        order.isEmpty()
+            && !args.isEmpty()
+            && !call.distinct()
+            && (Aggregates.seesOrder(call.name()) || WindowBinder.FUNCTIONS.contains(call.name()));
+    return context.dialect.aggregate(
         call.name(),
         args,
         inherits ? rowOrder : order,
@@ -543,7 +594,7 @@ final class ExprBinder {
     nested.requireNoParameter(query);
     Keys keys = aggregation.keys();
     List<Column> named =
-        aliases.entrySet().stream()
+        visibleAliases().entrySet().stream()
             .map(
                 alias ->
                     Column.of(alias.getKey(), keys.keepingNullUntyped(valueOf(alias.getValue()))))

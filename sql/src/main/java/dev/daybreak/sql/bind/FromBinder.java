@@ -16,9 +16,7 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
-import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Dialect;
-import dev.daybreak.sql.scalar.Functions;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
@@ -310,14 +308,21 @@ final class FromBinder {
     names.forEach(name -> pairs.put(column(left, name, text), column(right, name, text)));
     List<Expr> conditions =
         pairs.entrySet().stream()
-            .map(pair -> Comparisons.equal(pair.getKey().value(), pair.getValue().value()))
+            .map(pair -> context.equal(pair.getKey().value(), pair.getValue().value()))
             .toList();
     Relation rows = new Relation(context, joinOn(kind, left.node(), right.node(), conditions));
+    // Spark puts the joined columns first.
+    List<Column> ordered =
+        context.spark
+            ? Nodes.concat(
+                pairs.keySet(),
+                left.columns().stream().filter(column -> !pairs.containsKey(column)).toList())
+            : left.columns();
     if (!kind.emitsRight()) {
-      return new Table(rows.node(), left.columns());
+      return new Table(rows.node(), ordered);
     }
     List<Column> columns = new ArrayList<>();
-    for (Column column : Nodes.concat(left.columns(), right.columns())) {
+    for (Column column : Nodes.concat(ordered, right.columns())) {
       Column partner = pairs.get(column);
       if (partner != null) {
         columns.add(
@@ -330,7 +335,7 @@ final class FromBinder {
                           ? partner.value()
                           : rows.compute(
                                   List.of(
-                                      Functions.call(
+                                      context.dialect.call(
                                           "coalesce", List.of(column.value(), partner.value()))))
                               .getFirst();
                   default -> column.value();

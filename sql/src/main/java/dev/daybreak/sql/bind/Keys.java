@@ -1,7 +1,9 @@
 package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.sql.scalar.Literals;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -48,7 +50,8 @@ final class Keys {
     this.sets = sets;
   }
 
-  static Keys of(List<Set<Key>> asWritten, Context context) {
+  /** The listed keys come first, and may be in no set. */
+  static Keys of(List<Key> listed, List<Set<Key>> asWritten, Context context) {
     List<Set<Key>> sets = withTwinsMatched(asWritten);
     // An alias and its expression are one key, unless a set has both.
     Set<Key> apart = new HashSet<>();
@@ -57,7 +60,7 @@ final class Keys {
     }
     Map<Key, Expr> distinct = new HashMap<>();
     Map<Key, Expr> standIns = new LinkedHashMap<>();
-    for (Set<Key> set : sets) {
+    for (Collection<Key> set : Nodes.<Collection<Key>>concat(List.of(listed), sets)) {
       for (Key key : set) {
         standIns.put(
             key,

@@ -9,9 +9,11 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.ForeignTextFunctions;
 import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.Case;
 import dev.daybreak.sql.syntax.Expression.In;
 import dev.daybreak.sql.syntax.Expression.LikeAny;
+import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Quantified;
 import dev.daybreak.sql.syntax.Expression.Row;
 import dev.daybreak.sql.syntax.Expression.Subquery;
@@ -20,6 +22,7 @@ import dev.daybreak.sql.syntax.Invocation;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Binds the tests of a value, or a row of values, against several: IN, ANY and LIKE ANY. */
 final class Memberships {
@@ -52,6 +55,11 @@ final class Memberships {
 
   /** Leaves any NOT to the caller. */
   Expr in(In test) {
+    if (context.spark && test.among() instanceof Row candidates) {
+      return context.dialect.in(
+          exprs.bind(unnamed(test.value())),
+          exprs.bindAll(candidates.items().stream().map(Memberships::unnamed).toList()));
+    }
     List<Expr> values = row(test.value());
     if (test.among() instanceof Subquery(var _, var query)) {
       return values.size() == 1
@@ -77,6 +85,18 @@ final class Memberships {
             .toList());
   }
 
+  /** Spark's rows are structs, and the names of their fields must not keep them from meeting. */
+  private static Expression unnamed(Expression value) {
+    return value instanceof Row(var at, var items)
+        ? new Row(
+            at,
+            IntStream.range(0, items.size())
+                .<Expression>mapToObj(
+                    i -> new Aliased(at, items.get(i), new Name(at, "col" + (i + 1))))
+                .toList())
+        : value;
+  }
+
   /** One test for each pattern. */
   Expr like(LikeAny test) {
     Expr value = exprs.bind(test.value());
@@ -84,7 +104,15 @@ final class Memberships {
     return Exprs.connect(
         test.all() ? Function.AND : Function.OR,
         exprs.bindAll(test.patterns()).stream()
-            .map(pattern -> ForeignTextFunctions.like(test.operator(), value, pattern, escape))
+            .map(
+                pattern ->
+                    context.spark
+                        ? context.dialect.call(
+                            test.operator(),
+                            escape == null
+                                ? List.of(value, pattern)
+                                : List.of(value, pattern, escape))
+                        : ForeignTextFunctions.like(test.operator(), value, pattern, escape))
             .toList());
   }
 
@@ -92,7 +120,7 @@ final class Memberships {
    * The conditions of a CASE. In {@code CASE '9' WHEN x}, the text has one type for all branches.
    */
   List<Expr> conditions(Case choice) {
-    if (!(choice.subject() instanceof Text subject)) {
+    if (context.spark || !(choice.subject() instanceof Text subject)) {
       return exprs.bindAll(choice.conditions());
     }
     Expr value = exprs.bind(subject);

@@ -8,12 +8,15 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.syntax.ColumnNames;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.Case;
 import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.Null;
 import dev.daybreak.sql.syntax.Expression.Row;
 import dev.daybreak.sql.syntax.Expression.Text;
 import dev.daybreak.sql.syntax.Expression.Truth;
@@ -22,6 +25,7 @@ import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Source;
+import dev.daybreak.sql.syntax.SparkColumnNames;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +43,19 @@ final class Pivots {
 
   /** Groups by the columns that the clause does not name. */
   Table pivot(Table source, Source.Pivot pivot, Scope scope) {
+    Table table = pivot(source, pivot, scope, false);
+    // If all its aggregates are numbers, Spark gives null for an entry that has no rows, even as a
+    // count.
+    boolean nullIfAbsent =
+        context.spark
+            && table.values().reversed().stream()
+                .limit(pivot.aggregates().size())
+                .map(Expr::type)
+                .allMatch(type -> Coercion.isNumber(type) || type.equals(Type.BOOLEAN));
+    return nullIfAbsent ? pivot(source, pivot, scope, true) : table;
+  }
+
+  private Table pivot(Table source, Source.Pivot pivot, Scope scope, boolean nullIfAbsent) {
     Position at = pivot.at();
     List<Name> axes = pivot.axes();
     Set<String> used =
@@ -70,11 +87,21 @@ final class Pivots {
               ErrorCode.SYNTAX_ERROR, aggregate, "PIVOT takes calls of aggregates only.");
         }
         String name = nameOf(entry);
-        if (aggregate instanceof Aliased || pivot.aggregates().size() > 1) {
+        if ((aggregate instanceof Aliased && !context.spark) || pivot.aggregates().size() > 1) {
           name += "_" + nameOf(aggregate);
         }
         context.count(1);
-        items.add(new Aliased(at, call.filteredBy(matches), new Name(at, name)));
+        Expression value = call.filteredBy(matches);
+        if (nullIfAbsent) {
+          value =
+              new Case(
+                  at,
+                  null,
+                  List.of(Invocation.function(at, "bool_or", List.of(matches))),
+                  List.of(value),
+                  new Null(at));
+        }
+        items.add(new Aliased(at, value, new Name(at, name)));
       }
     }
     var select =
@@ -85,7 +112,7 @@ final class Pivots {
             items,
             null,
             null,
-            new Query.GroupBy(keys, false, false),
+            new Query.GroupBy(List.of(), keys, false, false),
             null,
             List.of(),
             null);
@@ -113,14 +140,15 @@ final class Pivots {
         Streams.zip(
                 unpivot.labels().stream(),
                 turned.stream(),
-                (label, column) -> label.map(Pivots::nameOf).orElse(column.name()))
+                (label, column) -> label.map(this::nameOf).orElse(column.name()))
             .toList();
     List<Column> kept =
         source.columns().stream()
             .filter(column -> !column.qualifiedOnly() && !turned.contains(column))
             .toList();
     Relation rows = new Relation(context, source.node());
-    List<Symbol> values = rows.compute(Coercion.unify(turned.stream().map(Column::value).toList()));
+    List<Symbol> values =
+        rows.compute(context.dialect.unify(turned.stream().map(Column::value).toList()));
     List<List<Expr>> projections = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {
       List<Expr> row = new ArrayList<>(kept.stream().map(Column::value).toList());
@@ -167,13 +195,14 @@ final class Pivots {
     return entry instanceof Aliased named ? named.value() : entry;
   }
 
-  private static String nameOf(Expression entry) {
+  private String nameOf(Expression entry) {
     return switch (entry) {
       case Aliased named -> named.name().last();
-      case Row row -> row.items().stream().map(Pivots::nameOf).collect(Collectors.joining("_"));
+      case Row row -> row.items().stream().map(this::nameOf).collect(Collectors.joining("_"));
       case Text text -> text.value();
       case Truth truth -> Boolean.toString(truth.value());
-      default -> ColumnNames.of(entry);
+      case Null _ when context.spark -> "null";
+      default -> context.spark ? SparkColumnNames.of(entry) : ColumnNames.of(entry);
     };
   }
 }

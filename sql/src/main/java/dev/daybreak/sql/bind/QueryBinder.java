@@ -1,6 +1,5 @@
 package dev.daybreak.sql.bind;
 
-import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -10,13 +9,12 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
-import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
-import dev.daybreak.sql.scalar.Unrounded;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Query.SetOperator;
+import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.TableNames;
 import java.util.ArrayDeque;
@@ -38,11 +36,13 @@ public final class QueryBinder {
   }
 
   /** Binds the query that a job runs. */
-  static Select bindStatement(Query query, Context context) {
+  static Select bindStatement(Script script, Context context) {
+    Session.define(script, context);
+    Query query = script.query();
     return context.text.at(
         query,
         () -> {
-          Table table = new QueryBinder(context).bind(query, Scope.EMPTY);
+          Table table = new QueryBinder(context).bind(query, context.session.views());
           Relation rows = new Relation(context, table.node());
           List<Symbol> columns = rows.compute(table.values());
           Trees.charge(rows.node(), context);
@@ -172,30 +172,29 @@ public final class QueryBinder {
             "This row must have %d values, as the first has.".formatted(width));
       }
     }
+    List<List<Expr>> typed =
+        IntStream.range(0, width)
+            .mapToObj(i -> context.unify(rows.stream().map(row -> row.get(i)).toList(), false))
+            .toList();
+    List<List<Expr>> typedRows =
+        IntStream.range(0, rows.size())
+            .mapToObj(i -> typed.stream().map(column -> column.get(i)).toList())
+            .toList();
     List<Symbol> columns =
         IntStream.range(0, width)
-            .mapToObj(
-                i ->
-                    context.ids.symbol(
-                        "col" + i,
-                        Coercion.common(rows.stream().map(row -> row.get(i)).toList(), false)))
+            .mapToObj(i -> context.ids.symbol("col" + i, typed.get(i).getFirst().type()))
             .toList();
     List<String> names = columns.stream().map(Symbol::name).toList();
     if (rows.stream().anyMatch(row -> !Exprs.symbols(row).isEmpty())) {
       return Table.of(
-          new Node.Union(rows.stream().map(row -> computedRow(row, columns)).toList(), columns),
-          names);
+          new Node.Union(typedRows.stream().map(this::computedRow).toList(), columns), names);
     }
     List<List<Literal>> literals =
-        rows.stream()
+        typedRows.stream()
             .map(
                 row ->
-                    Streams.zip(
-                            columns.stream(),
-                            row.stream(),
-                            (column, value) ->
-                                Literals.constant(
-                                    Unrounded.to(column.type(), value), "A value in VALUES"))
+                    row.stream()
+                        .map(value -> Literals.constant(value, "A value in VALUES"))
                         .toList())
             .toList();
     return new Table(
@@ -211,9 +210,7 @@ public final class QueryBinder {
             .toList());
   }
 
-  private Node computedRow(List<Expr> values, List<Symbol> columns) {
-    List<Expr> typed =
-        Streams.zip(columns.stream().map(Symbol::type), values.stream(), Unrounded::to).toList();
+  private Node computedRow(List<Expr> typed) {
     Relation row = new Relation(context, FromBinder.ONE_ROW);
     row.joinSubqueries(typed);
     return new Node.Project(row.node(), context.symbolsLike(typed), typed);

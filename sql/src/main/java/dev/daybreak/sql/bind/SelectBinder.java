@@ -88,20 +88,28 @@ final class SelectBinder {
     rows.where(
         where == null
             ? Exprs.TRUE
-            : exprs.requirePerRow(exprs.bindCondition(where), where, "WHERE"));
+            : exprs.requirePerRow(
+                exprs.inSparkWith(ExprBinder.Aliases.HIDDEN, () -> exprs.bindCondition(where)),
+                where,
+                "WHERE"));
     Expression having = select.having();
     Query.GroupBy groupBy = select.groupBy();
     List<Set<Key>> sets = groupBy == null ? List.of(Set.of()) : groupingSets(groupBy);
+    List<Key> listed =
+        groupBy == null ? List.of() : groupBy.listed().stream().map(outputs::key).toList();
     // An ALL that finds no key groups nothing, in DuckDB.
     boolean groups = groupBy != null && !(isEveryColumn(groupBy) && sets.getFirst().isEmpty());
+    if (sets.size() == 1 && !sets.getFirst().containsAll(listed)) {
+      throw context.text.unsupported(select, "A key that is not in the only grouping set");
+    }
     if (sets.size() > 1) {
       // Only now are the keys known that the list may read, which are not their values.
       exprs = new ExprBinder(context, scope, fromOrder, exprs.shapes);
-      exprs.aggregation.groupBy(Keys.of(sets, context));
+      exprs.aggregation.groupBy(Keys.of(listed, sets, context));
       outputs = new SelectList(context.text, from, exprs, outputs);
       bindList(select);
     } else if (groups || having != null) {
-      exprs.aggregation.groupBy(Keys.of(sets, context));
+      exprs.aggregation.groupBy(Keys.of(listed, sets, context));
     }
     exprs.endGrouping();
     Expr groupFilter =
@@ -117,7 +125,10 @@ final class SelectBinder {
               groupFilter == null ? Exprs.TRUE : groupFilter);
     }
     Expr qualify = select.qualify() == null ? null : exprs.bindCondition(select.qualify());
-    List<Ordering> order = outputs.order(tail == null ? List.of() : tail.order());
+    List<Ordering> order =
+        exprs.inSparkWith(
+            ExprBinder.Aliases.BEFORE_COLUMNS,
+            () -> outputs.order(tail == null ? List.of() : tail.order()));
 
     List<Expr> distinctKeys = outputs.order(distinctOn).stream().map(Ordering::value).toList();
 

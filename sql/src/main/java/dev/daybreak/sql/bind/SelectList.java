@@ -8,6 +8,7 @@ import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.syntax.ColumnNames;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.AliasedColumns;
 import dev.daybreak.sql.syntax.Expression.EveryColumn;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Numeral;
@@ -17,6 +18,7 @@ import dev.daybreak.sql.syntax.Expression.Text;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.OrderItem;
+import dev.daybreak.sql.syntax.SparkColumnNames;
 import dev.daybreak.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -88,6 +90,17 @@ final class SelectList {
         exprs.addAlias(name, value, perRow(value));
         exprs.shapes.addAlias(name, shapes.getLast());
       }
+      case AliasedColumns(var _, Invocation call, var names) when Generators.generates(call) -> {
+        List<Column> made = exprs.generate(call);
+        if (made.size() != names.size()) {
+          throw text.error(
+              ErrorCode.SYNTAX_ERROR, item, "This needs %d name(s).".formatted(made.size()));
+        }
+        for (int i = 0; i < made.size(); i++) {
+          Column column = Column.of(names.get(i).last(), made.get(i).value());
+          exprs.addAlias(column.name(), put(column, exprs.shapes.of(column)), column.value());
+        }
+      }
       case Invocation call when Generators.generates(call) -> {
         List<Column> made = exprs.generate(call);
         for (Column column : made) {
@@ -97,6 +110,10 @@ final class SelectList {
                   : column,
               exprs.shapes.of(column));
         }
+      }
+      case Expression _ when exprs.context.spark -> {
+        Expr value = exprs.bind(item);
+        put(Column.of(SparkColumnNames.of(item), value), item);
       }
       default -> {
         Expr value = exprs.bind(item);
@@ -178,12 +195,20 @@ final class SelectList {
       return key(named.getAsInt());
     }
     output = shapes.indexOf(shape);
+    if (output >= 0 && exprs.context.spark) {
+      return key(output);
+    }
     return output >= 0
         ? new Key(shape, output, true, true, columns.get(output).value())
         : otherKeys.computeIfAbsent(shape, _ -> new Key(shape, -1, false, false, exprs.bind(node)));
   }
 
   Key key(int output) {
+    if (exprs.context.spark) {
+      // Spark knows a key by its expression alone, whatever aliases that has.
+      int shape = shapes.get(output);
+      return new Key(shape, -1, false, false, columns.get(shapes.indexOf(shape)).value());
+    }
     return new Key(
         shapes.get(output), output, false, renamed.get(output), columns.get(output).value());
   }

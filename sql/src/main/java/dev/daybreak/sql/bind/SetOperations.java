@@ -3,7 +3,6 @@ package dev.daybreak.sql.bind;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Streams;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.ErrorCode;
@@ -16,9 +15,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
-import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
-import dev.daybreak.sql.scalar.Unrounded;
 import dev.daybreak.sql.syntax.Names;
 import dev.daybreak.sql.syntax.Query.SetOperator;
 import java.util.LinkedHashMap;
@@ -46,8 +43,12 @@ final class SetOperations {
         IntStream.range(0, width)
             .mapToObj(i -> inputs.stream().map(input -> input.columns().get(i).value()).toList())
             .toList();
-    List<Type> types = columns.stream().map(values -> Coercion.common(values, true)).toList();
-    List<Node> nodes = inputs.stream().map(input -> conform(input, types)).toList();
+    List<List<Expr>> typed = columns.stream().map(values -> context.unify(values, true)).toList();
+    List<Node> nodes =
+        IntStream.range(0, inputs.size())
+            .mapToObj(
+                i -> conform(inputs.get(i), typed.stream().map(column -> column.get(i)).toList()))
+            .toList();
     Node node =
         kind == SetOperator.UNION
             ? union(nodes)
@@ -125,9 +126,7 @@ final class SetOperations {
         .toList();
   }
 
-  private Node conform(Table input, List<Type> types) {
-    List<Expr> values =
-        Streams.zip(types.stream(), input.values().stream(), Unrounded::to).toList();
+  private Node conform(Table input, List<Expr> values) {
     return new Node.Project(input.node(), context.symbolsLike(values), values);
   }
 

@@ -1,9 +1,9 @@
 package dev.daybreak.sql.bind;
 
 import dev.daybreak.plan.Nodes;
-import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.AliasedColumns;
 import dev.daybreak.sql.syntax.Expression.Case;
 import dev.daybreak.sql.syntax.Expression.Cast;
 import dev.daybreak.sql.syntax.Expression.Constant;
@@ -68,7 +68,7 @@ final class Shapes {
                     ? of(field)
                     : ofName(name);
             case Text text -> number("'" + text.value());
-            case Numeral number -> number(ExprBinder.number(number.written()));
+            case Numeral number -> number(context.dialect.number(number.written()));
             case Constant _, Subquery _, Exists _ -> number(node);
             case Cast cast ->
                 ofParts(List.of(cast.lenient(), typeOf(cast.type())), List.of(cast.value()));
@@ -92,7 +92,7 @@ final class Shapes {
                     List.of(test.operator(), test.all(), test.patterns().size()),
                     SyntaxTrees.children(test).stream().map(Expression.class::cast).toList());
             case Invocation call -> ofCall(call);
-            case Star _, EveryColumn _ -> unique();
+            case Star _, AliasedColumns _, EveryColumn _ -> unique();
           };
       known.put(node, shape);
     }
@@ -114,9 +114,9 @@ final class Shapes {
     return number("name " + folded);
   }
 
-  private static Object typeOf(TypeName type) {
+  private Object typeOf(TypeName type) {
     return type instanceof TypeName.Simple(var words) && !words.contains("(")
-        ? Coercion.named(words)
+        ? context.dialect.named(words)
         : type;
   }
 
@@ -124,7 +124,8 @@ final class Shapes {
     if (call.window() != null || call.hasAggregateClauses() || call.ignoreNulls()) {
       return unique();
     }
-    if (call.isOperator()
+    if (!context.spark
+        && call.isOperator()
         && call.name().equals("not")
         && opposite(call.args().getFirst()) instanceof Expression test) {
       return of(test);

@@ -175,7 +175,11 @@ final class Subqueries {
   /** Whether the comparison is true for any row; null if for none, but unknown for some. */
   Expr any(Function comparison, Expr value, Table table) {
     Expr column = onlyColumn(table);
-    Call compared = (Call) Comparisons.compare(comparison, value, column);
+    Call compared =
+        (Call)
+            (comparison == Function.EQUAL
+                ? context.equal(value, column)
+                : Comparisons.compare(comparison, value, column));
     Expr left = compared.args().getFirst();
     Expr right = compared.args().getLast();
     Summary summary = new Summary(table.node(), right);
@@ -205,7 +209,7 @@ final class Subqueries {
   Expr in(List<Expr> values, Table table) {
     expectColumns(table, values.size());
     List<Expr> equal =
-        Streams.zip(values.stream(), table.values().stream(), Comparisons::equal).toList();
+        Streams.zip(values.stream(), table.values().stream(), context::equal).toList();
     List<Node> searches = new UnknownRows(context, table.node(), equal).searches();
     Expr unknown = Exprs.connect(Function.OR, searches.stream().map(this::hasRows).toList());
     return Call.of(

@@ -24,6 +24,7 @@ import dev.daybreak.sql.syntax.Expression.Numeral;
 import dev.daybreak.sql.syntax.Invocation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,11 @@ final class TableFunctions {
     if (Generators.generates(call)) {
       return unnest(call, exprs, scope);
     }
-    if (!SERIES.contains(call.name())) {
+    Optional<Table> defined = context.session.table(call, exprs, context);
+    if (defined.isPresent()) {
+      return defined.get();
+    }
+    if (context.spark ? !call.name().equals("range") : !SERIES.contains(call.name())) {
       throw new JobException(
           ErrorCode.NOT_SUPPORTED,
           Advice.forFunction(call.name())
@@ -75,7 +80,7 @@ final class TableFunctions {
     rows.filter(series.includes(value.getFirst()));
     return new Table(
         Nodes.select(rows.node(), value),
-        List.of(Column.of(call.name(), value.getFirst())),
+        List.of(Column.of(context.spark ? "id" : call.name(), value.getFirst())),
         List.of(new SortKey(value.getFirst(), series.falls(), false)));
   }
 

@@ -8,9 +8,8 @@ import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.syntax.Limits;
-import dev.daybreak.sql.syntax.Query;
-import dev.daybreak.sql.syntax.SqlText;
-import java.time.LocalDateTime;
+import dev.daybreak.sql.syntax.Script;
+import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,22 +57,19 @@ public final class ValuelessColumns {
     }
   }
 
-  private final Query query;
-  private final SqlText text;
+  private final Script script;
   private final Map<String, TableSchema> tables;
-  private final LocalDateTime now;
+  private final ZonedDateTime now;
   private final ToIntFunction<Select> misfits;
   private final SetMultimap<String, String> namesPassedOn = HashMultimap.create();
   private long work;
 
   public ValuelessColumns(
-      Query query,
-      SqlText text,
+      Script script,
       Map<String, TableSchema> tables,
-      LocalDateTime now,
+      ZonedDateTime now,
       ToIntFunction<Select> misfits) {
-    this.query = query;
-    this.text = text;
+    this.script = script;
     this.tables = tables;
     this.now = now;
     this.misfits = misfits;
@@ -121,9 +117,9 @@ public final class ValuelessColumns {
   }
 
   private Attempt attempt(Map<Name, Type> types) {
-    Context context = new Context(text, tables, now, types);
+    Context context = new Context(script, tables, now, types);
     try {
-      Select select = QueryBinder.bindStatement(query, context);
+      Select select = QueryBinder.bindStatement(script, context);
       return new Attempt(types, select, null, Long.MAX_VALUE - misfits.applyAsInt(select));
     } catch (JobException e) {
       return new Attempt(types, null, e, context.expressionsBound);

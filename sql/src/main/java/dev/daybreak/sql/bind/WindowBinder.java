@@ -85,9 +85,11 @@ final class WindowBinder {
 
     Windows.Spec spec = inRowOrder(spec(window), call.name());
     List<Expr> args = call.args().stream().map(exprs::bindWindowInput).toList();
-    if (Aggregates.names().contains(call.name())) {
+    if (isAggregate(call.name())) {
       Expr filter =
-          call.filter() == null ? null : Coercion.condition(exprs.bindWindowInput(call.filter()));
+          call.filter() == null
+              ? null
+              : exprs.context.dialect.condition(exprs.bindWindowInput(call.filter()));
       return aggregate(call, args, filter, spec);
     }
     if (!FUNCTIONS.contains(call.name())) {
@@ -96,7 +98,13 @@ final class WindowBinder {
     }
     call.requireNoAggregateClauses();
     WindowFunction function = WindowFunction.valueOf(call.name().toUpperCase(Locale.ROOT));
+    if (exprs.context.spark && args.size() == 3 && !Literals.isUntypedNull(args.getFirst())) {
+      args = List.of(args.get(0), args.get(1), exprs.context.cast(args.get(2), args.get(0).type()));
+    }
     Expr result = bind(function, new Arguments(call.name(), args), spec, call.ignoreNulls());
+    if (exprs.context.spark && call.name().matches("row_number|rank|dense_rank|ntile")) {
+      return Coercion.to(Type.INTEGER, result);
+    }
     // A function that picks one of its values does not give a NULL a type.
     return !args.isEmpty()
             && Literals.isUntypedNull(args.getFirst())
@@ -105,10 +113,14 @@ final class WindowBinder {
         : result;
   }
 
+  private boolean isAggregate(String name) {
+    return exprs.context.dialect.aggregates().contains(name) && !FUNCTIONS.contains(name);
+  }
+
   /** A window without an ORDER BY counts rows in the order that a subquery gave them. */
   private Windows.Spec inRowOrder(Windows.Spec spec, String function) {
     boolean seesOrder =
-        Aggregates.names().contains(function)
+        isAggregate(function)
             ? Aggregates.seesOrder(function)
                 || (spec.frame().rows() && !spec.frame().equals(Windows.WHOLE_PARTITION))
             : !RANK_PEERS.contains(function);
@@ -138,7 +150,8 @@ final class WindowBinder {
         call.order().isEmpty() && !args.isEmpty() && Aggregates.seesOrder(call.name())
             ? spec.order()
             : order(call.order());
-    return Aggregates.call(call.name(), args, order, filter, new Frames(spec, call));
+    return exprs.context.dialect.aggregate(
+        call.name(), args, order, filter, new Frames(spec, call));
   }
 
   private List<Ordering> order(List<OrderItem> items) {

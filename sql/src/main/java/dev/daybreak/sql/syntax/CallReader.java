@@ -1,6 +1,7 @@
 package dev.daybreak.sql.syntax;
 
 import dev.daybreak.plan.WindowCall;
+import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.grammar.SqlParser.ArgumentContext;
 import dev.daybreak.sql.grammar.SqlParser.ArgumentsContext;
 import dev.daybreak.sql.grammar.SqlParser.BoundContext;
@@ -110,6 +111,37 @@ final class CallReader {
                         : window(options.window()))));
   }
 
+  /**
+   * The name that the call stands for, if it is Spark's {@code IDENTIFIER('a' || 'b')}, or else the
+   * call.
+   */
+  Expression orName(Invocation call) {
+    if (!terminals.spark() || !call.name().equals("identifier") || call.args().size() != 1) {
+      return call;
+    }
+    String name = joined(call.args().getFirst());
+    try {
+      return new Name(call.at(), Parser.path(name));
+    } catch (SqlException _) {
+      throw terminals.text().malformed(call.at(), "\"%s\" is no name.".formatted(name));
+    }
+  }
+
+  private String joined(Expression strings) {
+    return switch (strings) {
+      case Text text -> text.value();
+      case Invocation call when call.name().equals("||") || call.name().equals("concat") -> {
+        StringBuilder all = new StringBuilder();
+        for (Expression part : call.args()) {
+          all.append(joined(part));
+        }
+        yield all.toString();
+      }
+      default ->
+          throw terminals.text().unsupported(strings, "IDENTIFIER of anything but joined strings");
+    };
+  }
+
   /** What stands before the function's name is its first argument. */
   Invocation method(Expression first, MemberContext rule) {
     terminals.require(Language.DUCKDB, rule, "a function's name after a dot");
@@ -156,7 +188,7 @@ final class CallReader {
       if (!call.distinct() && args.getFirst() instanceof Star star && star.owner() == null) {
         return call.with("count", List.of());
       }
-      if (args.getFirst() instanceof Row row) {
+      if (args.getFirst() instanceof Row row && !terminals.spark()) {
         return call.with(Invocation.COUNT_ROWS, row.items());
       }
     }

@@ -1,6 +1,7 @@
 package dev.daybreak.sql.syntax;
 
 import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.AliasedColumns;
 import dev.daybreak.sql.syntax.Expression.Case;
 import dev.daybreak.sql.syntax.Expression.Cast;
 import dev.daybreak.sql.syntax.Expression.EveryColumn;
@@ -53,6 +54,7 @@ public final class ColumnNames {
       case Expression.Lambda lambda ->
           "(lambda %s: %s)".formatted(String.join(", ", lambda.parameters()), print(lambda.body()));
       case Aliased item -> print(item.value()) + " AS " + item.name();
+      case AliasedColumns item -> print(item.generator());
       case NamedArgument argument -> argument.name() + " := " + print(argument.value());
       case Subquery _ -> "(subquery)";
       case Exists _ -> "EXISTS((subquery))";

@@ -16,6 +16,7 @@ public sealed interface Expression extends GroupingItem
         Expression.Member,
         Expression.Lambda,
         Expression.Aliased,
+        Expression.AliasedColumns,
         Expression.NamedArgument,
         Expression.Subquery,
         Expression.Exists,
@@ -116,6 +117,10 @@ public sealed interface Expression extends GroupingItem
 
   /** {@code value AS name}. */
   record Aliased(Position at, Expression value, Name name) implements Expression {}
+
+  /** {@code posexplode(x) AS (position, item)}. */
+  record AliasedColumns(Position at, Expression generator, List<Name> names)
+      implements Expression {}
 
   /** {@code name := value}, or {@code name => value}. */
   record NamedArgument(Position at, String name, Expression value) implements Expression {}

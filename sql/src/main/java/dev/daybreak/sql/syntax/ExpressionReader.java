@@ -244,7 +244,7 @@ final class ExpressionReader {
     return switch (primary) {
       case ColumnContext rule -> terminals.name(rule);
       case ConstantContext rule -> terminals.literal(rule.literal());
-      case FunctionContext rule -> calls.call(rule.call(), rule.callOptions());
+      case FunctionContext rule -> calls.orName(calls.call(rule.call(), rule.callOptions()));
       case GroupValueContext rule -> group(rule.group());
       case StarContext _ -> new Star(at, null, List.of(), List.of());
       case CastContext rule ->

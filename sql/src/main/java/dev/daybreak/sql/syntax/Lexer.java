@@ -44,6 +44,13 @@ final class Lexer {
 
   /** All tokens, of which the last is EOF. Parentheses are balanced. */
   static List<Token> tokens(SqlText text, Language language) {
+    List<Token> tokens = scan(text, language);
+    checkNesting(tokens, text);
+    return tokens;
+  }
+
+  /** The same, with no check of parentheses. */
+  static List<Token> scan(SqlText text, Language language) {
     String sql = text.sql();
     if (sql.length() > Limits.CHARACTERS) {
       throw text.error(
@@ -92,7 +99,6 @@ final class Lexer {
       tokens.add(token);
       previous = token.getType();
     }
-    checkNesting(tokens, text);
     return tokens;
   }
 

@@ -27,6 +27,9 @@ public final class Limits {
   public static final String TOO_DEEP =
       "This expression is more than %d calls deep.".formatted(EXPRESSION_DEPTH);
 
+  /** Of the functions and variables of a script that use each other. */
+  public static final int DEFINITION_DEPTH = 32;
+
   public static final int PLAN_DEPTH = 500;
 
   /** Operators and parts of expressions, with aliases and WITH queries written out at each use. */

@@ -9,6 +9,7 @@ import dev.daybreak.sql.grammar.SqlParser.StatementContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
@@ -73,14 +74,24 @@ public final class Parser {
         .fields(run(text, Lexer.tokens(text, language), SqlParser::wholeFields).fields());
   }
 
+  /** The name that a string in Spark's IDENTIFIER spells. */
+  static List<String> path(String written) {
+    SqlText text = new SqlText(written);
+    return new Terminals(text, Language.SPARK, Map.of())
+        .path(run(text, Lexer.tokens(text, Language.SPARK), SqlParser::wholePath).path())
+        .parts();
+  }
+
   private static Statement read(StatementContext rule, Terminals terminals) {
+    if (terminals.spark()) {
+      DuckDbForms.refuse(rule, terminals);
+    }
     Statement statement = new StatementReader(terminals).statement(rule);
     checkDepth(statement, 0, terminals.text());
     return statement;
   }
 
-  private static <T> T run(
-      SqlText text, List<Token> tokens, java.util.function.Function<SqlParser, T> rule) {
+  static <T> T run(SqlText text, List<Token> tokens, Function<SqlParser, T> rule) {
     SqlParser parser =
         new SqlParser(new CommonTokenStream(new ListTokenSource(tokens))) {
           private int depth;

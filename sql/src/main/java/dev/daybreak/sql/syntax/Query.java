@@ -23,10 +23,15 @@ public sealed interface Query extends Statement {
   /**
    * The keys of a SELECT.
    *
+   * @param listed the keys before Spark's GROUPING SETS, which give grouping_id its order
    * @param distinct whether a grouping set that is repeated counts once
    * @param needsRows whether no rows make no group, not even a grand total, as in Spark
    */
-  record GroupBy(List<? extends GroupingItem> items, boolean distinct, boolean needsRows) {}
+  record GroupBy(
+      List<Expression> listed,
+      List<? extends GroupingItem> items,
+      boolean distinct,
+      boolean needsRows) {}
 
   record Values(Position at, List<List<Expression>> rows) implements Query {}
 

@@ -9,6 +9,7 @@ import dev.daybreak.sql.grammar.SqlParser.GroupingItemContext;
 import dev.daybreak.sql.grammar.SqlParser.ItemContext;
 import dev.daybreak.sql.grammar.SqlParser.ItemsContext;
 import dev.daybreak.sql.grammar.SqlParser.NamedQueryContext;
+import dev.daybreak.sql.grammar.SqlParser.NamesContext;
 import dev.daybreak.sql.grammar.SqlParser.OrderItemContext;
 import dev.daybreak.sql.grammar.SqlParser.OrderItemsContext;
 import dev.daybreak.sql.grammar.SqlParser.PlacementContext;
@@ -24,6 +25,7 @@ import dev.daybreak.sql.grammar.SqlParser.StarOptionContext;
 import dev.daybreak.sql.grammar.SqlParser.StringContext;
 import dev.daybreak.sql.grammar.SqlParser.WithContext;
 import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.AliasedColumns;
 import dev.daybreak.sql.syntax.Expression.EveryColumn;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Numeral;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryReader {
   private final Terminals terminals;
   private final SqlText text;
-  private final ExpressionReader exprs;
+  final ExpressionReader exprs;
   private final SourceReader sources;
 
   QueryReader(Terminals terminals) {
@@ -254,6 +256,8 @@ final class QueryReader {
           switch (item.children.getLast()) {
             case ExprContext _ -> value;
             case StarOptionContext _ -> withOptions(value, item.starOption());
+            case NamesContext names ->
+                new AliasedColumns(value.at(), value, terminals.names(names));
             case StringContext alias ->
                 new Aliased(
                     value.at(),
@@ -298,7 +302,9 @@ final class QueryReader {
         && !items.stream().allMatch(Expression.class::isInstance)) {
       throw text.malformed(at, "This form of GROUP BY takes plain keys.");
     }
+    List<Expression> listed = List.of();
     if (rule.groupingSets() != null) {
+      listed = items.stream().map(Expression.class::cast).toList();
       terminals.require(
           Language.SPARK, rule.groupingSets(), "GROUPING SETS after keys without a comma");
       items =
@@ -313,7 +319,10 @@ final class QueryReader {
     }
     boolean hasSets = !items.stream().allMatch(Expression.class::isInstance);
     return new Query.GroupBy(
-        items, rule.DISTINCT() != null, rule.WITH() != null || (terminals.spark() && hasSets));
+        listed,
+        items,
+        rule.DISTINCT() != null,
+        rule.WITH() != null || (terminals.spark() && hasSets));
   }
 
   private List<GroupingItem> groupingItems(List<GroupingItemContext> rules) {

@@ -115,7 +115,10 @@ final class SourceReader {
   }
 
   private Source generated(CallContext rule) {
-    return new Source.Generated(Position.of(rule), exprs.calls.call(rule, null));
+    Invocation call = exprs.calls.call(rule, null);
+    return exprs.calls.orName(call) instanceof Name name
+        ? new Source.Named(name.at(), name)
+        : new Source.Generated(call.at(), call);
   }
 
   private Source relation(RelationContext rule) {

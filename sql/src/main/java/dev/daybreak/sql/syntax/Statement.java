@@ -1,7 +1,43 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.sql.syntax.Expression.Name;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What stands between two semicolons. */
-public sealed interface Statement extends Syntax permits Query, Statement.Command {
+public sealed interface Statement extends Syntax
+    permits Query, Statement.Setting, Statement.Temporary, Statement.Tuning, Statement.Command {
+  /** {@code SET name = value}. */
+  record Setting(Position at, String name, String value) implements Statement {}
+
+  /** Defines a name for the rest of its script. */
+  sealed interface Temporary extends Statement {
+    String name();
+  }
+
+  /** A temporary view, or a query that CACHE TABLE names. */
+  record View(Position at, String name, List<Name> columns, Query query) implements Temporary {}
+
+  /** DECLARE, or else SET VARIABLE, which keeps the declared type. */
+  record Variable(
+      Position at, String name, boolean declares, @Nullable TypeName type, Expression value)
+      implements Temporary {}
+
+  record ValueFunction(
+      Position at, String name, List<Slot> parameters, @Nullable TypeName result, Expression body)
+      implements Temporary {}
+
+  /** If it declares no columns, it has those of its body. */
+  record TableFunction(
+      Position at, String name, List<Slot> parameters, List<Slot> columns, Query body)
+      implements Temporary {}
+
+  /** A parameter or a column, with any DEFAULT. */
+  record Slot(String name, TypeName type, @Nullable Expression otherwise) {}
+
+  /** A statement that can change no answer, such as UNCACHE TABLE. */
+  record Tuning(Position at) implements Statement {}
+
   /**
    * A statement whose syntax is checked, but which no job can run.
    *

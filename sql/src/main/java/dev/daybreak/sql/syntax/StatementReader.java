@@ -1,21 +1,41 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.base.Ascii;
+import dev.daybreak.sql.grammar.SqlParser.CacheContext;
+import dev.daybreak.sql.grammar.SqlParser.ColumnDefinitionsContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateFunctionContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateSchemaContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateTableContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateViewContext;
+import dev.daybreak.sql.grammar.SqlParser.DeclareContext;
+import dev.daybreak.sql.grammar.SqlParser.SetContext;
 import dev.daybreak.sql.grammar.SqlParser.SetVariableContext;
 import dev.daybreak.sql.grammar.SqlParser.SimpleQueryContext;
 import dev.daybreak.sql.grammar.SqlParser.StatementContext;
+import dev.daybreak.sql.grammar.SqlParser.TypeContext;
+import dev.daybreak.sql.grammar.SqlParser.UncacheContext;
+import dev.daybreak.sql.syntax.Expression.Null;
+import dev.daybreak.sql.syntax.Expression.Subquery;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the grammar's statements. */
 final class StatementReader {
+  private static final Pattern TIME_ZONE =
+      Pattern.compile("(?i)TIME\\s+ZONE\\s*(?:'([^']*)'|\"([^\"]*)\")");
+
+  private final Terminals terminals;
   private final QueryReader queries;
+  private final TypeReader types;
 
   StatementReader(Terminals terminals) {
+    this.terminals = terminals;
     this.queries = new QueryReader(terminals);
+    this.types = new TypeReader(terminals);
   }
 
   Statement statement(StatementContext rule) {
@@ -28,15 +48,116 @@ final class StatementReader {
               rule.with(), queries.rest(queries.term(rule.queryTerm()), rule.queryRest()));
     }
     ParserRuleContext command = rule.change() == null ? rule.command() : rule.change();
-    return new Statement.Command(
-        at,
-        switch (command) {
-          case CreateTableContext _ -> "CREATE TABLE";
-          case CreateViewContext _ -> "CREATE VIEW";
-          case CreateFunctionContext _ -> "CREATE FUNCTION";
-          case CreateSchemaContext _ -> "CREATE SCHEMA";
-          case SetVariableContext _ -> "SET VARIABLE";
-          default -> Ascii.toUpperCase(command.getStart().getText());
-        });
+    return switch (command) {
+      case SetContext set when set.getChildCount() > 1 -> setting(set);
+      case CreateViewContext view
+          when (view.TEMP() != null || view.TEMPORARY() != null)
+              && view.GLOBAL() == null
+              && view.query() != null ->
+          new Statement.View(
+              at,
+              name(view.target()),
+              view.name().stream().map(terminals::name).toList(),
+              queries.query(view.query()));
+      case CacheContext cache when cache.query() != null ->
+          new Statement.View(at, name(cache.target()), List.of(), queries.query(cache.query()));
+      case CacheContext _, UncacheContext _ -> new Statement.Tuning(at);
+      case DeclareContext declare ->
+          new Statement.Variable(
+              at,
+              name(declare.name()),
+              true,
+              type(declare.type()),
+              declare.expr() == null ? new Null(at) : queries.exprs.expr(declare.expr()));
+      case SetVariableContext set
+          when set.assignments() != null && set.assignments().path().size() == 1 ->
+          new Statement.Variable(
+              at,
+              name(set.assignments().path(0)),
+              false,
+              null,
+              queries.exprs.expr(set.assignments().expr(0)));
+      case CreateFunctionContext function when function.RETURN() == null ->
+          new Statement.Command(at, "A function in Java");
+      case CreateFunctionContext function
+          when function.TEMP() != null || function.TEMPORARY() != null ->
+          function(function);
+      case CreateFunctionContext _ -> new Statement.Command(at, "A function that is not TEMPORARY");
+      case CreateTableContext _ -> new Statement.Command(at, "CREATE TABLE");
+      case CreateViewContext _ ->
+          new Statement.Command(at, "A view other than a TEMPORARY one of a query");
+      case CreateSchemaContext _ -> new Statement.Command(at, "CREATE SCHEMA");
+      case SetVariableContext _ -> new Statement.Command(at, "SET VARIABLE of several names");
+      default -> new Statement.Command(at, Ascii.toUpperCase(command.getStart().getText()));
+    };
+  }
+
+  private Statement setting(SetContext rule) {
+    Position at = Position.of(rule);
+    String written =
+        terminals
+            .text()
+            .sql()
+            .substring(
+                ((TerminalNode) rule.getChild(1)).getSymbol().getStartIndex(),
+                rule.getStop().getStopIndex() + 1);
+    Matcher zone = TIME_ZONE.matcher(written);
+    if (zone.matches()) {
+      return new Statement.Setting(at, SparkSettings.ZONE, zone.replaceFirst("$1$2"));
+    }
+    int sign = written.indexOf('=');
+    return sign < 0
+        ? new Statement.Command(at, "This form of SET")
+        : new Statement.Setting(
+            at,
+            written.substring(0, sign).replace("`", "").strip(),
+            written.substring(sign + 1).strip());
+  }
+
+  private Statement function(CreateFunctionContext rule) {
+    Position at = Position.of(rule);
+    Expression body =
+        rule.expr() == null
+            ? new Subquery(Position.of(rule.bareQuery()), queries.query(rule.bareQuery()))
+            : queries.exprs.expr(rule.expr());
+    if (rule.TABLE() == null) {
+      return new Statement.ValueFunction(
+          at, name(rule.path()), slots(rule.parameters), type(rule.type()), body);
+    }
+    if (body instanceof Subquery rows) {
+      return new Statement.TableFunction(
+          at, name(rule.path()), slots(rule.parameters), slots(rule.columns), rows.query());
+    }
+    throw terminals
+        .text()
+        .malformed(body.at(), "A function that returns a table needs a query here.");
+  }
+
+  private List<Statement.Slot> slots(@Nullable ColumnDefinitionsContext rule) {
+    return rule == null
+        ? List.of()
+        : rule.columnDefinition().stream()
+            .map(
+                slot ->
+                    new Statement.Slot(
+                        name(slot.path()),
+                        types.type(slot.type()),
+                        slot.columnOption().stream()
+                            .filter(option -> option.DEFAULT() != null)
+                            .map(option -> queries.exprs.value(option.value()))
+                            .findFirst()
+                            .orElse(null)))
+            .toList();
+  }
+
+  private @Nullable TypeName type(@Nullable TypeContext rule) {
+    return rule == null ? null : types.type(rule);
+  }
+
+  private String name(ParserRuleContext rule) {
+    if (!rule.getStart().equals(rule.getStop())) {
+      throw terminals.text().malformed(Position.of(rule), "This name must be one word.");
+    }
+    return terminals.word(rule);
   }
 }

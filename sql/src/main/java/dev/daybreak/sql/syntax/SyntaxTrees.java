@@ -3,6 +3,7 @@ package dev.daybreak.sql.syntax;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.daybreak.sql.syntax.Expression.Aliased;
+import dev.daybreak.sql.syntax.Expression.AliasedColumns;
 import dev.daybreak.sql.syntax.Expression.Case;
 import dev.daybreak.sql.syntax.Expression.Cast;
 import dev.daybreak.sql.syntax.Expression.Constant;
@@ -36,7 +37,20 @@ public final class SyntaxTrees {
   public static List<Syntax> children(Syntax node) {
     Children parts = new Children();
     return (switch (node) {
-          case Name _, Constant _, EveryColumn _, Window.Reference _, Statement.Command _ -> parts;
+          case Name _,
+              Constant _,
+              EveryColumn _,
+              Window.Reference _,
+              Statement.Command _,
+              Statement.Setting _,
+              Statement.Tuning _ ->
+              parts;
+          case Script n -> parts.add(n.definitions()).add(n.query());
+          case Statement.View n -> parts.add(n.columns()).add(n.query());
+          case Statement.Variable n -> parts.add(n.value());
+          case Statement.ValueFunction n -> parts.addDefaults(n.parameters()).add(n.body());
+          case Statement.TableFunction n -> parts.addDefaults(n.parameters()).add(n.body());
+          case AliasedColumns n -> parts.add(n.generator()).add(n.names());
           case Invocation n -> parts.add(n.args()).add(n.order()).add(n.filter()).add(n.window());
           case Star n -> parts.add(n.owner()).add(n.excluded()).add(n.replaced());
           case Cast n -> parts.add(n.value());
@@ -95,6 +109,11 @@ public final class SyntaxTrees {
 
     Children add(@Nullable Syntax part) {
       return part == null ? this : add(List.of(part));
+    }
+
+    Children addDefaults(List<Statement.Slot> slots) {
+      slots.forEach(slot -> add(slot.otherwise()));
+      return this;
     }
 
     Children add(List<? extends Syntax> parts) {

@@ -22,10 +22,15 @@ public final class TableNames {
     this.text = text;
   }
 
-  public static Set<String> usedBy(
-      Query query, Set<String> known, boolean hasCatalog, SqlText text) {
-    TableNames names = new TableNames(known, hasCatalog, text);
-    names.visit(query, Set.of());
+  public static Set<String> usedBy(Script script, Set<String> known, boolean hasCatalog) {
+    TableNames names = new TableNames(known, hasCatalog, script.text());
+    Set<String> views = new HashSet<>();
+    for (Syntax statement : SyntaxTrees.children(script)) {
+      names.visit(statement, views);
+      if (statement instanceof Statement.View view) {
+        views.add(Names.fold(view.name()));
+      }
+    }
     return names.used;
   }
 

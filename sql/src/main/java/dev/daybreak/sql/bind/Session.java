@@ -1,0 +1,250 @@
+package dev.daybreak.sql.bind;
+
+import com.google.common.collect.Streams;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Expr;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.sql.syntax.Expression;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Expression.NamedArgument;
+import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Limits;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.SyntaxTrees;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a script has defined up to one of its statements. A function or a variable is written out at
+ * each use, and sees the session in which it was defined, so none can use itself.
+ *
+ * @param views a scope that has no columns
+ */
+record Session(Scope views, Map<String, Defined> variables, Map<String, Defined> functions) {
+  static final Session EMPTY = new Session(Scope.EMPTY, Map.of(), Map.of());
+
+  /** Only a variable has a type. */
+  record Defined(Statement.Temporary statement, @Nullable Type type, Session before) {}
+
+  /** Leaves the context in the session of the script's query. */
+  static void define(Script script, Context context) {
+    Set<String> used = new HashSet<>();
+    for (Statement.Temporary statement : script.definitions()) {
+      context.session =
+          context.text.at(statement, () -> context.session.with(statement, used, context));
+      if (!(statement instanceof Statement.Variable)) {
+        SyntaxTrees.find(statement, Name.class)
+            .forEach(name -> used.add(Names.fold(name.parts().getFirst())));
+        SyntaxTrees.find(statement, Invocation.class).forEach(call -> used.add(call.name()));
+      }
+    }
+  }
+
+  private Session with(Statement.Temporary statement, Set<String> used, Context context) {
+    String name = Names.fold(statement.name());
+    Map<String, ?> namesakes =
+        switch (statement) {
+          case Statement.View _ -> views.withQueries();
+          case Statement.Variable _ -> variables;
+          default -> functions;
+        };
+    context.count(namesakes.size());
+    // In Spark, the earlier view or function would see the new meaning.
+    if (namesakes.containsKey(name) && used.contains(name)) {
+      throw context.text.unsupported(
+          statement, "A change of what an earlier view or function uses");
+    }
+    return switch (statement) {
+      case Statement.View view ->
+          new Session(
+              views.with(
+                  name,
+                  new WithQuery(
+                      context,
+                      new Query.Definition(view.at(), name, view.columns(), view.query()),
+                      views,
+                      true)),
+              variables,
+              functions);
+      case Statement.Variable variable ->
+          new Session(
+              views,
+              plus(variables, name, new Defined(variable, typeOf(variable, context), this)),
+              functions);
+      default -> {
+        if (context.dialect.functions().contains(name)
+            || context.dialect.aggregates().contains(name)) {
+          throw context.text.unsupported(statement, "A function with the name of a built-in one");
+        }
+        yield new Session(
+            views, variables, plus(functions, name, new Defined(statement, null, this)));
+      }
+    };
+  }
+
+  private @Nullable Type typeOf(Statement.Variable variable, Context context) {
+    if (!variable.declares()) {
+      return Optional.ofNullable(variables.get(Names.fold(variable.name())))
+          .orElseThrow(
+              () -> context.text.unknown(variable, "variable", variable.name(), variables.keySet()))
+          .type;
+    }
+    return variable.type() == null
+        ? value(variable.value(), views, context).type()
+        : context.dialect.type(variable.type());
+  }
+
+  private static Map<String, Defined> plus(
+      Map<String, Defined> known, String name, Defined defined) {
+    Map<String, Defined> more = new HashMap<>(known);
+    more.put(name, defined);
+    return more;
+  }
+
+  Optional<Expr> variable(String name, Context context) {
+    return variables.get(name) instanceof Defined(Statement.Variable variable, var type, var before)
+        ? Optional.of(
+            context.cast(
+                before.within(context, () -> value(variable.value(), before.views, context)),
+                Objects.requireNonNull(type)))
+        : Optional.empty();
+  }
+
+  /** The call's value, if the script defines its function. */
+  Optional<Expr> call(Invocation call, ExprBinder exprs, Context context) {
+    if (!(functions.get(call.name())
+        instanceof Defined(Statement.ValueFunction function, var _, var before))) {
+      return Optional.empty();
+    }
+    Scope scope = before.parameters(function.parameters(), call, exprs::bind, context);
+    Expr value = before.within(context, () -> value(function.body(), scope, context));
+    return Optional.of(
+        function.result() == null
+            ? value
+            : context.cast(value, context.dialect.type(function.result())));
+  }
+
+  /** The call's rows, if the script defines its function. */
+  Optional<Table> table(Invocation call, ExprBinder exprs, Context context) {
+    if (!(functions.get(call.name())
+        instanceof Defined(Statement.TableFunction function, var _, var before))) {
+      return Optional.empty();
+    }
+    Scope scope =
+        before.parameters(
+            function.parameters(), call, arg -> exprs.bindPerRow(arg, "this argument"), context);
+    Table body =
+        before.within(
+            context,
+            () ->
+                context.subqueries.inside(
+                    () -> new QueryBinder(context).bind(function.body(), scope)));
+    List<Statement.Slot> columns = function.columns();
+    if (columns.isEmpty()) {
+      return Optional.of(body);
+    }
+    if (columns.size() != body.columns().size()) {
+      throw context.text.error(
+          ErrorCode.TYPE_MISMATCH,
+          function.body(),
+          "This query must give %d column(s).".formatted(columns.size()));
+    }
+    Relation rows = new Relation(context, body.node());
+    List<Symbol> values =
+        rows.compute(
+            Streams.zip(
+                    body.values().stream(),
+                    columns.stream(),
+                    (value, column) -> context.cast(value, context.dialect.type(column.type())))
+                .toList());
+    return Optional.of(
+        new Table(
+            rows.node(),
+            Streams.zip(columns.stream().map(Statement.Slot::name), values.stream(), Column::of)
+                .toList(),
+            body.order()));
+  }
+
+  /** The scope of a function's body, in which each parameter is a column. */
+  private Scope parameters(
+      List<Statement.Slot> slots,
+      Invocation call,
+      Function<Expression, Expr> bind,
+      Context context) {
+    Map<String, Expr> given = new HashMap<>();
+    for (Expression arg : call.requirePlain().args()) {
+      String name =
+          arg instanceof NamedArgument named
+              ? named.name()
+              : given.size() < slots.size() ? slots.get(given.size()).name() : "";
+      if (slots.stream().map(Statement.Slot::name).noneMatch(NameCase.sameAs(name))
+          || given.put(
+                  Names.fold(name),
+                  bind.apply(arg instanceof NamedArgument named ? named.value() : arg))
+              != null) {
+        throw context.text.error(
+            ErrorCode.TYPE_MISMATCH,
+            arg,
+            call.name() + " has no parameter left for this argument.");
+      }
+    }
+    List<Column> columns = new ArrayList<>();
+    for (Statement.Slot slot : slots) {
+      Expr value =
+          Optional.ofNullable(given.get(Names.fold(slot.name())))
+              .or(
+                  () ->
+                      Optional.ofNullable(slot.otherwise())
+                          .map(
+                              otherwise -> within(context, () -> value(otherwise, views, context))))
+              .orElseThrow(
+                  () ->
+                      context.text.error(
+                          ErrorCode.TYPE_MISMATCH,
+                          call,
+                          "%s needs a value for %s.".formatted(call.name(), slot.name())));
+      columns.add(
+          new Column(
+              call.name(),
+              slot.name(),
+              context.cast(value, context.dialect.type(slot.type())),
+              false,
+              Set.of()));
+    }
+    return views.nested(columns);
+  }
+
+  private static Expr value(Expression body, Scope scope, Context context) {
+    return new ExprBinder(context, scope).bindPerRow(body, "this definition");
+  }
+
+  private <T> T within(Context context, Supplier<T> step) {
+    if (++context.definitionDepth > Limits.DEFINITION_DEPTH) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Functions and variables use each other more than %d deep."
+              .formatted(Limits.DEFINITION_DEPTH));
+    }
+    Session caller = context.session;
+    context.session = this;
+    T result = step.get();
+    context.session = caller;
+    context.definitionDepth--;
+    return result;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.daybreak.sql.syntax;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's text, which is one query and what that may use.
+ *
+ * @param text with its variables filled in
+ * @param spark null in DuckDB's dialect
+ */
+public record Script(
+    SqlText text, @Nullable SparkSettings spark, List<Statement.Temporary> definitions, Query query)
+    implements Syntax {
+  /** The zone holds until the script sets another. */
+  public static Script parse(
+      String sql, Language language, ZoneId zone, Map<String, String> parameters) {
+    SqlText written = new SqlText(sql);
+    if (language == Language.DUCKDB) {
+      return new Script(written, null, List.of(), Parser.parse(written, parameters));
+    }
+    SqlText text = Substitution.fill(written, parameters);
+    SparkSettings settings = new SparkSettings(true, zone);
+    List<Statement.Temporary> definitions = new ArrayList<>();
+    Query query = null;
+    for (Statement statement : Parser.script(text, language, Map.of())) {
+      if (query != null
+          && !(statement instanceof Statement.Tuning || statement instanceof Statement.Command)) {
+        throw text.unsupported(statement, "A statement after the job's query");
+      }
+      switch (statement) {
+        case Query last -> query = last;
+        case Statement.Temporary definition -> definitions.add(definition);
+        case Statement.Tuning _ -> {}
+        case Statement.Command command -> throw text.unsupported(command, command.name());
+        case Statement.Setting(var _, var name, var value) -> {
+          SparkSettings before = settings;
+          settings =
+              text.at(
+                  statement,
+                  () ->
+                      before.with(
+                          Substitution.plain(name, parameters),
+                          Substitution.plain(value, parameters)));
+          if (!settings.equals(before) && !definitions.isEmpty()) {
+            throw text.unsupported(
+                statement, "A change of this setting after a view, a variable or a function");
+          }
+        }
+      }
+    }
+    if (query == null) {
+      throw text.malformed(new Position(0), "A job must end in a query.");
+    }
+    return new Script(text, settings, definitions, query);
+  }
+
+  @Override
+  public Position at() {
+    return new Position(0);
+  }
+}
