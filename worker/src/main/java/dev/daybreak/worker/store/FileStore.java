@@ -325,7 +325,7 @@ public final class FileStore implements AutoCloseable {
   }
 
   /** Merges files into one on disk, and returns whether the disk took it. */
-  boolean merge(List<Long> members) {
+  public boolean merge(List<Long> members) {
     try (Merge merge = new Merge(this, members)) {
       if (!merge.isEmpty()) {
         if (!budget.hasRoomFor(merge.bytes())) {

@@ -26,6 +26,11 @@ import java.util.function.LongConsumer;
 final class Outgoing {
   private static final byte[] NO_LABEL = {};
 
+  /** Reading past this many unwanted bytes costs a disk less than another read does. */
+  private static final int MOST_GAP_BYTES = 64 << 10;
+
+  private static final int MOST_READ_BYTES = 512 << 10;
+
   /** Neighbouring blocks. */
   private static final class Extent {
     final HeldRuns.Group group;
@@ -122,7 +127,7 @@ final class Outgoing {
     int capacity = (int) Math.min(mostBytes, Integer.BYTES + bytesLeft);
     ByteBuf piece = allocator.ioBuffer(capacity, capacity).writeInt(0);
     do {
-      copy(extents.getFirst(), piece);
+      copyNext(piece);
     } while (bytesLeft > 0 && piece.isWritable() && !wouldCut(extents.getFirst(), piece));
     return piece.setInt(0, piece.readableBytes() - Integer.BYTES);
   }
@@ -135,6 +140,49 @@ final class Outgoing {
 
   private static boolean wouldCut(Extent read, ByteBuf piece) {
     return read.group.isOnDisk() && read.length > piece.writableBytes();
+  }
+
+  /** Copies the next extent, and with it those that lie close behind it on the disk. */
+  private void copyNext(ByteBuf piece) {
+    Extent first = extents.getFirst();
+    List<Extent> near = first.group.isOnDisk() ? nearAndFitting(piece) : List.of();
+    if (near.size() < 2) {
+      copy(first, piece);
+      return;
+    }
+    int span = (int) (near.getLast().offset + near.getLast().length - first.offset);
+    ByteBuf withGaps = piece.alloc().ioBuffer(span, span);
+    try {
+      read(first, withGaps.nioBuffer(0, span));
+      for (Extent extent : near) {
+        piece.writeBytes(withGaps, (int) (extent.offset - first.offset), (int) extent.length);
+        bytesLeft -= extents.removeFirst().length;
+      }
+    } catch (IOException _) {
+      // Read one by one, only the runs that cannot be read are lost.
+      near.forEach(extent -> copy(extent, piece));
+    } finally {
+      withGaps.release();
+    }
+  }
+
+  private List<Extent> nearAndFitting(ByteBuf piece) {
+    Extent first = extents.getFirst();
+    List<Extent> near = new ArrayList<>();
+    long end = first.offset;
+    long room = piece.writableBytes();
+    for (Extent extent : extents) {
+      if (!extent.group.equals(first.group)
+          || extent.length > room
+          || extent.offset - end > MOST_GAP_BYTES
+          || extent.offset + extent.length - first.offset > MOST_READ_BYTES) {
+        break;
+      }
+      near.add(extent);
+      end = extent.offset + extent.length;
+      room -= extent.length;
+    }
+    return near;
   }
 
   private void read(Extent extent, ByteBuffer into) throws IOException {
