@@ -19,16 +19,22 @@ public final class Frames {
   private Frames() {}
 
   public static ByteBuf encode(ByteBufAllocator allocator, Object message) {
-    ByteBuf frame = allocator.ioBuffer().writeZero(HEADER_BYTES);
+    ByteBuf frame = allocator.ioBuffer();
+    return append(frame, () -> Codec.encode(message, new ByteBufOutputStream(frame)));
+  }
+
+  /** Frames what the body writes to the buffer, and returns that. A failure releases it. */
+  public static ByteBuf append(ByteBuf out, Runnable body) {
+    int start = out.writerIndex();
     try {
-      Codec.encode(message, new ByteBufOutputStream(frame));
-      int length = checkedLength(frame.readableBytes() - HEADER_BYTES);
-      return frame
-          .setInt(0, length)
-          .setInt(Integer.BYTES, checksum(frame, HEADER_BYTES, length))
+      out.writeZero(HEADER_BYTES);
+      body.run();
+      int length = checkedLength(out.writerIndex() - start - HEADER_BYTES);
+      return out.setInt(start, length)
+          .setInt(start + Integer.BYTES, checksum(out, start + HEADER_BYTES, length))
           .retain();
     } finally {
-      frame.release();
+      out.release();
     }
   }
 
@@ -39,6 +45,12 @@ public final class Frames {
 
   /** Takes the next message from the buffer, or returns null if it has not all arrived. */
   public static <T> @Nullable T decode(ByteBuf in, Class<T> type) {
+    ByteBuf body = next(in);
+    return body == null ? null : Codec.decode(new ByteBufInputStream(body), type);
+  }
+
+  /** The same, as verified bytes that last as long as the buffer's. */
+  public static @Nullable ByteBuf next(ByteBuf in) {
     while (in.readableBytes() >= HEADER_BYTES && in.getLong(in.readerIndex()) == 0) {
       in.skipBytes(HEADER_BYTES);
     }
@@ -53,7 +65,7 @@ public final class Frames {
     if (in.getInt(start + Integer.BYTES) != checksum(in, start + HEADER_BYTES, length)) {
       throw new CorruptedFrameException("A message fails its checksum");
     }
-    return Codec.decode(new ByteBufInputStream(in.skipBytes(HEADER_BYTES).readSlice(length)), type);
+    return in.skipBytes(HEADER_BYTES).readSlice(length);
   }
 
   private static int checkedLength(int length) {

@@ -36,7 +36,7 @@ final class Gathering {
   void addHolders(StageState stage, List<Peer> peers) {
     for (Peer peer : peers) {
       if (!peer.name().equals(self)) {
-        stage.holders.put(peer.name(), new Holder(peer));
+        stage.add(new Holder(peer));
       }
     }
     stage.news++;
@@ -46,7 +46,7 @@ final class Gathering {
   void listed(long request, List<Range> ranges) {
     if (listings.remove(request) instanceof Listing(StageState stage, Holder holder)
         && holder.state == Holder.State.ASKED
-        && holder.equals(stage.holders.get(holder.peer.name()))) {
+        && stage.isCurrent(holder)) {
       holder.state = Holder.State.ANSWERED;
       holder.runs = ranges.stream().sorted().toList();
       stage.needs.stream().filter(Need::isHungry).forEach(need -> fetch(need, holder));

@@ -26,6 +26,10 @@ final class Holder {
     this.peer = peer;
   }
 
+  boolean isHeard() {
+    return state == State.ANSWERED || state == State.UNREACHABLE;
+  }
+
   void unreachable() {
     state = State.UNREACHABLE;
     runs = List.of();

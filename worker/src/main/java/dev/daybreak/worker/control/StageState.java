@@ -3,7 +3,9 @@ package dev.daybreak.worker.control;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToWorker;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +25,29 @@ final class StageState {
   /** Grows whenever a task that lacks some of this stage has reason to say so again. */
   long news;
 
+  private final Deque<Holder> maybeUnheard = new ArrayDeque<>();
+
   StageState(JobState job, StageId id) {
     this.job = job;
     this.id = id;
   }
 
+  void add(Holder holder) {
+    holders.put(holder.peer.name(), holder);
+    maybeUnheard.add(holder);
+  }
+
+  /** It is asked after every reply, so it must not look at every holder. */
   boolean allHoldersHeard() {
-    return holders.values().stream()
-        .noneMatch(h -> h.state == Holder.State.UNASKED || h.state == Holder.State.ASKED);
+    while (maybeUnheard.peek() instanceof Holder first && (first.isHeard() || !isCurrent(first))) {
+      maybeUnheard.remove();
+    }
+    return maybeUnheard.isEmpty();
+  }
+
+  /** Whether the leader has neither named the holder's peer again nor given it up. */
+  boolean isCurrent(Holder holder) {
+    return holder.equals(holders.get(holder.peer.name()));
   }
 
   List<String> unreachableHolders() {

@@ -51,6 +51,15 @@ final class Tasks {
       this.inputs = inputs;
       this.needs = inputs.stream().map(Needs.Input::need).toList();
     }
+
+    boolean hasInput() {
+      for (Need need : needs) {
+        if (!need.isLocal()) {
+          return false;
+        }
+      }
+      return true;
+    }
   }
 
   private static final class Running {
@@ -262,9 +271,7 @@ final class Tasks {
   }
 
   void forEachWaiting(BiConsumer<StageId, Boolean> action) {
-    waiting
-        .values()
-        .forEach(task -> action.accept(task.stage.id, task.needs.stream().allMatch(Need::isLocal)));
+    waiting.values().forEach(task -> action.accept(task.stage.id, task.hasInput()));
   }
 
   int count() {
@@ -273,16 +280,15 @@ final class Tasks {
 
   private boolean startNext() {
 
-    if (running.values().stream().anyMatch(r -> r.task.order.alone())) {
-      return false;
-    }
     Waiting best = null;
     for (Waiting task : waiting.values()) {
-      if ((best == null || precedes(task, best)) && task.needs.stream().allMatch(Need::isLocal)) {
+      if ((best == null || precedes(task, best)) && task.hasInput()) {
         best = task;
       }
     }
-    if (best == null || (best.order.alone() && !running.isEmpty())) {
+    if (best == null
+        || (best.order.alone() && !running.isEmpty())
+        || running.values().stream().anyMatch(r -> r.task.order.alone())) {
       return false;
     }
     if (slotsOf(_ -> true) >= Priorities.MOST_BEGUN_PER_SLOT * slots) {

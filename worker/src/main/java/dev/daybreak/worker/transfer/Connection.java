@@ -3,7 +3,6 @@ package dev.daybreak.worker.transfer;
 import dev.daybreak.plan.Use;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Priorities;
-import dev.daybreak.wire.Frames;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.store.FileStore;
 import io.netty.buffer.ByteBuf;
@@ -107,7 +106,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         sent.add(call);
         store.ledger().readerOf(call.request().stage()).accept(Use.peerRequest());
         var _ =
-            channel.write(Frames.encode(channel.alloc(), call.request()), channel.voidPromise());
+            channel.write(
+                PeerFrames.write(channel.alloc().ioBuffer(), call.request()),
+                channel.voidPromise());
       }
       channel.flush();
     }
@@ -186,7 +187,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Returns true if a call has ended. One whose handler throws is still in line, and fails. */
   private boolean readSome(Channel from) {
     if (incoming == null) {
-      Reply reply = Frames.decode(unread, Reply.class);
+      Reply reply = PeerFrames.read(unread, Reply.class);
       if (reply == null) {
         return false;
       }

@@ -13,6 +13,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -94,14 +96,14 @@ final class Incoming {
       if (failure != null) {
         throw failure;
       }
-      List<Range> corrupt =
-          asked.ranges().stream().filter(run -> corruptRuns.contains(run.start())).toList();
-      Set<Range> absent = Set.copyOf(header.absent());
-      List<Range> intact =
-          asked.ranges().stream()
-              .filter(run -> !absent.contains(run) && !corruptRuns.contains(run.start()))
-              .sorted()
-              .toList();
+      List<Range> corrupt = List.of();
+      List<Range> intact = new ArrayList<>(asked.ranges());
+      if (!hasAll()) {
+        Set<Range> absent = Set.copyOf(header.absent());
+        corrupt = intact.stream().filter(run -> corruptRuns.contains(run.start())).toList();
+        intact.removeIf(run -> absent.contains(run) || corruptRuns.contains(run.start()));
+      }
+      Collections.sort(intact);
       long diskBytes =
           header.label().length > 0 && hasAll()
               ? target.keepAsRun(new RunId(asked.stage(), intact.getFirst()), index, header.label())

@@ -81,7 +81,7 @@ public final class PeerServer extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    for (Request request; (request = Frames.decode(in, Request.class)) != null; ) {
+    for (Request request; (request = PeerFrames.read(in, Request.class)) != null; ) {
       requests.add(request);
     }
     if (!writing) {
@@ -163,11 +163,11 @@ public final class PeerServer extends ByteToMessageDecoder {
   private List<ByteBuf> begin(Outgoing blocks, Reply.Blocks header) {
     return blocks.bytesLeft() == 0
         ? alone(header)
-        : List.of(Frames.encode(channel.alloc(), header), piece(blocks));
+        : List.of(PeerFrames.write(channel.alloc().ioBuffer(), header), piece(blocks));
   }
 
   private List<ByteBuf> alone(Reply reply) {
-    return List.of(Frames.encode(channel.alloc(), reply));
+    return List.of(PeerFrames.write(channel.alloc().ioBuffer(), reply));
   }
 
   private ByteBuf piece(Outgoing blocks) {

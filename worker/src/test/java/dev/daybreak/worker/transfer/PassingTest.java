@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
-import dev.daybreak.wire.Frames;
 import dev.daybreak.wire.NodeCredentials;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.control.Command;
@@ -102,13 +101,15 @@ class PassingTest {
   }
 
   private static void answer(Channel channel) {
-    var _ = channel.writeAndFlush(Frames.encode(channel.alloc(), new Reply.Runs(List.of())));
+    var _ =
+        channel.writeAndFlush(
+            PeerFrames.write(channel.alloc().ioBuffer(), new Reply.Runs(List.of())));
   }
 
   private final class Silent extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-      while (Frames.decode(in, Request.class) != null) {
+      while (PeerFrames.read(in, Request.class) != null) {
         asked.add(context.channel());
       }
     }
