@@ -30,6 +30,7 @@ public sealed interface Command {
    * Event.FetchFailed} or {@link Event.StoreFailed}.
    *
    * @param priority that of the task which waits for it
+   * @param expectedBytes an estimate of what will come
    */
   record Fetch(
       long file,
@@ -39,7 +40,8 @@ public sealed interface Command {
       int toBucket,
       List<Range> ranges,
       Purpose purpose,
-      int priority)
+      int priority,
+      long expectedBytes)
       implements Command {}
 
   /** Why blocks are fetched. */

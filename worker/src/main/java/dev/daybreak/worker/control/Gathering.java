@@ -192,6 +192,10 @@ final class Gathering {
   }
 
   private void request(Need need, Holder holder, Blob blob, List<Range> runs) {
+    long splits = 0;
+    for (Range run : runs) {
+      splits += run.size();
+    }
     out.add(
         new Command.Fetch(
             blob.file,
@@ -201,7 +205,8 @@ final class Gathering {
             need.toBucket,
             runs,
             need.purpose,
-            need.priority));
+            need.priority,
+            need.expectedBytes / need.splits.size() * splits));
   }
 
   private static boolean overlapsAny(Range run, List<Range> disjointInOrder) {

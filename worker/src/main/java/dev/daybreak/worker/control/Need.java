@@ -30,6 +30,9 @@ final class Need {
   /** That of the latest task to want it. */
   int priority;
 
+  /** The planner's estimate of its size. */
+  long expectedBytes;
+
   /** For a broadcast: the leader's pings since a task last ended with it. */
   int idlePings;
 

@@ -26,6 +26,7 @@ final class Needs {
 
   private static final class Wanted {
     final BitSet buckets = new BitSet();
+    long bytes;
     boolean byEverySplit;
   }
 
@@ -45,6 +46,7 @@ final class Needs {
         Range producers = new Range(slice.fromSplit(), slice.toSplit());
         Wanted wanted =
             wants.computeIfAbsent(new Producers(slice.stage(), producers), _ -> new Wanted());
+        wanted.bytes += wanted.buckets.get(slice.fromBucket()) ? 0 : slice.bytes();
         wanted.buckets.set(slice.fromBucket(), slice.toBucket());
         wanted.byEverySplit |= slice.whole();
       }
@@ -68,6 +70,7 @@ final class Needs {
       int to = wanted.buckets.nextClearBit(from);
       Need need = find(stage, from, to, splits, purpose);
       need.tasks++;
+      need.expectedBytes = wanted.bytes * (to - from) / wanted.buckets.cardinality();
       opened.accept(need);
       from = wanted.buckets.nextSetBit(to);
     }

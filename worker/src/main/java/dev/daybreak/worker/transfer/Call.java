@@ -7,11 +7,13 @@ import java.util.function.Consumer;
  *
  * @param file where blocks go, if the reply has any
  * @param priority that of the task which waits for it
+ * @param expectedBytes an estimate of the reply's blocks
  */
 record Call(
     Request request,
     long file,
     int priority,
+    long expectedBytes,
     Consumer<Reply> onReply,
     Consumer<Incoming> onBlocks,
     Runnable onFailure) {}

@@ -17,7 +17,6 @@ import java.util.Deque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +25,15 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int MOST_READ_BYTES = 256 << 10;
+
+  /** A turn has as many calls as bring this much. Below it, the message is much of the cost. */
+  static final int TURN_BYTES = 256 << 10;
+
+  /**
+   * Waiting for this much costs less than a message, let alone a connection, of one's own, unless a
+   * disk holds it up.
+   */
+  private static final int PASSED_FROM_BYTES = 64 << 10;
 
   final Peer peer;
 
@@ -75,9 +83,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Whether the call would wait here for one that it should pass. */
   boolean holdsUp(Call call) {
+    long worthPassing = atDisk || (quietTicks > 1 && !sent.isEmpty()) ? 1 : PASSED_FROM_BYTES;
     return Priorities.isUrgent(call.priority())
-        && Stream.concat(sent.stream(), unsent.stream())
-            .anyMatch(earlier -> Priorities.displaces(call.priority(), earlier.priority()));
+        && bytesToPass(call, sent) + bytesToPass(call, unsent) >= worthPassing;
+  }
+
+  private static long bytesToPass(Call call, Deque<Call> line) {
+    long bytes = 0;
+    for (Call earlier : line) {
+      bytes +=
+          Priorities.displaces(call.priority(), earlier.priority()) ? earlier.expectedBytes() : 0;
+    }
+    return bytes;
   }
 
   /** Whether it is this worker's own disk that the reply waits for. */
@@ -93,24 +110,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return closed;
   }
 
-  /** Sends the calls that were added, or one if it takes turns, connecting first if need be. */
+  /** Sends the calls that were added, or a turn's worth, as one message. It may connect first. */
   void send() {
     if (sent.isEmpty() && (trusted || channel == null)) {
       quietTicks = 0;
     }
     if (channel == null) {
       connect();
-    } else if (trusted) {
-      while (!unsent.isEmpty() && (sent.isEmpty() || !takesTurns.getAsBoolean())) {
+    } else if (trusted && !unsent.isEmpty() && (sent.isEmpty() || !takesTurns.getAsBoolean())) {
+      store.ledger().readerOf(unsent.element().request().stage()).accept(Use.peerRequest());
+      long room = takesTurns.getAsBoolean() ? TURN_BYTES : Long.MAX_VALUE;
+      ByteBuf message = channel.alloc().ioBuffer();
+      do {
         Call call = unsent.remove();
         sent.add(call);
-        store.ledger().readerOf(call.request().stage()).accept(Use.peerRequest());
-        var _ =
-            channel.write(
-                PeerFrames.write(channel.alloc().ioBuffer(), call.request()),
-                channel.voidPromise());
-      }
-      channel.flush();
+        room -= call.expectedBytes();
+        PeerFrames.write(message, call.request());
+      } while (unsent.peek() instanceof Call next && next.expectedBytes() <= room);
+      var _ = channel.writeAndFlush(message, channel.voidPromise());
     }
   }
 

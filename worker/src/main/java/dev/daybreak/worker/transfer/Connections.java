@@ -37,6 +37,7 @@ final class Connections {
   private final Map<Peer, Connection> byPeer = new HashMap<>();
   private final Set<Connection> busy = new HashSet<>();
   private final SequencedSet<Connection> waiting = new LinkedHashSet<>();
+  private boolean dispatchDue;
 
   Connections(Transport transport, FileStore store, DiskWork disk, int mostBusy, int mostOpen) {
     this.transport = transport;
@@ -61,12 +62,20 @@ final class Connections {
                     this::takeTurns,
                     this::answeredOrClosed));
     connection.add(call);
-    if (busy.contains(connection)) {
-      connection.send();
-    } else {
+    if (!busy.contains(connection)) {
       waiting.add(connection);
-      admit();
     }
+    if (!dispatchDue) {
+      dispatchDue = true;
+      // The calls that are already on their way to this thread come first, and so go together.
+      transport.executor().execute(this::dispatch);
+    }
+  }
+
+  private void dispatch() {
+    dispatchDue = false;
+    admit();
+    List.copyOf(busy).forEach(Connection::send);
   }
 
   boolean holdsUp(Peer peer, Call call) {
@@ -80,9 +89,10 @@ final class Connections {
   }
 
   /**
-   * Whether a peer gets one call at a time, and then goes to the back of the line. Otherwise the
-   * first peers would serve all waiting tasks before the last had served any, and none could start.
-   * Turns keep every peer's connection open, so they are not taken among too many.
+   * Whether a peer gets one long call or a few short ones at a time, and then goes to the back of
+   * the line. Otherwise the first peers would serve all waiting tasks before the last had served
+   * any, and none could start. Turns keep every peer's connection open, so they are not taken among
+   * too many.
    */
   private boolean takeTurns() {
     return !waiting.isEmpty() && byPeer.size() <= mostOpen;

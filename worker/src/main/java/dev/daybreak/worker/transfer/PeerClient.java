@@ -61,6 +61,7 @@ public final class PeerClient implements AutoCloseable {
             request,
             -1,
             order.priority(),
+            0,
             onReply,
             Incoming::discard,
             () -> events.accept(failed)));
@@ -69,7 +70,8 @@ public final class PeerClient implements AutoCloseable {
   public void fetch(Command.Fetch order) {
     var buckets =
         new Request.Buckets(order.stage(), order.fromBucket(), order.toBucket(), order.ranges());
-    Call plain = forBlocks(buckets, order.file(), order.priority(), buckets, events);
+    Call plain =
+        forBlocks(buckets, order.file(), order.priority(), order.expectedBytes(), buckets, events);
     switch (order.purpose()) {
       case TASK -> callForTask(order.peer(), plain);
       case BROADCAST -> fetchBroadcast(order, buckets);
@@ -79,7 +81,9 @@ public final class PeerClient implements AutoCloseable {
   public void copy(Command.Copy order) {
     Request.Buckets all = Request.Buckets.allOf(order.run());
     callInBackground(
-        order.peer(), forBlocks(new Request.Copy(order.run()), order.file(), 0, all, events));
+        order.peer(),
+        forBlocks(
+            new Request.Copy(order.run()), order.file(), 0, Connection.TURN_BYTES, all, events));
   }
 
   public void disconnect(String peer) {
@@ -105,7 +109,9 @@ public final class PeerClient implements AutoCloseable {
           broadcasts.ended(buckets, order.file());
           events.accept(outcome);
         };
-    Call direct = forBlocks(buckets, order.file(), order.priority(), buckets, whenEnded);
+    Call direct =
+        forBlocks(
+            buckets, order.file(), order.priority(), order.expectedBytes(), buckets, whenEnded);
     Runnable askHolder = () -> callForTask(order.peer(), direct);
     Consumer<Incoming> onRelayed =
         blocks -> {
@@ -122,6 +128,7 @@ public final class PeerClient implements AutoCloseable {
             new Request.Relayed(buckets),
             order.file(),
             order.priority(),
+            order.expectedBytes(),
             _ -> {},
             onRelayed,
             askHolder);
@@ -140,6 +147,7 @@ public final class PeerClient implements AutoCloseable {
             request,
             order.file(),
             order.priority(),
+            order.expectedBytes(),
             onReply,
             direct.onBlocks(),
             direct.onFailure()));
@@ -162,18 +170,25 @@ public final class PeerClient implements AutoCloseable {
             relayed.request(),
             relayed.file(),
             relayed.priority(),
+            relayed.expectedBytes(),
             onNotYet,
             relayed.onBlocks(),
             relayed.onFailure()));
   }
 
   private static Call forBlocks(
-      Request request, long file, int priority, Request.Buckets asked, Consumer<Event> outcome) {
+      Request request,
+      long file,
+      int priority,
+      long expectedBytes,
+      Request.Buckets asked,
+      Consumer<Event> outcome) {
     Runnable fail = () -> outcome.accept(new Event.FetchFailed(file));
     return new Call(
         request,
         file,
         priority,
+        expectedBytes,
         _ -> fail.run(),
         blocks -> outcome.accept(blocks.keep(asked)),
         fail);

@@ -26,8 +26,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers one peer's requests. It has at most one piece of one reply in flight, so a peer that
- * stops reading ties up one buffer and one reply's files.
+ * Answers one peer's requests. Short replies leave together, and otherwise one piece is in flight.
+ * So a peer that stops reading ties up about one piece, and one reply's files.
  *
  * <p>Invariant: slow is not dead. The network's thread never waits for the disk, and a peer that
  * waits for it is told so every second.
@@ -49,6 +49,8 @@ public final class PeerServer extends ByteToMessageDecoder {
   private final PieceSizes sizes;
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable Outgoing outgoing;
+  private int unflushedBytes;
+  private @Nullable ChannelFuture lastWrite;
   private boolean writing;
   private boolean atDisk;
 
@@ -94,16 +96,20 @@ public final class PeerServer extends ByteToMessageDecoder {
     try {
       for (int pieces = 0; pieces < PIECES_PER_TURN && channel.isActive(); pieces++) {
         channel.config().setAutoRead(requests.size() < MOST_QUEUED_REQUESTS);
-        Supplier<List<ByteBuf>> step = nextStep();
-        if (step == null) {
+        while (unflushedBytes < PieceSizes.SHORT_BYTES
+            && nextStep() instanceof Supplier<List<ByteBuf>> step) {
+          if (outgoing != null && outgoing.readsDisk()) {
+            var _ = flush();
+            sendFromDisk(step);
+            return;
+          }
+          queue(step.get());
+        }
+        if (unflushedBytes == 0) {
           writing = false;
           return;
         }
-        if (outgoing != null && outgoing.readsDisk()) {
-          sendFromDisk(step);
-          return;
-        }
-        ChannelFuture written = send(step.get());
+        ChannelFuture written = flush();
         if (!written.isSuccess()) {
           var _ = written.addListener(_ -> resumeAfter(written));
           return;
@@ -174,13 +180,19 @@ public final class PeerServer extends ByteToMessageDecoder {
     return blocks.next(channel.alloc(), sizes.next(blocks.readsDisk()));
   }
 
-  private ChannelFuture send(List<ByteBuf> buffers) {
-    for (ByteBuf buffer : buffers.subList(0, buffers.size() - 1)) {
-      var _ = channel.write(buffer);
+  private void queue(List<ByteBuf> buffers) {
+    for (ByteBuf buffer : buffers) {
+      unflushedBytes += buffer.readableBytes();
+      lastWrite = channel.write(buffer);
     }
-    int bytes = buffers.getLast().readableBytes();
-    ChannelFuture written = channel.writeAndFlush(buffers.getLast());
-    sizes.sending(bytes, written);
+  }
+
+  private ChannelFuture flush() {
+    ChannelFuture written = lastWrite == null ? channel.newSucceededFuture() : lastWrite;
+    channel.flush();
+    sizes.sending(unflushedBytes, written);
+    unflushedBytes = 0;
+    lastWrite = null;
     return written;
   }
 
@@ -203,7 +215,8 @@ public final class PeerServer extends ByteToMessageDecoder {
           if (failure != null) {
             Transport.closeAfter(channel, failure);
           } else {
-            ChannelFuture written = send(buffers);
+            queue(buffers);
+            ChannelFuture written = flush();
             var _ = written.addListener(_ -> resumeAfter(written));
           }
           if (!channel.isActive()) {

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * each slow peer pins one, and while many do, it is the network that they wait for. Thread-safe.
  */
 final class PieceSizes {
-  private static final int SHORT_BYTES = 64 << 10;
+  static final int SHORT_BYTES = 64 << 10;
   private static final int FROM_MEMORY_BYTES = 256 << 10;
   private static final int FROM_DISK_BYTES = 512 << 10;
   private static final int LEAST_UNSENT_BYTES = 4 << 20;

@@ -76,6 +76,11 @@ class PassingTest {
   }
 
   @Test
+  void aShortReplyIsNotWorthPassing() throws Exception {
+    assertThat(list(1, 200)).isEqualTo(fetch(2, -50));
+  }
+
+  @Test
   void aPeerHasAtMostFourAndLosingItFailsTheCallsOnAll() throws Exception {
     List<Channel> used = new ArrayList<>();
     for (int file = 0; file < 6; file++) {
@@ -91,7 +96,8 @@ class PassingTest {
   private Channel fetch(long file, int priority) throws InterruptedException {
     List<Range> runs = List.of(new Range(0, 1));
     client.fetch(
-        new Command.Fetch(file, peer, PRODUCER, 0, 1, runs, Command.Purpose.TASK, priority));
+        new Command.Fetch(
+            file, peer, PRODUCER, 0, 1, runs, Command.Purpose.TASK, priority, 1 << 20));
     return asked.take();
   }
 

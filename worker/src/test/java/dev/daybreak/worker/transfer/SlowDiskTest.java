@@ -76,7 +76,7 @@ class SlowDiskTest implements Host {
 
   private static Command.Fetch fetch(long file, Peer peer) {
     return new Command.Fetch(
-        file, peer, PRODUCER, 0, 1, List.of(RUN.range()), Command.Purpose.TASK, 200);
+        file, peer, PRODUCER, 0, 1, List.of(RUN.range()), Command.Purpose.TASK, 200, BYTES);
   }
 
   @Override

@@ -57,7 +57,7 @@ class TransferThreadsTest implements Host {
       client.list(new Command.ListRuns(1, peer, PRODUCER, 0));
       assertThat(events.take()).isEqualTo(new Event.ListFailed(1));
       trap.set(true);
-      client.fetch(new Command.Fetch(2, peer, PRODUCER, 0, 1, RANGES, Command.Purpose.TASK, 0));
+      client.fetch(new Command.Fetch(2, peer, PRODUCER, 0, 1, RANGES, Command.Purpose.TASK, 0, 0));
       assertThat(events.take()).isEqualTo(new Event.FetchFailed(2));
 
       client.list(new Command.ListRuns(3, peer, PRODUCER, 0));

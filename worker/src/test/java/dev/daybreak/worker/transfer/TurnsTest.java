@@ -26,6 +26,16 @@ import org.junit.jupiter.api.io.TempDir;
 class TurnsTest implements Host {
   @Test
   void everyPeerServesTheFirstTaskBeforeAnyServesTheSecond(@TempDir Path dir) throws Exception {
+    assertThat(messagesFor(dir, Connection.TURN_BYTES, "a1", "b1", "c1", "a2", "b2", "c2"))
+        .isEqualTo(6);
+  }
+
+  @Test
+  void shortCallsOfSeveralTasksShareAMessage(@TempDir Path dir) throws Exception {
+    assertThat(messagesFor(dir, 1000, "a1", "a2", "b1", "b2", "c1", "c2")).isEqualTo(3);
+  }
+
+  private long messagesFor(Path dir, long bytesPerCall, String... order) throws Exception {
     NodeCredentials credentials = NodeCredentials.generate();
     BlockingQueue<String> answered = new LinkedBlockingQueue<>();
     try (FileStore store = new FileStore(dir, "cluster", 0);
@@ -50,15 +60,17 @@ class TurnsTest implements Host {
                             new Request.ListRuns(PRODUCER),
                             -1,
                             0,
+                            bytesPerCall,
                             _ -> answered.add(call),
                             Incoming::discard,
                             () -> answered.add("failed")));
                   }
                 }
               });
-      for (String expected : List.of("a1", "b1", "c1", "a2", "b2", "c2")) {
+      for (String expected : order) {
         assertThat(answered.take()).isEqualTo(expected);
       }
+      return store.ledger().take().getFirst().use().peerRequests();
     }
   }
 
