@@ -81,6 +81,11 @@ final class ControlHost implements Host {
   }
 
   @Override
+  public synchronized List<Range> soleRuns(StageId stage, Range splits) {
+    return control == null ? List.of() : control.soleRuns(stage, splits);
+  }
+
+  @Override
   public synchronized OptionalLong fileOf(RunId run) {
     return control == null ? OptionalLong.empty() : control.fileOf(run);
   }

@@ -33,8 +33,29 @@ final class Transfers {
         new Event.ListFailed(list.request()),
         peer -> {
           List<Range> held = peer.control.heldRuns(list.stage());
-          return () -> self.handle(new Event.Listed(list.request(), held));
+          return list.along() instanceof Command.Along along
+              ? listWithBlocks(peer, list, along, held)
+              : () -> self.handle(new Event.Listed(list.request(), held));
         });
+  }
+
+  private Runnable listWithBlocks(
+      SimWorker peer, Command.ListRuns list, Command.Along along, List<Range> held) {
+    List<Range> chosen = peer.control.soleRuns(list.stage(), along.splits());
+    SimFile blocks = new SimFile(list.stage(), null);
+    Runnable store =
+        serve(peer, along.file(), blocks, chosen, along.fromBucket(), along.toBucket());
+    // Sizes are nominal here, so every fourth reply stands for one that would be too long.
+    if (chosen.isEmpty() || along.file() % 4 == 0) {
+      return () -> self.handle(new Event.Listed(list.request(), held));
+    }
+    List<Range> sent = chosen.stream().filter(blocks.rows::containsKey).toList();
+    List<Range> usable =
+        held.stream().filter(run -> sent.contains(run) || !chosen.contains(run)).toList();
+    return () -> {
+      store.run();
+      self.handle(new Event.Listed(list.request(), usable, sent));
+    };
   }
 
   void fetch(Command.Fetch fetch) {
@@ -54,22 +75,31 @@ final class Transfers {
         from,
         new Event.FetchFailed(file),
         peer -> {
-          List<Range> missing = new ArrayList<>();
-          List<Range> corrupt = new ArrayList<>();
-          for (Range range : ranges) {
-            SimFile run = peer.serve(new RunId(into.stage, range));
-            if (run == null || run.corrupt) {
-              (run == null ? missing : corrupt).add(range);
-              continue;
-            }
-            long[] rows = new long[Recipe.KEYS];
-            Recipe.add(requireNonNull(run.rows.get(range)), low, high, rows);
-            into.rows.put(range, rows);
-            into.results.addAll(run.results);
-            into.bytes += run.bytes * (high - low) / Recipe.KEYS;
+          if (into.run != null) {
+            peer.handle(new Event.CopyAsked(new RunId(into.stage, into.run)));
           }
-          return () -> store(file, into, missing, corrupt);
+          return serve(peer, file, into, ranges, low, high);
         });
+  }
+
+  /** Reads blocks at their holder, and gives what stores them here. */
+  private Runnable serve(
+      SimWorker peer, long file, SimFile into, List<Range> ranges, int low, int high) {
+    List<Range> missing = new ArrayList<>();
+    List<Range> corrupt = new ArrayList<>();
+    for (Range range : ranges) {
+      SimFile run = peer.serve(new RunId(into.stage, range));
+      if (run == null || run.corrupt) {
+        (run == null ? missing : corrupt).add(range);
+        continue;
+      }
+      long[] rows = new long[Recipe.KEYS];
+      Recipe.add(requireNonNull(run.rows.get(range)), low, high, rows);
+      into.rows.put(range, rows);
+      into.results.addAll(run.results);
+      into.bytes += run.bytes * (high - low) / Recipe.KEYS;
+    }
+    return () -> store(file, into, missing, corrupt);
   }
 
   private void store(long file, SimFile content, List<Range> missing, List<Range> corrupt) {

@@ -14,6 +14,9 @@ final class Blob {
   /** Set if the file comes from a peer. */
   final @Nullable Holder source;
 
+  /** Whether it is a run that was made here, and of which no peer has asked for a copy. */
+  boolean sole;
+
   boolean present;
   long diskBytes;
   int references;

@@ -9,6 +9,7 @@ import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.TaskKind;
 import dev.daybreak.protocol.ToLeader;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something for the worker's host to do. Commands are begun in order, and none is waited for.
@@ -22,8 +23,25 @@ public sealed interface Command {
   /**
    * Ask a peer for its {@link WorkerControl#heldRuns} of a stage. Answered by {@link Event.Listed}
    * or {@link Event.ListFailed}.
+   *
+   * @param along blocks to send with the list, if any. Should they come, {@link Event.Fetched} or
+   *     {@link Event.StoreFailed} says so before the answer
    */
-  record ListRuns(long request, Peer peer, StageId stage, int priority) implements Command {}
+  record ListRuns(long request, Peer peer, StageId stage, int priority, @Nullable Along along)
+      implements Command {
+    public ListRuns(long request, Peer peer, StageId stage, int priority) {
+      this(request, peer, stage, priority, null);
+    }
+  }
+
+  /**
+   * Some buckets of a peer's {@link WorkerControl#soleRuns} among these splits, and the file for
+   * them. The peer sends none if they are more than {@link #MOST_BYTES}.
+   */
+  record Along(long file, int fromBucket, int toBucket, Range splits, long expectedBytes) {
+    /** More is worth a request of its own, which wastes nothing on runs that were made twice. */
+    public static final int MOST_BYTES = 256 << 10;
+  }
 
   /**
    * Fetch some buckets of a peer's runs into a file. Answered by {@link Event.Fetched}, {@link

@@ -34,8 +34,19 @@ public sealed interface Event {
   /** The process is to end, once that costs no work. */
   record StopAsked() implements Event {}
 
-  /** The runs that a peer holds of the stage, in any order. */
-  record Listed(long request, List<Range> ranges) implements Event {}
+  /**
+   * The runs that a peer holds of the stage, in any order.
+   *
+   * @param sent those whose blocks came along, and are intact in their file
+   */
+  record Listed(long request, List<Range> ranges, List<Range> sent) implements Event {
+    public Listed(long request, List<Range> ranges) {
+      this(request, ranges, List.of());
+    }
+  }
+
+  /** A peer has asked for a copy of one of this worker's runs. */
+  record CopyAsked(RunId run) implements Event {}
 
   /** The peer did not answer {@link Command.ListRuns}. */
   record ListFailed(long request) implements Event {}

@@ -9,16 +9,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the gaps of needs: from this worker's runs, then from peers.
  *
- * <p>Each holder is asked once which runs it has. This worker then picks the cover, so a run that
- * has two copies is fetched once, and what nobody has is known before any block has moved.
+ * <p>Each holder is asked which runs it has. This worker then picks the cover, so a run that has
+ * two copies is fetched once. Where each holder has only a little of a need, a second round of
+ * requests would cost more than the blocks. So the blocks of runs that have no copy come along with
+ * the list, and count if they fit the cover.
  */
 final class Gathering {
-  private record Listing(StageState stage, Holder holder) {}
+  /** A request for a holder's list. It holds a reference to the file for what comes along. */
+  private record Listing(Need need, Holder holder, @Nullable Blob along) {}
 
   private final String self;
   private final Outbox out;
@@ -43,30 +48,61 @@ final class Gathering {
     fill(stage);
   }
 
-  void listed(long request, List<Range> ranges) {
-    if (listings.remove(request) instanceof Listing(StageState stage, Holder holder)
-        && holder.state == Holder.State.ASKED
-        && stage.isCurrent(holder)) {
-      holder.state = Holder.State.ANSWERED;
-      holder.runs = ranges.stream().sorted().toList();
-      stage.needs.stream().filter(Need::isHungry).forEach(need -> fetch(need, holder));
-      if (stage.allHoldersHeard()) {
-        fill(stage);
+  void listed(Event.Listed answer) {
+    Listing listing = listings.remove(answer.request());
+    if (listing == null) {
+      return;
+    }
+    Need asker = listing.need;
+    Holder holder = listing.holder;
+    StageState stage = asker.stage;
+    if (listing.along instanceof Blob blob && blob.present && asker.isHungry()) {
+      answer.sent().forEach(run -> takeIfFits(asker, run, blob));
+    }
+    close(listing);
+    boolean heardAllBefore = stage.allHoldersHeard();
+    if (stage.isCurrent(holder)) {
+      if (holder.state == Holder.State.ASKED) {
+        holder.answered(answer.ranges());
+        stage.needs.forEach(need -> fetch(need, holder));
+      } else {
+        fetch(asker, holder);
       }
+    }
+    if (stage.allHoldersHeard() && (asker.asking.isEmpty() || !heardAllBefore)) {
+      fill(stage);
     }
   }
 
   void listFailed(long request) {
-    if (listings.remove(request) instanceof Listing(StageState stage, Holder holder)) {
-      holder.unreachable();
-      stage.news++;
-      fill(stage);
+    if (listings.remove(request) instanceof Listing listing) {
+      close(listing);
+      listing.holder.unreachable();
+      listing.need.stage.news++;
+      fill(listing.need.stage);
     }
   }
 
   /** Stops waiting for the listings of a peer that is gone. */
   void forget(String peer) {
-    listings.values().removeIf(listing -> listing.holder.peer.name().equals(peer));
+    abandon(listing -> listing.holder.peer.name().equals(peer));
+  }
+
+  /** The same for a job that has been dropped. */
+  void forget(JobState job) {
+    abandon(listing -> listing.need.stage.job.equals(job));
+  }
+
+  private void abandon(Predicate<Listing> unwanted) {
+    listings.values().stream().filter(unwanted).forEach(this::close);
+    listings.values().removeIf(unwanted);
+  }
+
+  private void close(Listing listing) {
+    if (listing.along != null) {
+      listing.need.asking.remove(listing.holder);
+      blobs.release(listing.along);
+    }
   }
 
   void arrived(Blob blob, Set<Range> absent) {
@@ -101,18 +137,13 @@ final class Gathering {
     }
     takeWhatIsHere(need);
     takeFromPeers(need);
-    if (need.hasGaps() && need.stage.allHoldersHeard()) {
+    if (need.hasGaps() && need.asking.isEmpty() && need.stage.allHoldersHeard()) {
       useWiderRuns(need);
     }
   }
 
   private static void takeWhatIsHere(Need need) {
-    Range last = new Range(need.splits.end() - 1, need.splits.end());
-    Range first = new Range(need.splits.start(), Integer.MAX_VALUE);
-    need.stage
-        .runs
-        .subMap(first, true, last, true)
-        .forEach((run, blob) -> takeIfFits(need, run, blob));
+    need.stage.runsFrom(need.splits).forEach((run, blob) -> takeIfFits(need, run, blob));
   }
 
   private static void takeIfFits(Need need, Range run, Blob blob) {
@@ -125,23 +156,43 @@ final class Gathering {
     // Each need starts elsewhere, so that copies share the load and no holder is everyone's first.
     List<Holder> holders = new ArrayList<>(need.stage.holders.values());
     Collections.rotate(holders, turn++);
+    holders.forEach(holder -> fetch(need, holder));
+    long bytesEach = need.expectedBytes / Math.clamp(holders.size(), 1, need.splits.size());
     for (Holder holder : holders) {
-      if (need.hasGaps()) {
-        fetch(need, holder);
+      if (!need.hasGaps() || holder.isHeard() || need.asking.contains(holder)) {
+        continue;
       }
-    }
-    for (Holder holder : holders) {
-      if (need.hasGaps() && holder.state == Holder.State.UNASKED) {
-        holder.state = Holder.State.ASKED;
-        long request = out.newRequest();
-        listings.put(request, new Listing(need.stage, holder));
-        out.add(new Command.ListRuns(request, holder.peer, need.stage.id, need.priority));
+      if (bytesEach <= Command.Along.MOST_BYTES) {
+        listWithBlocks(need, holder, bytesEach);
+      } else if (holder.state == Holder.State.UNASKED) {
+        list(new Listing(need, holder, null), null);
       }
     }
   }
 
+  private void listWithBlocks(Need need, Holder holder, long expectedBytes) {
+    Blob blob = blobs.expect(need.stage, null, holder);
+    blobs.retain(blob);
+    need.asking.add(holder);
+    list(
+        new Listing(need, holder, blob),
+        new Command.Along(blob.file, need.fromBucket, need.toBucket, need.splits, expectedBytes));
+  }
+
+  private void list(Listing listing, Command.@Nullable Along along) {
+    listing.holder.state = Holder.State.ASKED;
+    long request = out.newRequest();
+    listings.put(request, listing);
+    out.add(
+        new Command.ListRuns(
+            request, listing.holder.peer, listing.need.stage.id, listing.need.priority, along));
+  }
+
   /** Asks one holder, in one request, for all that it has of the gaps. */
   private void fetch(Need need, Holder holder) {
+    if (!need.isHungry() || need.asking.contains(holder)) {
+      return;
+    }
     Blob blob = null;
     List<Range> wanted = new ArrayList<>();
     for (Range run : holder.runs) {

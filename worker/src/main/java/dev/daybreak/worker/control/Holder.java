@@ -2,6 +2,8 @@ package dev.daybreak.worker.control;
 
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -28,6 +30,12 @@ final class Holder {
 
   boolean isHeard() {
     return state == State.ANSWERED || state == State.UNREACHABLE;
+  }
+
+  void answered(List<Range> held) {
+    state = State.ANSWERED;
+    runs = new ArrayList<>(held);
+    Collections.sort(runs);
   }
 
   void unreachable() {

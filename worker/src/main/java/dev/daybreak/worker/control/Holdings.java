@@ -90,6 +90,7 @@ final class Holdings {
   void drop(JobState job) {
     jobs.remove(job.name);
     job.dropped = true;
+    gathering.forget(job);
     for (StageState stage : job.stages.values()) {
       needs.discardUnused(stage);
       stage.runs.values().forEach(blobs::release);

@@ -36,6 +36,9 @@ final class Need {
   /** For a broadcast: the leader's pings since a task last ended with it. */
   int idlePings;
 
+  /** The holders that may be sending its blocks along with their lists. */
+  final Set<Holder> asking = new HashSet<>();
+
   private final Blobs blobs;
   // A stage may have 300,000 runs, so each takes a reference and some bits, and no object.
   private final Map<Blob, List<Range>> runs = new LinkedHashMap<>();

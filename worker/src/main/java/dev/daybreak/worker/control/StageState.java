@@ -32,6 +32,27 @@ final class StageState {
     this.id = id;
   }
 
+  /** Its runs that start among these splits, each before those nested in it. */
+  NavigableMap<Range, Blob> runsFrom(Range splits) {
+    Range first = new Range(splits.start(), Integer.MAX_VALUE);
+    return runs.subMap(first, true, new Range(splits.end() - 1, splits.end()), true);
+  }
+
+  /** See {@link WorkerControl#soleRuns}. */
+  List<Range> soleRuns(Range splits) {
+    List<Range> found = new ArrayList<>();
+    runsFrom(splits)
+        .forEach(
+            (run, blob) -> {
+              if (blob.sole
+                  && splits.contains(run)
+                  && (found.isEmpty() || !found.getLast().overlaps(run))) {
+                found.add(run);
+              }
+            });
+    return found;
+  }
+
   void add(Holder holder) {
     holders.put(holder.peer.name(), holder);
     maybeUnheard.add(holder);

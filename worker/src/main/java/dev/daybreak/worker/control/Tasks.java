@@ -203,6 +203,7 @@ final class Tasks {
           "A worker may keep %d MiB of runs.".formatted(blobs.disk().capacityBytes() >> 20);
       report(job, new ToLeader.TaskFailed(id, ErrorCode.DISK_FULL, message, sealed.slotMicros()));
     } else {
+      run.output.sole = true;
       holdings.hold(run.task.order.run().range(), run.output);
       report(
           job,
@@ -247,7 +248,7 @@ final class Tasks {
         }
       }
       for (Need need : task.needs) {
-        if (need.hasGaps()) {
+        if (need.hasGaps() && need.asking.isEmpty()) {
           tellWhatIsLacking(task, need.stage);
         }
       }
@@ -356,7 +357,11 @@ final class Tasks {
   }
 
   private void tellWhatIsLacking(Waiting task, StageState input) {
-    if (task.told.getOrDefault(input, -1L) == input.news || !input.allHoldersHeard()) {
+    if (task.told.getOrDefault(input, -1L) == input.news
+        || !input.allHoldersHeard()
+        || task.needs.stream()
+            .anyMatch(
+                need -> need.stage.equals(input) && need.hasGaps() && !need.asking.isEmpty())) {
       return;
     }
     task.told.put(input, input.news);

@@ -72,7 +72,12 @@ public final class WorkerControl {
         leaving = true;
         out.tell(new ToLeader.Leaving());
       }
-      case Event.Listed(long request, List<Range> ranges) -> gathering.listed(request, ranges);
+      case Event.Listed listed -> gathering.listed(listed);
+      case Event.CopyAsked(RunId run) -> {
+        if (holdings.find(run) instanceof Blob blob) {
+          blob.sole = false;
+        }
+      }
       case Event.ListFailed(long request) -> gathering.listFailed(request);
       case Event.Fetched fetched -> fetched(fetched);
       case Event.FetchFailed(long file) -> {
@@ -109,6 +114,12 @@ public final class WorkerControl {
   public List<Range> heldRuns(StageId stage) {
     StageState state = holdings.find(stage);
     return state == null ? List.of() : List.copyOf(state.runs.keySet());
+  }
+
+  /** Disjoint runs within these splits that no other worker is likely to hold, in order. */
+  public List<Range> soleRuns(StageId stage, Range splits) {
+    StageState state = holdings.find(stage);
+    return state == null ? List.of() : state.soleRuns(splits);
   }
 
   /** The file to serve a run from. */

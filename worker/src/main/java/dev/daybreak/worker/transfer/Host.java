@@ -13,5 +13,7 @@ public interface Host {
 
   List<Range> heldRuns(StageId stage);
 
+  List<Range> soleRuns(StageId stage, Range splits);
+
   OptionalLong fileOf(RunId run);
 }

@@ -90,19 +90,32 @@ final class Incoming {
     return corruptRuns.isEmpty() && header.absent().isEmpty();
   }
 
+  Reply.@Nullable Listing listing() {
+    return header.listing();
+  }
+
+  /** The runs, less those that the holder lacked after all, or that failed a checksum. */
+  List<Range> lessFailed(List<Range> runs) {
+    if (hasAll()) {
+      return runs;
+    }
+    Set<Range> absent = Set.copyOf(header.absent());
+    return runs.stream()
+        .filter(run -> !absent.contains(run) && !corruptRuns.contains(run.start()))
+        .toList();
+  }
+
   /** Stores what came, and says how it went. */
   Event keep(Request.Buckets asked) {
     try {
       if (failure != null) {
         throw failure;
       }
-      List<Range> corrupt = List.of();
-      List<Range> intact = new ArrayList<>(asked.ranges());
-      if (!hasAll()) {
-        Set<Range> absent = Set.copyOf(header.absent());
-        corrupt = intact.stream().filter(run -> corruptRuns.contains(run.start())).toList();
-        intact.removeIf(run -> absent.contains(run) || corruptRuns.contains(run.start()));
-      }
+      List<Range> corrupt =
+          hasAll()
+              ? List.of()
+              : asked.ranges().stream().filter(run -> corruptRuns.contains(run.start())).toList();
+      List<Range> intact = new ArrayList<>(lessFailed(asked.ranges()));
       Collections.sort(intact);
       long diskBytes =
           header.label().length > 0 && hasAll()

@@ -92,7 +92,7 @@ final class Outgoing {
     }
     RunIndex index = selected.build();
     bytesLeft = index.bytes();
-    return new Reply.Blocks(absent, index.encode(), index.encodeRuns(), label);
+    return new Reply.Blocks(absent, index.encode(), index.encodeRuns(), label, null);
   }
 
   private void select(HeldRuns.Group group, RunIndex.Builder selected) {

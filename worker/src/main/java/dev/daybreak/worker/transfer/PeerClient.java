@@ -1,5 +1,7 @@
 package dev.daybreak.worker.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.wire.NodeCredentials;
@@ -54,17 +56,40 @@ public final class PeerClient implements AutoCloseable {
                 reply instanceof Reply.Runs(List<Range> ranges)
                     ? new Event.Listed(order.request(), ranges)
                     : failed);
-    Request request = new Request.ListRuns(order.stage());
+    Runnable fail = () -> events.accept(failed);
     callForTask(
         order.peer(),
-        new Call(
-            request,
-            -1,
-            order.priority(),
-            0,
-            onReply,
-            Incoming::discard,
-            () -> events.accept(failed)));
+        order.along() instanceof Command.Along along
+            ? new Call(
+                new Request.ListWithBlocks(
+                    order.stage(), along.fromBucket(), along.toBucket(), along.splits()),
+                along.file(),
+                order.priority(),
+                along.expectedBytes(),
+                onReply,
+                blocks -> keepAlong(order, along, blocks),
+                fail)
+            : new Call(
+                new Request.ListRuns(order.stage()),
+                -1,
+                order.priority(),
+                0,
+                onReply,
+                Incoming::discard,
+                fail));
+  }
+
+  private void keepAlong(Command.ListRuns order, Command.Along along, Incoming blocks) {
+    Reply.Listing listing = requireNonNull(blocks.listing());
+    events.accept(
+        blocks.keep(
+            new Request.Buckets(
+                order.stage(), along.fromBucket(), along.toBucket(), listing.chosen())));
+    events.accept(
+        new Event.Listed(
+            order.request(),
+            blocks.lessFailed(listing.held()),
+            blocks.lessFailed(listing.chosen())));
   }
 
   public void fetch(Command.Fetch order) {

@@ -26,6 +26,7 @@ final class PeerFrames {
   private static final int BUCKETS = 2;
   private static final int RUNS = 3;
   private static final int BLOCKS = 4;
+  private static final int LIST_WITH_BLOCKS = 5;
 
   private PeerFrames() {}
 
@@ -46,9 +47,17 @@ final class PeerFrames {
           case LIST_RUNS -> new Request.ListRuns(readStage(in));
           case BUCKETS ->
               new Request.Buckets(readStage(in), in.readInt(), in.readInt(), readRanges(in));
+          case LIST_WITH_BLOCKS ->
+              new Request.ListWithBlocks(
+                  readStage(in), in.readInt(), in.readInt(), readRanges(in).getFirst());
           case RUNS -> new Reply.Runs(readRanges(in));
           case BLOCKS ->
-              new Reply.Blocks(readRanges(in), readBytes(in), readBytes(in), readBytes(in));
+              new Reply.Blocks(
+                  readRanges(in),
+                  readBytes(in),
+                  readBytes(in),
+                  readBytes(in),
+                  in.isReadable() ? new Reply.Listing(readRanges(in), readRanges(in)) : null);
           default -> throw new CorruptedFrameException("A message is of no known kind");
         });
   }
@@ -61,12 +70,21 @@ final class PeerFrames {
         out.writeInt(buckets.fromBucket()).writeInt(buckets.toBucket());
         writeRanges(out, buckets.ranges());
       }
+      case Request.ListWithBlocks list -> {
+        writeStage(out.writeByte(LIST_WITH_BLOCKS), list.stage());
+        out.writeInt(list.fromBucket()).writeInt(list.toBucket());
+        writeRanges(out, List.of(list.splits()));
+      }
       case Reply.Runs runs -> writeRanges(out.writeByte(RUNS), runs.ranges());
       case Reply.Blocks blocks -> {
         writeRanges(out.writeByte(BLOCKS), blocks.absent());
         writeBytes(out, blocks.index());
         writeBytes(out, blocks.runs());
         writeBytes(out, blocks.label());
+        if (blocks.listing() instanceof Reply.Listing listing) {
+          writeRanges(out, listing.held());
+          writeRanges(out, listing.chosen());
+        }
       }
       default -> Codec.encode(message, new ByteBufOutputStream(out.writeByte(GENERAL)));
     }

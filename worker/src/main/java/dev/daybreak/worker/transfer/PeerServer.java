@@ -6,6 +6,7 @@ import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.wire.Frames;
 import dev.daybreak.wire.Transport;
+import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.store.FileStore;
 import io.netty.buffer.ByteBuf;
@@ -132,6 +133,11 @@ public final class PeerServer extends ByteToMessageDecoder {
     return switch (requests.poll()) {
       case null -> null;
       case Request.ListRuns(StageId stage) -> () -> alone(new Reply.Runs(host.heldRuns(stage)));
+      case Request.ListWithBlocks(StageId stage, int from, int to, Range splits) -> {
+        var listing = new Reply.Listing(host.heldRuns(stage), host.soleRuns(stage, splits));
+        Outgoing blocks = ownRuns(new Request.Buckets(stage, from, to, listing.chosen()));
+        yield () -> beginOrOnlyList(blocks, listing);
+      }
       case Request.Buckets buckets -> {
         Outgoing blocks = ownRuns(buckets);
         yield () -> begin(blocks, blocks.header(false));
@@ -150,6 +156,7 @@ public final class PeerServer extends ByteToMessageDecoder {
         yield () -> begin(blocks, blocks.header(false));
       }
       case Request.Copy(RunId run) -> {
+        host.post(new Event.CopyAsked(run));
         Outgoing blocks = ownRuns(Request.Buckets.allOf(run));
         yield () -> begin(blocks, blocks.header(true));
       }
@@ -164,6 +171,15 @@ public final class PeerServer extends ByteToMessageDecoder {
       return alone(new Reply.AskPeer(parent));
     }
     return begin(blocks, header);
+  }
+
+  private List<ByteBuf> beginOrOnlyList(Outgoing blocks, Reply.Listing listing) {
+    Reply.Blocks header = blocks.header(false);
+    if (listing.chosen().isEmpty() || blocks.bytesLeft() > Command.Along.MOST_BYTES) {
+      blocks.close();
+      return alone(new Reply.Runs(listing.held()));
+    }
+    return begin(blocks, header.with(listing));
   }
 
   private List<ByteBuf> begin(Outgoing blocks, Reply.Blocks header) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -19,8 +20,18 @@ sealed interface Reply {
    * @param index of the blocks that follow, encoded
    * @param runs whose each block is, encoded
    * @param label empty unless a copy was asked for
+   * @param listing null if the request named the runs
    */
-  record Blocks(List<Range> absent, byte[] index, byte[] runs, byte[] label) implements Reply {}
+  record Blocks(
+      List<Range> absent, byte[] index, byte[] runs, byte[] label, @Nullable Listing listing)
+      implements Reply {
+    Blocks with(Listing listing) {
+      return new Blocks(absent, index, runs, label, listing);
+    }
+  }
+
+  /** The runs that a holder has, and those of them that it chose to send. */
+  record Listing(List<Range> held, List<Range> chosen) {}
 
   record AskPeer(Peer peer) implements Reply {}
 

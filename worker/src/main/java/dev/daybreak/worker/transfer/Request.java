@@ -15,6 +15,13 @@ sealed interface Request {
   /** Answered by {@link Reply.Runs}. */
   record ListRuns(StageId stage) implements Request {}
 
+  /**
+   * The same, with some buckets of the receiver's sole runs among these splits. Answered by {@link
+   * Reply.Blocks} with a listing, or by {@link Reply.Runs} if there are none, or too much.
+   */
+  record ListWithBlocks(StageId stage, int fromBucket, int toBucket, Range splits)
+      implements Request {}
+
   /** Some buckets of some runs. Answered by {@link Reply.Blocks}. */
   record Buckets(StageId stage, int fromBucket, int toBucket, List<Range> ranges)
       implements Request {

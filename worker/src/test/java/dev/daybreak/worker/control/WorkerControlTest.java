@@ -191,6 +191,53 @@ class WorkerControlTest {
   }
 
   @Test
+  void aSmallInputTakesOneRequestToEachHolder() {
+    order(holders(A, B), consume(100, 0, 4, 4), consume(101, 4, 8, 4));
+    List<Command.ListRuns> asked = all(Command.ListRuns.class);
+    assertThat(asked).hasSize(4);
+    for (Command.ListRuns list : asked) {
+      sendAlong(list, list.peer().equals(A) ? r(0, 2) : r(2, 4));
+    }
+    assertThat(cover()).containsExactly(r(0, 2), r(2, 4));
+    assertThat(all(Command.ListRuns.class)).isEmpty();
+    assertThat(all(Command.Fetch.class)).isEmpty();
+    assertThat(all(ToLeader.InputsMissing.class)).isEmpty();
+  }
+
+  @Test
+  void aRunThatWasMadeTwiceCountsOnceThoughBothCome() {
+    order(holders(A, B), consume(100, 0, 4, 4));
+    List<Command.ListRuns> asked = all(Command.ListRuns.class);
+    sendAlong(asked.getFirst(), r(0, 2));
+    sendAlong(asked.getLast(), r(1, 2), r(2, 4));
+    assertThat(cover()).containsExactly(r(0, 2), r(2, 4));
+  }
+
+  @Test
+  void blocksThatComeAlongForATaskThatHasGoneAreDeletedAndTheListIsKept() {
+    order(holders(A), consume(100, 0, 4, 2), new ToWorker.TakeBack(100));
+    Command.ListRuns list = one(Command.ListRuns.class);
+    sendAlong(list, r(0, 2));
+    assertThat(one(Command.Delete.class).file()).isEqualTo(list.along().file());
+    order(consume(101, 0, 4, 2));
+    assertThat(one(Command.Fetch.class).ranges()).containsExactly(r(0, 2));
+  }
+
+  @Test
+  void aRunThatHasACopyIsSentOnlyByName() {
+    make(1, run(0, 2), 1);
+    assertThat(control.soleRuns(PRODUCER, r(0, 4))).containsExactly(r(0, 2));
+    assertThat(control.soleRuns(PRODUCER, r(0, 1))).isEmpty();
+    step(new Event.CopyAsked(run(0, 2)));
+    assertThat(control.soleRuns(PRODUCER, r(0, 4))).isEmpty();
+  }
+
+  private void sendAlong(Command.ListRuns list, Range... runs) {
+    step(new Event.Fetched(list.along().file(), 1, 0, List.of(), List.of()));
+    step(new Event.Listed(list.request(), List.of(runs), List.of(runs)));
+  }
+
+  @Test
   void givesUpNarrowRunsForAWideOneOnlyIfItMust() {
     make(1, run(0, 1), 1);
     order(holders(A), consume(100, 0, 4, 4));

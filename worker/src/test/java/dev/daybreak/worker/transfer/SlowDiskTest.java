@@ -90,6 +90,11 @@ class SlowDiskTest implements Host {
   }
 
   @Override
+  public List<Range> soleRuns(StageId stage, Range splits) {
+    return List.of();
+  }
+
+  @Override
   public OptionalLong fileOf(RunId run) {
     return OptionalLong.of(1);
   }

@@ -76,6 +76,11 @@ class TransferThreadsTest implements Host {
   }
 
   @Override
+  public List<Range> soleRuns(StageId stage, Range splits) {
+    return List.of();
+  }
+
+  @Override
   public OptionalLong fileOf(RunId run) {
     return unless(serverThrows, OptionalLong.empty());
   }

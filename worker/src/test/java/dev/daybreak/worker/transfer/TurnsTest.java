@@ -80,6 +80,11 @@ class TurnsTest implements Host {
   }
 
   @Override
+  public List<Range> soleRuns(StageId stage, Range splits) {
+    return List.of();
+  }
+
+  @Override
   public OptionalLong fileOf(RunId run) {
     return OptionalLong.empty();
   }
