@@ -16,11 +16,18 @@ A job then guessed whether its table had been rebuilt, from the parents of the m
 1. **Every cold start may be a restore.** A restore stops all coordinators. So a leader whose process has seen the witness move on knows that none has just happened, and any other does not.
    That leader records the log's version in its first testimony, and later testimonies carry it on. It takes no further call to the store.
 2. **Each job from before then looks at its output at once,** and does not pin, commit or end until it has. If it finds its output, it has succeeded.
-3. **A table proves that there was no commit** only if it is the table that the job was submitted to, with every snapshot since.
+3. **A table proves that there was no commit** only if it is the table that the job was submitted to, with every snapshot or every receipt since.
    If there was no table then, its first snapshot must be of a job that the log shows to have pinned its input for that table.
    A lost reply needs the same proof. Without it the job ends as `OUTCOME_UNKNOWN`.
 
 A job that finds no table looks once more before it commits, since the table may be rebuilt meanwhile.
+
+## Receipts
+
+With snapshots alone, a restart would put every unfinished job in doubt whose table had had a newer snapshot expired. So each commit also puts its job's id at the head of
+the table's property `daybreak.receipts`, which keeps 100. A job pins the newest along with the table's version. If the list has the job, it has committed. If the list still has
+the pinned one and lacks the job, it has not. If the list has been cut short or removed, the snapshots decide as before. This needs no record of how far the list was pruned, and no sequence
+numbers, which format 1 lacks. Jobs of 0.3.0 pinned no receipt, so they rely on none. It assumes that nobody sets the property back to an older value.
 
 ## What it costs
 

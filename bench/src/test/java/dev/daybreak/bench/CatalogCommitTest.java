@@ -21,7 +21,6 @@ import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CatalogSettings;
 import dev.daybreak.storage.iceberg.TableSweep;
 import dev.daybreak.storage.store.ObjectStores;
-import dev.daybreak.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -46,6 +47,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoredCatalogJobsTest {
   private static final List<String> OLD_TABLES =
       List.of("untouched", "swapped", "expired", "rewritten");
+
+  /** They go with each expiry here, or the jobs would need no other evidence. */
+  private static final Set<String> RECEIPTS = Set.of("daybreak.receipts");
+
   private static final Map<String, JobStatus> JOBS = new HashMap<>();
 
   @TempDir static Path folder;
@@ -121,7 +126,12 @@ class RestoredCatalogJobsTest {
     TableMetadata old = replaced.current();
     List<Long> snapshots = old.snapshots().stream().map(Snapshot::snapshotId).toList();
     replaced.commit(
-        old, TableMetadata.buildFrom(old).removeRef("main").removeSnapshots(snapshots).build());
+        old,
+        TableMetadata.buildFrom(old)
+            .removeRef("main")
+            .removeSnapshots(snapshots)
+            .removeProperties(RECEIPTS)
+            .build());
     succeed(writing("FROM (VALUES (1), (2)) v(n)", "waited_replaced", Mode.APPEND));
     writeAndExpire("FROM lake.created_rewritten", "created_rewritten", Mode.OVERWRITE);
     deleteManifests("created_rewritten");
@@ -323,6 +333,11 @@ class RestoredCatalogJobsTest {
     succeed(writing(sql, table, mode));
     TableOperations operations = table(table).operations();
     TableMetadata base = operations.current();
-    operations.commit(base, TableMetadata.buildFrom(base).removeSnapshots(List.of(old)).build());
+    operations.commit(
+        base,
+        TableMetadata.buildFrom(base)
+            .removeSnapshots(List.of(old))
+            .removeProperties(RECEIPTS)
+            .build());
   }
 }

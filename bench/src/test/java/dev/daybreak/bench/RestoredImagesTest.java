@@ -60,7 +60,7 @@ class RestoredImagesTest {
       Files.move(image, pool);
 
       cluster.up();
-      Waiting.forEnd(cluster.client(), job);
+      assertThat(Waiting.forEnd(cluster.client(), job).state()).isEqualTo(JobState.SUCCEEDED);
       succeed(cluster, Submission.of("FROM lake.t ORDER BY n", Map.of(), answer.toString()));
     }
 

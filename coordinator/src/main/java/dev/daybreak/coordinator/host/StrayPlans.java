@@ -27,7 +27,7 @@ final class StrayPlans {
   }
 
   void list() {
-    orLeaveToTheNextLeader(() -> listed = calls.jobsWithPlans());
+    orLeaveToTheNextLeader(() -> listed = calls.plans().jobs());
   }
 
   /** Takes the log that the first testimony held, and deletes in the background. */
@@ -39,7 +39,7 @@ final class StrayPlans {
             .filter(job -> !(log.find(job) instanceof LoggedJob logged) || logged.cleaned())
             .toList();
     Thread.startVirtualThread(
-        () -> orLeaveToTheNextLeader(() -> strays.forEach(calls::discardPlans)));
+        () -> orLeaveToTheNextLeader(() -> strays.forEach(calls.plans()::discard)));
   }
 
   private static void orLeaveToTheNextLeader(Runnable call) {

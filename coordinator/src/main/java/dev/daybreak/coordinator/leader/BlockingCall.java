@@ -23,6 +23,7 @@ import dev.daybreak.wire.Transport;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Work for one job that blocks or takes long, so the leader's loop does not do it. */
@@ -78,7 +79,11 @@ public sealed interface BlockingCall {
    * @param request its team, key and fingerprint, if a second job of them would count rows twice
    */
   record ListFiles(
-      String job, int attempt, WrittenFiles files, boolean mayBeRestored, @Nullable String request)
+      String job,
+      int attempt,
+      WrittenFiles files,
+      @Nullable UUID creationKey,
+      @Nullable String request)
       implements BlockingCall {}
 
   /** What the calls that have been made to complete an upload may have done, the least first. */

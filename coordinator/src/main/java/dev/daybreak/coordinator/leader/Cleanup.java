@@ -3,18 +3,27 @@ package dev.daybreak.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.log.Action;
+import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.protocol.ToWorker;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Works out what one job may leave in the store, and when it can be swept away. */
+/** Works out what one job may leave in the store, and sweeps until nothing more can appear. */
 final class Cleanup {
   private static final long SECOND_SWEEP_MICROS = 30_000_000;
+
+  /** A sweep is never given up, so those that keep failing must cost little. */
+  private static final int EAGER_SWEEPS = 100;
+
+  private static final long PATIENT_SWEEP_MICROS = 300_000_000;
+
+  private final JobCalls calls;
+  private final JobRun.Context leader;
 
   /** Calls to open an upload whose id is not in the log. Earlier leaders count for one. */
   private int unloggedOpens;
@@ -23,24 +32,32 @@ final class Cleanup {
   private @Nullable Long doubtMicros;
 
   private long sweptMicros;
+  private int failures;
   private final boolean inherited;
   private final boolean mayBeRestored;
 
-  Cleanup(Upload logged, boolean inherited, boolean mayBeRestored, long nowMicros) {
+  Cleanup(
+      Upload logged,
+      boolean inherited,
+      boolean mayBeRestored,
+      JobCalls calls,
+      JobRun.Context leader) {
+    this.calls = calls;
+    this.leader = leader;
     this.inherited = inherited;
     this.mayBeRestored = mayBeRestored;
     // A leader opens an upload only while the witness holds none, and logs any doubt with the id.
     if (inherited && (logged.id() == null || logged.afterDoubt())) {
       unloggedOpens = 1;
-      doubtMicros = nowMicros;
+      doubtMicros = leader.now().micros();
     }
   }
 
-  void openReturned(BlockingCall.Result result, long nowMicros) {
+  void openReturned(BlockingCall.Result result) {
     unloggedOpens++;
     if (result instanceof BlockingCall.Failed failed
         && failed.code() == ErrorCode.STORE_UNAVAILABLE) {
-      doubtMicros = nowMicros;
+      doubtMicros = leader.now().micros();
     }
   }
 
@@ -52,18 +69,39 @@ final class Cleanup {
     return doubtMicros != null;
   }
 
-  /** Nothing in the store stops a late worker or an earlier leader from adding files to a table. */
-  void ended(LoggedJob job, long nowMicros) {
-    if (IcebergUrl.is(job.output())
-        && !job.steps().isEmpty()
-        && (inherited || job.state() != JobState.SUCCEEDED)) {
-      doubtMicros = nowMicros;
+  /** Takes the job's plan, if this leader had loaded it. */
+  void begin(LoggedJob ended, @Nullable Staging plan) {
+    // Nothing in the store stops a late worker or an earlier leader from adding files to a table.
+    if (ended.action() instanceof Action.WriteTable
+        && !ended.steps().isEmpty()
+        && (inherited || ended.state() != JobState.SUCCEEDED)) {
+      doubtMicros = leader.now().micros();
+    }
+    sweepAfter(firstPauseMicros(ended, plan), call(ended));
+  }
+
+  void swept(BlockingCall.Clean sweep, BlockingCall.Result result) {
+    if (!(result instanceof BlockingCall.Failed failed)) {
+      failures = 0;
+      if (sweptTooEarly()) {
+        sweepAfter(nextPauseMicros(leader.now().micros()), sweep);
+      } else {
+        leader.propose(new Change.Cleaned(sweep.job()));
+      }
+    } else if (sweep.uploadIds().isEmpty()
+        && failed.code().fault() != ErrorCode.Fault.ENVIRONMENT) {
+      // The job could never open an upload there, or has published the one that it opened.
+      leader.propose(new Change.Cleaned(sweep.job()));
+    } else {
+      sweepAfter(
+          ++failures < EAGER_SWEEPS ? JobCalls.pauseMicrosAfter(failures) : PATIENT_SWEEP_MICROS,
+          sweep);
     }
   }
 
-  BlockingCall.Clean call(LoggedJob ended) {
+  private BlockingCall.Clean call(LoggedJob ended) {
     boolean published = ended.state() == JobState.SUCCEEDED;
-    boolean table = IcebergUrl.is(ended.output());
+    boolean table = ended.action() instanceof Action.WriteTable;
     boolean mayBeLive = table && requireNonNull(ended.ending()).code() == ErrorCode.OUTCOME_UNKNOWN;
     boolean hasStoredPlans =
         !published
@@ -87,7 +125,7 @@ final class Cleanup {
         mayBeRestored);
   }
 
-  static long firstPauseMicros(LoggedJob ended, @Nullable Staging staging) {
+  private static long firstPauseMicros(LoggedJob ended, @Nullable Staging staging) {
     boolean mayBeUploading =
         ended.state() != JobState.SUCCEEDED
             && !ended.steps().isEmpty()
@@ -96,17 +134,18 @@ final class Cleanup {
     return mayBeUploading ? ToWorker.PARTS_STOP_MICROS : 0;
   }
 
-  void sweepsAt(long micros) {
-    sweptMicros = micros;
+  private void sweepAfter(long pauseMicros, BlockingCall.Clean sweep) {
+    sweptMicros = leader.now().micros() + pauseMicros;
+    calls.runAfter(pauseMicros, sweep);
   }
 
   /** Whether an upload may have appeared since the last sweep began, or may yet. */
-  boolean sweptTooEarly() {
+  private boolean sweptTooEarly() {
     return doubtMicros != null && sweptMicros < doubtMicros + Commit.LATE_CALL_MICROS;
   }
 
   /** Each pause is as long as all before it, so a late upload lives no longer than it was late. */
-  long nextPauseMicros(long nowMicros) {
+  private long nextPauseMicros(long nowMicros) {
     long waited = nowMicros - requireNonNull(doubtMicros);
     return Math.min(
         Math.max(waited, SECOND_SWEEP_MICROS), Math.max(0, Commit.LATE_CALL_MICROS - waited));

@@ -1,6 +1,9 @@
 package dev.daybreak.coordinator.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.LoggedJob;
@@ -11,6 +14,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +38,6 @@ final class Commit {
   /** What the protocol can do. */
   interface Context {
     Moment now();
-
-    void run(BlockingCall call);
-
-    void runAfter(long pauseMicros, BlockingCall call);
-
-    /** Runs the call after a pause that grows with the number of failures. */
-    void runAfterFailures(BlockingCall call, int failures);
 
     void log(Change change);
 
@@ -71,7 +68,15 @@ final class Commit {
 
   private final String job;
   private final String url;
+  private final JobCalls calls;
   private final Context context;
+  private final boolean writesTable;
+
+  /** The log's version when this leader last changed the upload, or took the submission. */
+  private long uploadVersion;
+
+  /** The log's version when it was first decided to commit; the greatest until then. */
+  private long decisionVersion = Long.MAX_VALUE;
 
   private final boolean mayBeRestored;
 
@@ -102,16 +107,34 @@ final class Commit {
   /** Until then such a call may be under way. */
   private long quietFromMicros;
 
-  Commit(LoggedJob logged, boolean mayBeRestored, Context context) {
+  Commit(LoggedJob logged, boolean mayBeRestored, JobCalls calls, Context context) {
+    this.calls = calls;
     this.job = logged.id();
     this.url = logged.output();
     this.context = context;
     this.mayBeRestored = mayBeRestored;
+    writesTable = logged.action() instanceof Action.WriteTable;
+    uploadChanged(logged);
     if (logged.upload().publishable()) {
       note(BlockingCall.Doubt.LIVE);
     } else if (logged.upload().committing()) {
       turnedDownMicros = context.now().micros();
     }
+  }
+
+  void uploadChanged(LoggedJob logged) {
+    uploadVersion = logged.version();
+    if (logged.upload().committing()) {
+      decisionVersion = Math.min(decisionVersion, uploadVersion);
+    }
+  }
+
+  boolean uploadStands(long witnessed) {
+    return uploadVersion <= witnessed;
+  }
+
+  boolean decisionStands(long witnessed) {
+    return decisionVersion <= witnessed;
   }
 
   /** Whether the call is one of those that find out what becomes of an upload. */
@@ -128,11 +151,11 @@ final class Commit {
     }
     if (upload.id() == null) {
       handled = upload;
-      context.runAfterFailures(
+      calls.runAfterFailures(
           new BlockingCall.Open(job, url, upload.replaces() != null), upload.attempt());
     } else if (upload.publishable()) {
       handled = upload;
-      context.run(publish(upload));
+      calls.run(publish(upload));
     }
   }
 
@@ -153,10 +176,15 @@ final class Commit {
     Upload upload = logged.upload();
     if (!upload.equals(handled) && !upload.publishable()) {
       handled = upload;
-      context.run(
+      calls.run(
           new BlockingCall.ListFiles(
-              job, upload.attempt(), files, mayBeRestored, requestOf(logged, files)));
+              job, upload.attempt(), files, creationKey(), requestOf(logged, files)));
     }
+  }
+
+  /** It must differ from any that the job had in a time which a restore has forgotten. */
+  private @Nullable UUID creationKey() {
+    return mayBeRestored ? UUID.nameUUIDFromBytes((job + context.now()).getBytes(UTF_8)) : null;
   }
 
   private static @Nullable String requestOf(LoggedJob logged, WrittenFiles files) {
@@ -178,7 +206,7 @@ final class Commit {
   void gone(Upload upload) {
     if (!upload.equals(handled) && !upload.publishable()) {
       handled = upload;
-      context.runAfter(
+      calls.runAfter(
           ToWorker.PARTS_STOP_MICROS,
           new BlockingCall.Inquire(job, url, upload, TAKES_NO_PARTS, BlockingCall.Doubt.NONE));
     }
@@ -203,14 +231,14 @@ final class Commit {
 
   void mustAbort(BlockingCall.MustAbort result) {
     note(result.call());
-    context.run(result.abort());
+    calls.run(result.abort());
   }
 
   /** A repeated call may yet tell: S3 and local folders answer it with the first one's success. */
   void vanished(Upload upload) {
     note(BlockingCall.Doubt.LIVE);
     if (++vanishings < LOOKS_FOR_A_VANISHED_UPLOAD) {
-      context.runAfterFailures(publish(upload), vanishings);
+      calls.runAfterFailures(publish(upload), vanishings);
     } else {
       giveUpInDoubt();
     }
@@ -222,7 +250,7 @@ final class Commit {
             ? "a reply was lost, or every coordinator was stopped, as for a restore"
             : "the store's reply was lost";
     context.failInDoubt(
-        IcebergUrl.is(url)
+        writesTable
             ? """
               The rows may have been committed to %s: %s, and the table has since been dropped, made \
               by another writer, become unreadable or had snapshots expired. Look for the rows \
@@ -245,7 +273,7 @@ final class Commit {
   void lostRaceTo(String winner, LoggedJob logged, BlockingCall call) {
     rival = winner;
     note(call instanceof BlockingCall.Publish ? BlockingCall.Doubt.PAST : BlockingCall.Doubt.NONE);
-    context.run(call instanceof BlockingCall.Recall ? recall(logged) : publish(logged.upload()));
+    calls.run(call instanceof BlockingCall.Recall ? recall(logged) : publish(logged.upload()));
   }
 
   private BlockingCall publish(Upload upload) {
@@ -281,16 +309,16 @@ final class Commit {
     declined = false;
     vanishings = 0;
     ErrorCode code = result.cause().code();
-    boolean table = IcebergUrl.is(url);
     setbacks++;
     lastSetback =
-        new BlockingCall.Failed(code, result.cause().message() + (table ? "" : adviceOn(code)));
+        new BlockingCall.Failed(
+            code, result.cause().message() + (writesTable ? "" : adviceOn(code)));
     if (upload.committing() && turnedDownMicros == null) {
       turnedDownMicros = context.now().micros();
     }
     if (code == ErrorCode.DISK_FULL && result.leftOpen() && !cancelling) {
       // The same upload is tried again, since a second one would need yet more room.
-      context.runAfterFailures(publish(upload), setbacks);
+      calls.runAfterFailures(publish(upload), setbacks);
       return;
     }
     context.log(
@@ -302,17 +330,17 @@ final class Commit {
           Cannot write %s: another writer put an object there while the job ran. \
           Choose another output, or submit again with --overwrite."""
               .formatted(url));
-    } else if (isHopeless(code, table)) {
+    } else if (isHopeless(code)) {
       context.fail(code, result.cause().message());
     }
   }
 
   /** Counts the cause of a drop. One that may pass is waited for however long it takes. */
-  private boolean isHopeless(ErrorCode code, boolean table) {
+  private boolean isHopeless(ErrorCode code) {
     return switch (code) {
       case UPLOAD_GONE, STORE_UNAVAILABLE, DISK_FULL -> false;
       case ACCESS_DENIED -> !outlivesRefusal();
-      default -> table || !outlivesRefusal();
+      default -> writesTable || !outlivesRefusal();
     };
   }
 

@@ -9,15 +9,16 @@ import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.TableDefinition;
+import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
 import dev.daybreak.coordinator.log.Ending;
+import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.JobLog;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Upload;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.table.IcebergUrl;
@@ -27,11 +28,7 @@ import dev.daybreak.scheduler.JobView;
 import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.ObjectStores;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one job, from its submission until nothing of it is left to clean up. */
@@ -76,81 +73,29 @@ final class JobRun implements Commit.Context {
     Ending ending(JobRun run, JobState state, @Nullable ErrorCode code, @Nullable String reason);
   }
 
-  private enum Phase {
-    /** For other jobs, or for its turn. */
-    WAITING,
-    PINNING,
-    LOADING,
-    RUNNING,
-    /** Its end is logged, and may not be witnessed yet. */
-    ENDED,
-    CLEANING
-  }
-
-  private static final long FIRST_RETRY_MICROS = 50_000;
-  private static final long LAST_RETRY_MICROS = 5_000_000;
-
-  /** A sweep is never given up, so those that keep failing must cost little. */
-  private static final int EAGER_SWEEPS = 100;
-
-  private static final long PATIENT_SWEEP_MICROS = 300_000_000;
-
-  /** A cancellation waits so long for a look, and the job's outcome is then unknown. */
-  private static final long LOOK_PATIENCE_MICROS = 20_000_000;
-
-  /** These take about as long. */
-  private static final int MAX_REFUSED_LOOKS = 11;
+  /**
+   * Why a job fails.
+   *
+   * @param outline of the stage whose failure it is; -1 if it is no stage's
+   */
+  private record Failure(ErrorCode code, String message, int outline) {}
 
   private final String id;
   private final Context leader;
+  private final JobCalls calls;
+  private final RestoreCheck restoreCheck;
+  private final HeldCancels held = new HeldCancels(this::log);
   private final Commit commit;
   private final Cleanup cleanup;
   private final JobFigures figures;
   private final Usage usage;
-  private final boolean mayBeRestored;
   private final boolean inheritedLocalTable;
   private Phase phase;
   private boolean admitted;
-  private @Nullable Staging staging;
-
-  /** Whether the stager is at work, or its step is on the way to the log. */
-  private boolean stepping;
-
-  private BlockingCall.@Nullable PlannedStep proposedStep;
-  private int callsOut;
-
-  /** The log's version when this leader last changed the upload, or took the submission. */
-  private long uploadVersion;
-
-  /** The log's version when it was first decided to commit; the greatest until then. */
-  private long committingVersion;
-
-  private int failures;
-  private @Nullable String trouble;
   private Deadlines.Earliest deadlines = Deadlines.Earliest.NONE;
 
-  /** A failure that has to wait until it is known that the output was not published. */
-  private BlockingCall.@Nullable Failed failure;
-
-  /** Whether it may have published after a backup, and has yet to look for that output. */
-  private boolean mustRecall;
-
-  /** Whether it must look once more before it commits. */
-  private boolean recallsAgain;
-
-  private boolean recalling;
-  private int refusedLooks;
-
-  /** Each proposes a cancellation, once a call has shown whether the output is in place. */
-  private final List<Runnable> heldCancels = new ArrayList<>();
-
-  /** A decision to commit that must pass neither one of those nor the look. */
-  private Change.@Nullable CommitDecided heldDecision;
-
-  /** The stages that have run again for a file that was not found, since a disk was last missed. */
-  private final Set<Integer> retried = new HashSet<>();
-
-  private int waitsForWorkersDisks;
+  /** One that has to wait until it is known that the output was not published. */
+  private @Nullable Failure failure;
 
   /** The end that the job has come to by itself, unless the log has refused it. */
   private @Nullable Change proposedEnd;
@@ -158,28 +103,24 @@ final class JobRun implements Commit.Context {
   /** Whether its end has been witnessed. The log may change the job after that, by stripping it. */
   private boolean endStood;
 
-  /** The outline of the stage whose failure is the job's, if one's is. */
-  private int failedStage = -1;
-
   JobRun(LoggedJob job, boolean inherited, long restoredUpTo, Context leader) {
-    this.mayBeRestored = job.number() <= restoredUpTo;
+    boolean mayBeRestored = job.number() <= restoredUpTo;
     this.inheritedLocalTable =
         job.upload().id() != null
             && IcebergUrl.is(job.output())
             && ObjectStores.isLocal(IcebergUrl.place(job.output()));
     this.id = job.id();
     this.leader = leader;
-    this.phase = job.ending() == null ? Phase.WAITING : Phase.ENDED;
+    this.phase = job.ending() == null ? new Phase.Waiting() : new Phase.Ended(null);
+    this.calls = new JobCalls(leader);
     this.usage = new Usage(leader.log().ledger().secondsRun(id));
     if (job.startedAt() != null) {
       usage.runsFrom(leader.now());
     }
-    this.uploadVersion = job.version();
-    this.committingVersion = job.upload().committing() ? job.version() : Long.MAX_VALUE;
     this.figures = new JobFigures(id, leader.log().ledger());
-    this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, leader.now().micros());
-    this.commit = new Commit(job, mayBeRestored, this);
-    this.mustRecall = mayBeRestored;
+    this.cleanup = new Cleanup(job.upload(), inherited, mayBeRestored, calls, leader);
+    this.commit = new Commit(job, mayBeRestored, calls, this);
+    this.restoreCheck = new RestoreCheck(mayBeRestored);
   }
 
   LoggedJob logged() {
@@ -202,45 +143,52 @@ final class JobRun implements Commit.Context {
           ErrorCode.ACCESS_DENIED,
           "The team's grant to write %s has been revoked.".formatted(job.output()));
     }
-    if (awaitsLook()) {
-      recall(job);
+    if (restoreCheck.begin(job.upload())) {
+      calls.run(commit.recall(job));
     }
     if (failure != null && !job.upload().publishable() && proposedEnd == null) {
-      if (mustRecall) {
-        return;
+      if (!awaitsLook()) {
+        end(JobState.FAILED, failure.code(), failure.message());
       }
-      end(JobState.FAILED, failure.code(), failure.message());
+    } else if (admitted && proposedEnd == null) {
+      work(job);
     }
-    if (!admitted || proposedEnd != null) {
-      return;
-    }
+  }
+
+  private void work(LoggedJob job) {
     Blob query = job.query();
     if (query == null) {
-      if (phase == Phase.WAITING && !mustRecall) {
-        phase = Phase.PINNING;
-        run(new BlockingCall.Pin(id, job.submission(), job.submitted().at(), grantsOf(job)));
+      if (phase instanceof Phase.Waiting && !awaitsLook()) {
+        phase = new Phase.Pinning();
+        calls.run(new BlockingCall.Pin(id, job.submission(), job.submitted().at(), grantsOf(job)));
       }
       return;
     }
     if (!leader.holdPlan(this, query)) {
       return;
     }
-    if (phase == Phase.WAITING || phase == Phase.PINNING) {
-      phase = Phase.LOADING;
-      run(new BlockingCall.Load(id, query, job.steps()));
-    }
-    boolean witnessed = uploadVersion <= leader.witnessed();
-    if (staging != null) {
-      stage(job, staging, witnessed);
+    boolean witnessed = commit.uploadStands(leader.witnessed());
+    switch (phase) {
+      case Phase.Waiting _, Phase.Pinning _ -> {
+        phase = new Phase.Loading();
+        calls.run(new BlockingCall.Load(id, query, job.steps()));
+      }
+      case Phase.Running(Execution execution) -> execution.drive(job, witnessed);
+      case Phase.Loading _, Phase.Ended _, Phase.Cleaning _ -> {}
     }
     if (witnessed) {
       commit.advance(job.upload());
     } else if (job.upload().id() == null
         || job.upload().publishable()
-        || (staging != null && staging.everHadLayout())) {
+        || (staging() instanceof Staging plan && plan.everHadLayout())) {
       // Otherwise nothing needs the upload yet, and the witness catches up in its own time.
       leader.awaitWitness(this);
     }
+  }
+
+  /** Only a running job has steps and stages to hear of. */
+  private Execution execution() {
+    return ((Phase.Running) phase).execution();
   }
 
   private @Nullable Grants grantsOf(LoggedJob job) {
@@ -254,42 +202,19 @@ final class JobRun implements Commit.Context {
   }
 
   private boolean awaitsLook() {
-    return mustRecall && !logged().upload().publishable();
-  }
-
-  private void recall(LoggedJob job) {
-    if (!recalling) {
-      recalling = true;
-      run(commit.recall(job));
-    }
+    return restoreCheck.holdsBack(logged().upload());
   }
 
   /** Has a cancellation proposed, at once or after the store's next answer. */
   void cancel(Runnable propose) {
     LoggedJob job = logged();
-    boolean publishable = job.upload().publishable();
-    if (job.ending() != null || !(publishable ? commit.isStuckWithoutDoubt() : mustRecall)) {
+    if (job.ending() == null && awaitsLook()) {
+      held.hold(propose);
+      leader.later(RestoreCheck.PATIENCE_MICROS, () -> held.release(propose));
+    } else if (job.upload().publishable() && commit.isStuckWithoutDoubt()) {
+      held.hold(propose);
+    } else {
       propose.run();
-      return;
-    }
-    heldCancels.add(propose);
-    if (!publishable) {
-      recall(job);
-      leader.later(LOOK_PATIENCE_MICROS, () -> release(propose));
-    }
-  }
-
-  private void release(Runnable cancel) {
-    if (heldCancels.remove(cancel)) {
-      cancel.run();
-    }
-    releaseDecision();
-  }
-
-  private void releaseDecision() {
-    if (heldDecision instanceof Change decision) {
-      heldDecision = null;
-      log(decision);
     }
   }
 
@@ -309,137 +234,96 @@ final class JobRun implements Commit.Context {
     return new Change.Ended(id, leader.ending(this, JobState.FAILED, cause.code(), why));
   }
 
-  private void stage(LoggedJob job, Staging plan, boolean uploadIsWitnessed) {
-    leader.exchanges().began(id, plan).forEach(leader::drive);
-
-    if (uploadIsWitnessed) {
-      plan.aimAt(job);
-      if (plan.isSpoilt(job.upload())) {
-        commit.gone(job.upload());
-      }
-    }
-    Event.StagesAdded news = plan.news(job.upload());
-    if (news != null) {
-      leader.schedule(news);
-    }
-    // An output that another version has finished stands, unless its upload comes to be dropped.
-    boolean advances = plan.canAdvance() && !stepping && !job.upload().publishable();
-    PoolShape pool = advances ? leader.poolFor(this) : null;
-    if (pool != null) {
-      stepping = true;
-      run(plan.advance(job.team(), pool, leader.exchanges()::open, leader.profile(this).stages()));
-    }
-  }
-
   private void windUp(LoggedJob job) {
-    if (phase == Phase.CLEANING) {
+    if (phase instanceof Phase.Cleaning) {
       return;
     }
-    phase = Phase.ENDED;
+    Staging plan = staging();
+    phase = new Phase.Ended(plan);
     if (job.version() > leader.witnessed()) {
       // Until the end is witnessed an old disk could undo it, and the job would need its plans.
       leader.awaitWitness(this);
-    } else if (callsOut == 0) {
+    } else if (calls.areOver()) {
       // A call that is still out could open an upload, or store a plan, after the sweep.
-      phase = Phase.CLEANING;
-      cleanup.ended(job, leader.now().micros());
-      runAfter(Cleanup.firstPauseMicros(job, staging), cleanup.call(job));
+      phase = new Phase.Cleaning();
+      cleanup.begin(job, plan);
     }
   }
 
   /** One of this job's changes has been applied. */
   void applied(Change.OfJob change, boolean accepted) {
-    if (change instanceof Change.Stepped && accepted) {
-      // Invariant: the scheduler hears of a stage only from here, or from a loaded log.
-      requireNonNull(staging).add(requireNonNull(proposedStep));
-      proposedStep = null;
-      stepping = false;
-      usage.runsFrom(leader.now());
-    } else if (change instanceof Change.Pinned && !accepted && phase == Phase.PINNING) {
-      // A grant was revoked meanwhile, so it pins again under those that are left.
-      phase = Phase.WAITING;
-    } else if (change.equals(proposedEnd)) {
-      proposedEnd = accepted ? change : null;
-    } else if (accepted && !(change instanceof Change.Pinned || change instanceof Change.Cleaned)) {
-      uploadVersion = logged().version();
-      if (change instanceof Change.UploadOpened) {
-        cleanup.openLogged();
-      } else if (change instanceof Change.CommitDecided && committingVersion == Long.MAX_VALUE) {
-        committingVersion = uploadVersion;
+    if (!accepted) {
+      if (change instanceof Change.Pinned && phase instanceof Phase.Pinning) {
+        // A grant was revoked meanwhile, so it pins again under those that are left.
+        phase = new Phase.Waiting();
+      } else if (change.equals(proposedEnd)) {
+        proposedEnd = null;
       }
+      return;
+    }
+    switch (change) {
+      case Change.Stepped _ -> {
+        execution().stepLogged();
+        usage.runsFrom(leader.now());
+      }
+      case Change.UploadOpened _ -> {
+        commit.uploadChanged(logged());
+        cleanup.openLogged();
+      }
+      case Change.CommitDecided _, Change.UploadDropped _ -> commit.uploadChanged(logged());
+      case Change.Pinned _, Change.Ended _, Change.Cleaned _ -> {}
     }
   }
 
   void callDone(BlockingCall call, BlockingCall.Result result) {
-    take(call, result);
+    calls.returned(result);
+    if (call instanceof BlockingCall.Open) {
+      cleanup.openReturned(result);
+    }
+    LoggedJob job = logged();
+    if (call instanceof BlockingCall.Clean sweep) {
+      cleanup.swept(sweep, result);
+    } else if (job.ending() == null) {
+      take(job, call, result);
+    }
     boolean answers =
         call instanceof BlockingCall.Recall
-            ? !(awaitsLook() && result instanceof BlockingCall.Failed)
+            ? !(result instanceof BlockingCall.Failed) && (!awaitsLook() || proposedEnd != null)
             : Commit.settles(call) && !(result instanceof BlockingCall.MustAbort) && !awaitsLook();
     if (answers) {
       // They follow in the log whatever the result has led to.
-      List.copyOf(heldCancels).forEach(this::release);
-      releaseDecision();
+      held.releaseAll();
     }
   }
 
-  private void take(BlockingCall call, BlockingCall.Result result) {
-    callsOut--;
-    if (call instanceof BlockingCall.Open) {
-      cleanup.openReturned(result, leader.now().micros());
-    }
-    LoggedJob job = logged();
-    if (job.ending() != null && !(call instanceof BlockingCall.Clean)) {
-      return;
-    }
+  private void take(LoggedJob job, BlockingCall call, BlockingCall.Result result) {
     Precondition granted =
         call instanceof BlockingCall.Pin pin
             ? Precondition.stillGranted(job.team(), pin.grants())
             : Precondition.NONE;
     if (granted.judge(leader.log(), leader.now().wall()) != null) {
       // A failure too may tell of what is no longer granted.
-      phase = Phase.WAITING;
+      phase = new Phase.Waiting();
       return;
-    }
-    if (!(result instanceof BlockingCall.Failed || result instanceof BlockingCall.Unsettled)) {
-      failures = 0;
-      trouble = null;
     }
     switch (result) {
       case BlockingCall.Sized _ -> throw new IllegalArgumentException("Sizes go to the forecast");
-      case BlockingCall.Pinned(Blob query, var input) ->
+      case BlockingCall.Pinned(Blob query, InputDigest input) ->
           leader.propose(new Change.Pinned(id, query, input), granted);
       case BlockingCall.Loaded loaded -> start(job, loaded);
-      case BlockingCall.Advanced advanced -> {
-        proposedStep = advanced.step();
-        stepping = proposedStep != null;
-        if (proposedStep != null) {
-          log(new Change.Stepped(id, job.steps().size(), proposedStep.blob(), leader.now().wall()));
-        }
-      }
+      case BlockingCall.Advanced advanced -> execution().advanced(advanced.step());
+      case BlockingCall.DisksSeen() -> execution().disksSeen((BlockingCall.SeeDisks) call);
+      case BlockingCall.InputSeen(String url) ->
+          execution().inputSeen((BlockingCall.SeeDisks) call, url);
       case BlockingCall.Opened(String uploadId) ->
           commit.opened(job.upload(), uploadId, cleanup.inDoubt());
-      case BlockingCall.DisksSeen() -> disksSeen((BlockingCall.SeeDisks) call);
-      case BlockingCall.InputSeen(String url) -> inputSeen((BlockingCall.SeeDisks) call, url);
       case BlockingCall.FilesListed list -> commit.listed(list);
       case BlockingCall.Published() -> end(JobState.SUCCEEDED, null, null);
-      case BlockingCall.NoneRecalled(boolean provisional) -> {
-        mustRecall = false;
-        recalling = false;
-        recallsAgain = provisional && heldDecision == null;
-      }
-      case BlockingCall.Unpublished unpublished -> {
-        trouble = unpublished.cause().message();
-        // The object in its way may have replaced one that an upload which is forgotten published.
-        boolean overtaken =
-            unpublished.etag() != null && !unpublished.etag().equals(job.upload().replaces());
-        mustRecall &= !job.upload().publishable() || overtaken;
-        commit.unpublished(job.upload(), unpublished, !heldCancels.isEmpty());
-      }
-      case BlockingCall.Unsettled unsettled -> {
-        trouble = unsettled.cause().message();
-        runAfterFailures(commit.afterUnsettled(job.upload(), call, unsettled), ++failures);
-      }
+      case BlockingCall.NoneRecalled(boolean provisional) ->
+          restoreCheck.foundNone(provisional && !held.hasDecision());
+      case BlockingCall.Unpublished unpublished -> unpublished(job.upload(), unpublished);
+      case BlockingCall.Unsettled unsettled ->
+          calls.retry(commit.afterUnsettled(job.upload(), call, unsettled), unsettled.cause());
       case BlockingCall.MustAbort mustAbort -> commit.mustAbort(mustAbort);
       case BlockingCall.BegunBy(String other) when isRival(other, job) ->
           commit.lostRaceTo(other, job, call);
@@ -447,11 +331,19 @@ final class JobRun implements Commit.Context {
           when call instanceof BlockingCall.Recall ->
           commit.giveUpInDoubt();
       case BlockingCall.Vanished _, BlockingCall.BegunBy _ -> commit.vanished(job.upload());
-      case BlockingCall.Cleaned() when cleanup.sweptTooEarly() ->
-          runAfter(cleanup.nextPauseMicros(leader.now().micros()), call);
-      case BlockingCall.Cleaned() -> log(new Change.Cleaned(id));
       case BlockingCall.Failed failed -> callFailed(job, call, failed);
+      case BlockingCall.Cleaned() -> throw new IllegalStateException("Only an ended job is swept.");
     }
+  }
+
+  private void unpublished(Upload upload, BlockingCall.Unpublished result) {
+    calls.heldUpBy(result.cause().message());
+    // The object in its way may have replaced one that an upload which is forgotten published.
+    boolean overtaken = result.etag() != null && !result.etag().equals(upload.replaces());
+    if (upload.publishable() && !overtaken) {
+      restoreCheck.foundNone(false);
+    }
+    commit.unpublished(upload, result, held.hasCancel());
   }
 
   /**
@@ -461,7 +353,9 @@ final class JobRun implements Commit.Context {
   private boolean isRival(String other, LoggedJob job) {
     return leader.log().find(other) instanceof LoggedJob rival
         && (rival.input() != null || rival.query() != null || rival.startedAt() != null)
-        && IcebergUrl.identity(rival.output()).equals(IcebergUrl.identity(job.output()));
+        && rival.action() instanceof Action.WriteTable theirs
+        && job.action() instanceof Action.WriteTable own
+        && theirs.table().equals(own.table());
   }
 
   /** Fails the job if it has yet to pin a table there. Links are judged only when it pins. */
@@ -482,8 +376,8 @@ final class JobRun implements Commit.Context {
   }
 
   private void start(LoggedJob job, BlockingCall.Loaded loaded) {
-    phase = Phase.RUNNING;
-    staging = new Staging(id, requireNonNull(job.query()), loaded);
+    var staging = new Staging(id, requireNonNull(job.query()), loaded);
+    phase = new Phase.Running(new Execution(this, leader, calls, commit, staging));
     if (inheritedLocalTable && loaded.steps().stream().allMatch(step -> step.logged().outdated())) {
       // Workers need a folder, which 0.2.0 did not make as it opened an upload.
       staging.spoilUpload();
@@ -494,47 +388,35 @@ final class JobRun implements Commit.Context {
   }
 
   private void callFailed(LoggedJob job, BlockingCall call, BlockingCall.Failed failed) {
-    if (call instanceof BlockingCall.Clean clean) {
-      sweepFailed(clean, failed);
-      return;
-    }
-    if (call instanceof BlockingCall.Recall
-        && failed.code().fault() != ErrorCode.Fault.ENVIRONMENT) {
-      lookRefused(call, failed);
-      return;
-    }
+    boolean passing = failed.code().fault() == ErrorCode.Fault.ENVIRONMENT;
     if (call instanceof BlockingCall.SeeDisks) {
-      retried.clear();
+      execution().diskMissed();
     }
-    // After a failure to publish, the output may be in place or may yet appear.
-    if (Commit.settles(call)
-        || failed.code().fault() == ErrorCode.Fault.ENVIRONMENT
+    if (call instanceof BlockingCall.Recall && !passing) {
+      lookRefused(call, failed);
+    } else if (call instanceof BlockingCall.Publish) {
+      // The output may be in place, or may yet appear.
+      var doubt = new BlockingCall.Unsettled(failed, BlockingCall.Doubt.LIVE, false);
+      calls.retry(commit.afterUnsettled(job.upload(), call, doubt), failed);
+    } else if (Commit.settles(call)
+        || passing
         || (job.state() == JobState.COMMITTING && commit.outlivesRefusal())) {
-      trouble = failed.message();
-      runAfterFailures(
-          call instanceof BlockingCall.Publish
-              ? commit.afterUnsettled(
-                  job.upload(),
-                  call,
-                  new BlockingCall.Unsettled(failed, BlockingCall.Doubt.LIVE, false))
-              : call,
-          ++failures);
+      calls.retry(call, failed);
     } else {
-      phase = call instanceof BlockingCall.Load ? Phase.RUNNING : phase;
       fail(failed.code(), failed.message());
     }
   }
 
   /** It may not look there, which is often why the job fails. */
   private void lookRefused(BlockingCall look, BlockingCall.Failed refusal) {
+    calls.heldUpBy(refusal.message());
+    int refusals = restoreCheck.refused();
     boolean holdsJobUp =
-        failure != null || heldDecision != null || (admitted && phase == Phase.WAITING);
-    if (++refusedLooks >= MAX_REFUSED_LOOKS && holdsJobUp) {
-      trouble = refusal.message();
+        failure != null || held.hasDecision() || (admitted && phase instanceof Phase.Waiting);
+    if (restoreCheck.isHopeless() && holdsJobUp) {
       failInDoubt(withoutLook(failure == null ? "" : failure.message()));
     } else {
-      trouble = refusal.message();
-      runAfterFailures(look, refusedLooks);
+      calls.runAfterFailures(look, refusals);
     }
   }
 
@@ -542,23 +424,12 @@ final class JobRun implements Commit.Context {
     return """
         The pool may have been restored from a backup, and could not look whether the job had \
         published at %s since. Find that out before you submit it again. %s %s"""
-        .formatted(logged().output(), cause, requireNonNullElse(trouble, ""))
+        .formatted(logged().output(), cause, requireNonNullElse(calls.trouble(), ""))
         .strip();
   }
 
-  private void sweepFailed(BlockingCall.Clean clean, BlockingCall.Failed failed) {
-    if (clean.uploadIds().isEmpty() && failed.code().fault() != ErrorCode.Fault.ENVIRONMENT) {
-      // The job could never open an upload there, or has published the one that it opened.
-      log(new Change.Cleaned(id));
-    } else if (++failures < EAGER_SWEEPS) {
-      runAfterFailures(clean, failures);
-    } else {
-      runAfter(PATIENT_SWEEP_MICROS, clean);
-    }
-  }
-
   void stageComplete(int stage, StageSummary summary) {
-    Staging plan = requireNonNull(staging);
+    Staging plan = execution().plan();
     plan.completed(stage, summary);
     Upload upload = logged().upload();
     if (plan.uploadsTo(stage, upload)) {
@@ -579,10 +450,11 @@ final class JobRun implements Commit.Context {
   boolean enforceLimits() {
     LoggedJob job = logged();
     JobLimits limits = leader.log().settings().limitsOf(job.team());
-    if (limits.equals(JobLimits.NONE) || staging == null || job.state() != JobState.RUNNING) {
+    if (limits.equals(JobLimits.NONE)
+        || !(staging() instanceof Staging plan)
+        || job.state() != JobState.RUNNING) {
       return false;
     }
-    Staging plan = staging;
     List<StageProfile> inherited =
         plan.inherited().values().stream().filter(stage -> !plan.isOutdated(stage.id())).toList();
     JobView view = leader.view(this);
@@ -592,7 +464,7 @@ final class JobRun implements Commit.Context {
             : usage.excess(
                 limits,
                 view,
-                figures.slotS(staging, view, false, leader.now()),
+                figures.slotS(plan, view, false, leader.now()),
                 inherited,
                 leader.now());
     if (excess != null) {
@@ -603,65 +475,22 @@ final class JobRun implements Commit.Context {
 
   /** The job's end stands. Its sweep may take long, and needs no plan. */
   void dropPlan() {
-    staging = null;
+    if (phase instanceof Phase.Ended) {
+      phase = new Phase.Ended(null);
+    }
   }
 
   void stageFailed(int stage, ErrorCode code, String message) {
-    Staging plan = requireNonNull(staging);
-    Upload upload = logged().upload();
-    if (plan.wasAbandoned(stage)) {
-      return;
-    }
-    boolean uploadsAnew =
-        code == ErrorCode.UPLOAD_GONE
-            || (upload.committing() && message.endsWith(JobException.NO_ROOM));
-    if (plan.isShared(stage)) {
-      stopSharing();
-    } else if (code == ErrorCode.INPUT_CHANGED && message.endsWith(JobException.UNSEEN_HERE)) {
-      Stream<String> tables =
-          logged().submission().tables().values().stream().map(TableDefinition::path);
-      List<String> places = Stream.concat(tables, plan.someInputs()).toList();
-      var cause = new BlockingCall.Failed(code, message);
-      run(new BlockingCall.SeeDisks(id, places, plan.inputIn(message), stage, cause));
-    } else if (!uploadsAnew || !plan.uploads(stage)) {
-      failThrough(stage, code, message);
-    } else if (plan.uploadsTo(stage, upload)) {
-      commit.gone(upload);
-    }
-  }
-
-  private void failThrough(int stage, ErrorCode code, String message) {
-    failedStage = failure == null ? requireNonNull(staging).outlineOf(stage) : failedStage;
-    fail(code, message);
-  }
-
-  /** A disk may have come back just before the look, so a file is missing only the second time. */
-  private void disksSeen(BlockingCall.SeeDisks see) {
-    if (retried.add(see.stage())) {
-      leader.schedule(new Event.StageRetried(id, see.stage()));
-      requireNonNull(staging).retell();
-    } else {
-      failThrough(see.stage(), see.cause().code(), see.cause().message());
-    }
-  }
-
-  /** The stage runs again after a pause, as often as the leader sees what no worker does. */
-  private void inputSeen(BlockingCall.SeeDisks see, String url) {
-    trouble = "No worker finds %s, though the leader does. Check their mounts.".formatted(url);
-    retried.remove(see.stage());
-    var again = new BlockingCall.SeeDisks(id, see.places(), null, see.stage(), see.cause());
-    runAfterFailures(again, ++waitsForWorkersDisks);
+    execution().stageFailed(stage, code, message);
   }
 
   void stopSharing() {
-    Staging plan = requireNonNull(staging);
-    leader.exchanges().withdraw(plan);
-    plan.goAlone();
+    execution().stopSharing();
   }
 
   void dueBy(Deadlines.Earliest earliest) {
     deadlines = earliest;
-    if (staging != null) {
+    if (staging() != null) {
       leader.schedule(new Event.DeadlineSet(id, dueMicros()));
     }
   }
@@ -676,30 +505,12 @@ final class JobRun implements Commit.Context {
   }
 
   @Override
-  public void run(BlockingCall call) {
-    runAfter(0, call);
-  }
-
-  @Override
-  public void runAfterFailures(BlockingCall call, int count) {
-    long pause = count == 0 ? 0 : FIRST_RETRY_MICROS << Math.min(count - 1, 10);
-    runAfter(Math.min(pause, LAST_RETRY_MICROS), call);
-  }
-
-  @Override
-  public void runAfter(long pauseMicros, BlockingCall call) {
-    callsOut++;
-    if (call instanceof BlockingCall.Clean) {
-      cleanup.sweepsAt(leader.now().micros() + pauseMicros);
-    }
-    leader.run(call, pauseMicros);
-  }
-
-  @Override
   public void log(Change change) {
-    mustRecall |= recallsAgain && change instanceof Change.CommitDecided;
-    if (change instanceof Change.CommitDecided decision && (mustRecall || !heldCancels.isEmpty())) {
-      heldDecision = decision;
+    if (change instanceof Change.CommitDecided) {
+      restoreCheck.commitIsNear();
+    }
+    if (change instanceof Change.CommitDecided decision && (awaitsLook() || held.hasCancel())) {
+      held.hold(decision);
     } else if (change instanceof Change.CommitDecided) {
       // A revocation may be ahead of it, on the way to the log.
       leader.propose(change, (_, _) -> lostGrantToWrite(logged()) ? Verdict.TOO_LATE : null);
@@ -710,7 +521,11 @@ final class JobRun implements Commit.Context {
 
   @Override
   public void fail(ErrorCode code, String message) {
-    failure = requireNonNullElse(failure, new BlockingCall.Failed(code, message));
+    failThrough(-1, code, message);
+  }
+
+  void failThrough(int outline, ErrorCode code, String message) {
+    failure = requireNonNullElse(failure, new Failure(code, message, outline));
   }
 
   @Override
@@ -736,7 +551,7 @@ final class JobRun implements Commit.Context {
 
   /** Whether the decision to commit can be told to clients. An old disk could undo it before. */
   boolean commitStands() {
-    return committingVersion <= leader.witnessed();
+    return commit.decisionStands(leader.witnessed());
   }
 
   double secondsRun() {
@@ -756,15 +571,21 @@ final class JobRun implements Commit.Context {
   }
 
   @Nullable String trouble() {
-    return commit.trouble() instanceof String lasting && failures == 0 ? lasting : trouble;
+    return commit.trouble() instanceof String lasting && !calls.areFailing()
+        ? lasting
+        : calls.trouble();
   }
 
   @Nullable Staging staging() {
-    return staging;
+    return switch (phase) {
+      case Phase.Running(Execution execution) -> execution.plan();
+      case Phase.Ended ended -> ended.plan();
+      case Phase.Waiting _, Phase.Pinning _, Phase.Loading _, Phase.Cleaning _ -> null;
+    };
   }
 
   boolean failedThrough(int outline) {
-    return outline == failedStage;
+    return failure != null && failure.outline() == outline;
   }
 
   JobFigures figures() {

@@ -7,6 +7,7 @@ import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.PoolEvent;
 import dev.daybreak.api.Rates;
+import dev.daybreak.coordinator.log.Action;
 import dev.daybreak.coordinator.log.Batch;
 import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.coordinator.log.Change;
@@ -71,6 +72,7 @@ public final class LeaderCore {
   private final Host host = new Host();
   private final CallTurns sweeps = new CallTurns(this::start);
   private final CallTurns recalls = new CallTurns(this::start);
+  private final CommitQueues commits = new CommitQueues(this::start, host::later);
 
   /** The jobs that are not cleaned yet. */
   private final Map<String, JobRun> runs = new LinkedHashMap<>();
@@ -241,6 +243,8 @@ public final class LeaderCore {
         }
         if (turnsOf(call) instanceof CallTurns turns) {
           turns.done(run.logged().team());
+        } else if (tableOf(call) instanceof String table) {
+          commits.done(table, call);
         }
         run.callDone(call, result);
         toDrive.add(run);
@@ -267,6 +271,7 @@ public final class LeaderCore {
     if (run == null) {
       propose.run();
     } else {
+      recalls.hurry(run.logged().team(), run.id());
       run.cancel(propose);
     }
   }
@@ -335,8 +340,8 @@ public final class LeaderCore {
       admission.add(run);
     } else {
       finished.add(run);
-      toDrive.add(run);
     }
+    toDrive.add(run);
     return run;
   }
 
@@ -436,9 +441,19 @@ public final class LeaderCore {
   private void dispatch(BlockingCall call) {
     if (turnsOf(call) instanceof CallTurns turns) {
       turns.add(log.get(call.job()).team(), call);
+    } else if (tableOf(call) instanceof String table) {
+      commits.add(table, call);
     } else {
       start(call);
     }
+  }
+
+  /** The table that the call commits to, if it is such a call. */
+  private static @Nullable String tableOf(BlockingCall call) {
+    return call instanceof BlockingCall.Publish publish
+            && Action.of(publish.url()) instanceof Action.WriteTable write
+        ? write.table()
+        : null;
   }
 
   /** Only jobs that have been admitted make the other calls, which bounds those. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.ErrorCode;
-import dev.daybreak.plan.table.IcebergUrl;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -207,7 +206,7 @@ public final class JobLog {
    * One job writes an object. Any number write to a table, whose commits are put in order there.
    */
   private static String claimOf(LoggedJob job) {
-    return IcebergUrl.is(job.output()) ? job.id() : job.output();
+    return job.action() instanceof Action.WriteObject(String url) ? url : job.id();
   }
 
   private void remove(String id) {

@@ -52,6 +52,10 @@ public record LoggedJob(
     return submission().output();
   }
 
+  public Action action() {
+    return Action.of(output());
+  }
+
   public JobState state() {
     if (ending != null) {
       return ending.state();

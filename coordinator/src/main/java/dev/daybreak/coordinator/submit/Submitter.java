@@ -158,7 +158,7 @@ public final class Submitter {
       if (!(verdict instanceof Verdict.Accepted)
           && changes[changes.length - 1] instanceof Change.Pinned(_, Blob query, _)
           && query.bytes() == null) {
-        calls.discardPlans(job);
+        calls.plans().discard(job);
       }
     } catch (JobException e) {
       verdict = Caller.refusalOf(forRequest(e));
@@ -236,7 +236,7 @@ public final class Submitter {
     }
     Query query = Async.join(planned);
     InputDigest input = InputDigest.of(submission, output, query);
-    return new Change[] {submitted, new Change.Pinned(job, calls.keep(job, query), input)};
+    return new Change[] {submitted, new Change.Pinned(job, calls.plans().keep(job, query), input)};
   }
 
   /** The plan that a submission would get now. */

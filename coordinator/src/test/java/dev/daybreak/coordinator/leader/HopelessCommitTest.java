@@ -288,7 +288,7 @@ class HopelessCommitTest {
     var upload = new Upload(0, "id", List.of("e"), true, null, List.of(), false);
     var call =
         new BlockingCall.Publish(JOB, "s3://lake/t.csv", upload, BlockingCall.Doubt.NONE, null);
-    assertThat(new Publishing(bucket).publish(call))
+    assertThat(new ObjectPublisher(bucket, null, _ -> {}).publish(call))
         .isInstanceOfSatisfying(
             BlockingCall.Unpublished.class,
             result -> assertThat(result.cause().code()).isEqualTo(ErrorCode.OUTPUT_EXISTS));
@@ -309,7 +309,7 @@ class HopelessCommitTest {
     var calls = new BlockingCalls(bucket, "s3://lake/state", new FakePlanning(), _ -> {});
     assertThat(codeOf(calls.run(new BlockingCall.Open(JOB, "s3://lake/out.csv", false))))
         .isEqualTo(code);
-    assertThatThrownBy(() -> calls.keep(JOB, random()))
+    assertThatThrownBy(() -> calls.plans().keep(JOB, random()))
         .isInstanceOfSatisfying(
             StoreException.class, e -> assertThat(e.kind()).isEqualTo(Kind.TRY_AGAIN));
   }

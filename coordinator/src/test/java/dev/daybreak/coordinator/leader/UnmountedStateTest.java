@@ -37,14 +37,14 @@ class UnmountedStateTest {
               new StateFolder(state.toString(), requireMounted),
               new FakePlanning(),
               _ -> {});
-      Blob plan = calls.keep("j1", tooLongForTheLog);
+      Blob plan = calls.plans().keep("j1", tooLongForTheLog);
       Files.move(state, mount.resolve("away"));
 
       assertThat(calls.run(new BlockingCall.Load("j1", plan, List.of())))
           .isInstanceOfSatisfying(
               BlockingCall.Failed.class,
               failed -> assertThat(failed.code()).isEqualTo(ErrorCode.STORE_UNAVAILABLE));
-      assertThatThrownBy(() -> calls.keep("j1", tooLongForTheLog))
+      assertThatThrownBy(() -> calls.plans().keep("j1", tooLongForTheLog))
           .isInstanceOfSatisfying(
               StoreException.class, e -> assertThat(e.kind()).isEqualTo(Kind.TRY_AGAIN));
     }

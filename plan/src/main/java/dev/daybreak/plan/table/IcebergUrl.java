@@ -83,11 +83,6 @@ public final class IcebergUrl {
             .formatted(inCatalog(name), MAX_NAME_LENGTH));
   }
 
-  /** Equal for all outputs that are one table, whichever folder a catalog has offered for it. */
-  public static String identity(String url) {
-    return catalogName(url) instanceof String name ? inCatalog(name) : place(url);
-  }
-
   /** Where a table or any other URL lies in the store. A bare name in the catalog is left as is. */
   public static String place(String url) {
     return startOfFolder(url) == 0 ? url : withoutHadoopScheme(location(url));

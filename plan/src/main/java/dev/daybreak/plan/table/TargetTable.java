@@ -1,5 +1,6 @@
 package dev.daybreak.plan.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,13 @@ public record TargetTable(Version version, List<Column> columns, List<Integer> p
    * Which table it is, and how far its history had got.
    *
    * @param snapshot null if it had none
+   * @param receipt the last job that had left a receipt in it, if any had
    */
-  public record Version(String uuid, @Nullable Long snapshot, long sequence) {}
+  public record Version(
+      String uuid,
+      @Nullable Long snapshot,
+      long sequence,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String receipt) {}
 
   /**
    * One of its columns.

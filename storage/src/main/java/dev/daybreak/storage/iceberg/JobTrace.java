@@ -29,9 +29,11 @@ record JobTrace(StoreIo io, String root, String job) {
     return !snapshotsIn(table).isEmpty();
   }
 
-  /** Whether the table has the job's snapshot, or was created by it, which no expiry hides. */
+  /** Whether the table has the job's snapshot or its receipt, or was created by it. */
   boolean isNamedIn(TableMetadata table) {
-    return hasSnapshotIn(table) || job.equals(table.properties().get(NextVersion.CREATOR_KEY));
+    return hasSnapshotIn(table)
+        || Receipts.of(table).has(job)
+        || job.equals(table.properties().get(NextVersion.CREATOR_KEY));
   }
 
   /** A manifest outlives its snapshot, until it is merged with others. */
@@ -91,8 +93,11 @@ record JobTrace(StoreIo io, String root, String job) {
     return url.startsWith(NextVersion.manifestPrefix(root, job));
   }
 
-  /** Whether the table still has every snapshot that was made after the base. */
+  /** Whether the table still has every receipt, or every snapshot, that came after the base. */
   static boolean isWholeSince(TargetTable.@Nullable Version base, TableMetadata table) {
+    if (base != null && Receipts.of(table).has(base.receipt())) {
+      return true;
+    }
     long since = base == null ? 0 : base.sequence();
     long kept = table.snapshots().stream().filter(each -> each.sequenceNumber() > since).count();
     // Version 1 of the format numbers no snapshot, and a table may leave it at any time.

@@ -138,7 +138,9 @@ final class NextVersion {
       throw changed(REPLACED);
     }
     var _ = Manifests.of(draft.current(), draft.current().currentSnapshot(), io);
-    return standIn.successor(draft.current());
+    Map<String, String> receipts = Map.of(Receipts.KEY, Receipts.of(base).with(job));
+    return standIn.successor(
+        TableMetadata.buildFrom(draft.current()).setProperties(receipts).build());
   }
 
   /** A restore frees the keys of the jobs that it forgets, and their clients then try again. */

@@ -82,7 +82,11 @@ final class StandIn {
         ((ObjectNode) snapshot).put(TIME, stampMillis);
       }
     }
-    json.set(PROPERTIES, before.withObjectProperty(PROPERTIES));
+    json.set(
+        PROPERTIES,
+        before
+            .withObjectProperty(PROPERTIES)
+            .put(Receipts.KEY, built.properties().get(Receipts.KEY)));
     ArrayNode snapshots = before.withArrayProperty(SNAPSHOT_LOG);
     snapshots.addObject().put(TIME, stampMillis).put("snapshot-id", id);
     json.set(SNAPSHOT_LOG, snapshots);

@@ -52,8 +52,18 @@ public final class TableCommit {
   /** How a call ended. */
   public sealed interface Outcome {}
 
+  /** What a look for a forgotten commit has found. */
+  public sealed interface Recalled {}
+
+  /**
+   * The table shows that there was none.
+   *
+   * @param provisional whether it is missing or has no commit at all, and so may yet be rebuilt
+   */
+  public record Uncommitted(boolean provisional) implements Recalled {}
+
   /** The table has, or has had, the job's files. */
-  public record Committed() implements Outcome {}
+  public record Committed() implements Outcome, Recalled {}
 
   /** It never has, and never will but for a later call. */
   public record Rejected(JobException cause) implements Outcome {}
@@ -64,7 +74,7 @@ public final class TableCommit {
    * @param firstWriter if the doubt is only that the table may have been rebuilt from the job's
    *     rows, the job that gave it its first
    */
-  public record Untraceable(@Nullable String firstWriter) implements Outcome {}
+  public record Untraceable(@Nullable String firstWriter) implements Outcome, Recalled {}
 
   /**
    * A later call may tell.
@@ -72,6 +82,21 @@ public final class TableCommit {
    * @param own what this call's own tries may have done
    */
   public record Unsettled(JobException cause, Doubt own) implements Outcome {}
+
+  /** What has become of the last commit that was sent. */
+  private enum Sent {
+    NOTHING,
+    /** The table has yet to show. Even a refusal may answer a proxy's second copy of it. */
+    UNSEEN,
+    SEEN;
+
+    Sent seen() {
+      return this == UNSEEN ? SEEN : this;
+    }
+  }
+
+  /** Why a try surely had no effect, and the version that it built on. */
+  private record Decline(StoreException cause, String version) {}
 
   private final StoreIo io;
   private final String url;
@@ -83,19 +108,12 @@ public final class TableCommit {
   private Doubt own = Doubt.NONE;
   private @Nullable String rival;
 
-  /** Whether this call has sent a commit. Even a refusal may answer a proxy's second copy of it. */
-  private boolean sent;
-
-  /** Whether the table has yet to show what became of the last one. */
-  private boolean unseen;
+  private Sent sent = Sent.NOTHING;
 
   /** Whether the last look has shown that no try has committed so far. */
   private boolean uncommitted;
 
-  /** Why the last try surely had no effect, and the table that it built on. */
-  private @Nullable StoreException declined;
-
-  private String declinedOn = "";
+  private @Nullable Decline declined;
   private int standstills;
 
   /** Takes a check that throws for a place that may not be written. */
@@ -124,8 +142,7 @@ public final class TableCommit {
    */
   public Outcome publish(Supplier<WrittenFiles> files, Doubt earlier) {
     this.earlier = earlier;
-    sent = earlier == Doubt.DECLINED;
-    unseen = sent;
+    sent = earlier == Doubt.DECLINED ? Sent.UNSEEN : Sent.NOTHING;
     for (int races = 0; races <= MAX_RACES; races++) {
       try {
         if (io.<@Nullable Outcome>briefly(root, () -> attempt(files)) instanceof Outcome outcome) {
@@ -140,7 +157,8 @@ public final class TableCommit {
           return stoppedBy(e);
         }
       } catch (StoreException e) {
-        if (e.kind() == StoreException.Kind.REFUSED && (uncommitted || !(isInDoubt() || sent))) {
+        if (e.kind() == StoreException.Kind.REFUSED
+            && (uncommitted || !(isInDoubt() || sent != Sent.NOTHING))) {
           return rejectedOnceQuiet(e.asJobException());
         }
         if (e.kind() != StoreException.Kind.CONDITION_FAILED) {
@@ -160,27 +178,25 @@ public final class TableCommit {
    *
    * @param base a version from before any such commit
    */
-  public Outcome recall(Supplier<TargetTable.@Nullable Version> base) {
-    earlier = Doubt.PAST;
+  public Recalled recall(Supplier<TargetTable.@Nullable Version> base) {
     try {
-      return io.briefly(
+      return io.<Recalled>briefly(
           root,
           () -> {
             TableHome.Version current = home.current().orElse(null);
             if (current != null && trace.isNamedIn(current.metadata())) {
-              return committed(current);
-            }
-            TableMetadata table = current == null ? null : current.metadata();
-            TargetTable.Version before = base.get();
-            if (hasCommittedUnseen(before, table)) {
+              home.announce(current);
               return new Committed();
             }
-            if (before == null && (table == null || table.snapshots().isEmpty())) {
-              return new Rejected(new JobException(ErrorCode.TABLE_NOT_FOUND, "It has no commit."));
-            }
-            return table != null && mayBeRebuilt(before, table)
-                ? new Untraceable(JobTrace.firstWriterOf(table))
-                : new Rejected(deleted());
+            TableMetadata table = current == null ? null : current.metadata();
+            return switch (new CommitEvidence(home, trace, base.get(), table).weigh(true, false)) {
+              case COMMITTED -> new Committed();
+              case UNCOMMITTED -> new Uncommitted(false);
+              case NO_TABLE -> new Uncommitted(true);
+              case LOST -> new Untraceable(null);
+              case MAY_BE_REBUILT ->
+                  isRivals(table) ? new Uncommitted(false) : new Untraceable(firstWriterOf(table));
+            };
           });
     } catch (JobException e) {
       if (e.code() != ErrorCode.OUTPUT_EXISTS) {
@@ -199,13 +215,13 @@ public final class TableCommit {
       return new Untraceable(null);
     }
     // No reply was lost that the leader knows of, so it waits for a table that can be read.
-    return unseen && cause.code() != ErrorCode.OUTPUT_EXISTS
+    return sent == Sent.UNSEEN && cause.code() != ErrorCode.OUTPUT_EXISTS
         ? unsettled(cause)
         : new Rejected(cause);
   }
 
   private Outcome unsettled(JobException cause) {
-    return new Unsettled(cause, own == Doubt.NONE && unseen ? Doubt.DECLINED : own);
+    return new Unsettled(cause, own == Doubt.NONE && sent == Sent.UNSEEN ? Doubt.DECLINED : own);
   }
 
   /** Null if the table must be looked at again. */
@@ -223,22 +239,28 @@ public final class TableCommit {
     }
     WrittenFiles written = files.get();
     TableMetadata table = current == null ? null : current.metadata();
-    TargetTable.Version base = written.table().base();
-    if (hasCommittedUnseen(base, table)) {
-      return new Committed();
+    var evidence = new CommitEvidence(home, trace, written.table().base(), table);
+    uncommitted = evidence.rulesOutCommit();
+    Outcome known =
+        switch (evidence.weigh(isInDoubt(), sent != Sent.NOTHING)) {
+          case COMMITTED -> new Committed();
+          case LOST -> stoppedBy(deleted());
+          case MAY_BE_REBUILT -> isRivals(table) ? null : new Untraceable(firstWriterOf(table));
+          case UNCOMMITTED, NO_TABLE -> null;
+        };
+    if (known != null) {
+      return known;
     }
-    if (table != null && mayBeRebuilt(base, table)) {
-      return new Untraceable(JobTrace.firstWriterOf(table));
-    }
-    unseen = false;
+    sent = sent.seen();
     // Of a table that the job has created, the loss of its files may be the only sign.
     requireFiles(written);
     uncommitted = true;
-    if (declined instanceof StoreException cause && isLasting(cause, table)) {
+    if (declined instanceof Decline(StoreException cause, String version)
+        && version.equals(versionOf(table))
+        && isLasting(cause)) {
       return rejectedOnceQuiet(cause.asJobException());
     }
     declined = null;
-    declinedOn = versionOf(table);
     try {
       return commit(current, written);
     } catch (StoreException e) {
@@ -250,11 +272,14 @@ public final class TableCommit {
           && e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;
       }
-      declined =
+      StoreException cause =
           full
               ? new StoreException(StoreException.Kind.FULL, String.valueOf(e.getMessage()), e)
               : e;
-      unseen = unseen && !home.hasLostToAnother();
+      declined = new Decline(cause, versionOf(table));
+      if (sent == Sent.UNSEEN && home.hasLostToAnother()) {
+        sent = Sent.SEEN;
+      }
       return null;
     }
   }
@@ -273,66 +298,12 @@ public final class TableCommit {
     }
   }
 
-  /**
-   * For a table with no snapshot of the job. That proves something only if it is the same table,
-   * with its history whole. This fails if it is not, and a try may have committed.
-   */
-  private boolean hasCommittedUnseen(
-      TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
-    boolean replaced = isReplaced(base, table);
-    if ((replaced ? sent || isInDoubt() : base == null && isInDoubt()) && isRenamed(replaced)) {
-      return true;
-    }
-    if (replaced) {
-      throw deleted();
-    }
-    if (table == null) {
-      return false;
-    }
-    boolean whole = JobTrace.isWholeSince(base, table);
-    uncommitted = whole && base != null;
-    if (trace.hasManifestIn(table) || (!whole && trace.hasLiveFileIn(table))) {
-      return true;
-    }
-    if (!whole && isInDoubt()) {
-      throw deleted();
-    }
-    return false;
+  private boolean isRivals(@Nullable TableMetadata table) {
+    return rival != null && rival.equals(firstWriterOf(table));
   }
 
-  /**
-   * A table that is younger than the job may have been made from the rows of one that the job
-   * created, and that has been dropped since. Its whole history then proves nothing.
-   */
-  private boolean mayBeRebuilt(TargetTable.@Nullable Version base, TableMetadata table) {
-    return base == null
-        && isInDoubt()
-        && !table.snapshots().isEmpty()
-        && (rival == null || !rival.equals(JobTrace.firstWriterOf(table)));
-  }
-
-  private static boolean isReplaced(
-      TargetTable.@Nullable Version base, @Nullable TableMetadata table) {
-    return base != null && (table == null || !base.uuid().equals(String.valueOf(table.uuid())));
-  }
-
-  /**
-   * Whether a table of another name has the commit. The job's own manifests may have expired, but
-   * that table has left some.
-   *
-   * @param replaced whether the job's table is known to have gone, which excuses an unknown outcome
-   */
-  private boolean isRenamed(boolean replaced) {
-    try {
-      return !io.metadataFiles(root).isEmpty() && home.hasRenamed(this::hasTakenFiles);
-    } catch (JobException incomplete) {
-      throw replaced && isInDoubt() ? deleted() : incomplete;
-    }
-  }
-
-  private boolean hasTakenFiles(TableMetadata other) {
-    return trace.isNamedIn(other)
-        || (trace.sharesFolderWith(other) && StoreIo.about(root, () -> trace.hasLiveFileIn(other)));
+  private static @Nullable String firstWriterOf(@Nullable TableMetadata table) {
+    return table == null ? null : JobTrace.firstWriterOf(table);
   }
 
   private void requireFiles(WrittenFiles written) {
@@ -346,11 +317,11 @@ public final class TableCommit {
     }
   }
 
-  /** Whether another try would be declined too. It pauses before one that may be. */
-  private boolean isLasting(StoreException cause, @Nullable TableMetadata table) {
-    if (!versionOf(table).equals(declinedOn)) {
-      return false;
-    }
+  /**
+   * Whether another try on the same version would be declined too. It pauses before one that may
+   * be.
+   */
+  private boolean isLasting(StoreException cause) {
     if (cause.kind() != StoreException.Kind.CONDITION_FAILED || standstills == MAX_STANDSTILLS) {
       return true;
     }
@@ -387,8 +358,7 @@ public final class TableCommit {
     // If the folder is emptied after this, the version's manifests go too, which marks it a stray.
     requireFiles(written);
     Doubt before = own;
-    sent = true;
-    unseen = true;
+    sent = Sent.UNSEEN;
     uncommitted = false;
     own = Doubt.LIVE;
     try {

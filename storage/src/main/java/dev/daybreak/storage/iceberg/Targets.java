@@ -167,7 +167,8 @@ public final class Targets {
     return new TargetTable.Version(
         String.valueOf(table.uuid()),
         snapshot == null ? null : snapshot.snapshotId(),
-        table.lastSequenceNumber());
+        table.lastSequenceNumber(),
+        Receipts.of(table).newest());
   }
 
   /** What rules out every write, whatever the table's rows, columns and partitioning. */

@@ -1,6 +1,7 @@
 package dev.daybreak.coordinator.leader;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
 import dev.daybreak.coordinator.log.Upload;
@@ -13,29 +14,65 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Outputs;
 import dev.daybreak.storage.store.StoreException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The store calls that complete an upload, or find out whether an earlier one did.
+ * The store calls that open, complete and abort uploads, or find out what an earlier one did.
  *
  * <p>Invariant: a key without the output proves nothing, for a reader may have taken it away. Only
  * an upload that is still open does, so none is aborted while that proof is needed.
  */
-final class Publishing {
+final class ObjectPublisher implements Publisher {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectPublisher.class);
+
   /** A store that takes no aborts is waited for, and not filled with uploads. */
   private static final int MAX_ABANDONED = 8;
 
   private final ObjectStore store;
+  private final StoredPlans plans;
+  private final Consumer<String> outputCheck;
+  private final OpenedUploads opened = new OpenedUploads();
 
-  Publishing(ObjectStore store) {
+  ObjectPublisher(ObjectStore store, StoredPlans plans, Consumer<String> outputCheck) {
+    this.plans = plans;
+    this.outputCheck = outputCheck;
     this.store = store;
   }
 
-  BlockingCall.Result publish(BlockingCall.Publish publish) {
+  // A local upload is a folder beside its output. A link that is made later leads away from that
+  // folder, so the upload is found to be gone, and the next one comes through these checks again.
+  @Override
+  public BlockingCall.Opened open(BlockingCall.Open open) {
+    String url = open.url();
+    outputCheck.accept(url);
+    String uploadId =
+        opened.open(
+            open,
+            () ->
+                open.replacing()
+                    ? store.createReplacement(url, open.job())
+                    : store.createUpload(url, open.job()));
+    try {
+      outputCheck.accept(url);
+    } catch (JobException e) {
+      store.abortUpload(url, uploadId);
+      throw e;
+    }
+    return new BlockingCall.Opened(uploadId);
+  }
+
+  @Override
+  public BlockingCall.Result publish(BlockingCall.Publish publish) {
     Upload upload = publish.upload();
     String replaces = upload.replaces();
     Condition condition = replaces == null ? Condition.IF_ABSENT : new Condition.IfMatch(replaces);
@@ -69,7 +106,12 @@ final class Publishing {
     }
   }
 
-  BlockingCall.Result inquire(BlockingCall.Inquire inquiry, Doubt call) {
+  @Override
+  public BlockingCall.Result inquire(BlockingCall.Inquire inquiry) {
+    return inquire(inquiry, Doubt.NONE);
+  }
+
+  private BlockingCall.Result inquire(BlockingCall.Inquire inquiry, Doubt call) {
     boolean storeAnswers = false;
     try {
       Optional<ObjectInfo> found;
@@ -152,7 +194,8 @@ final class Publishing {
         : new BlockingCall.Vanished();
   }
 
-  BlockingCall.Result recall(BlockingCall.Recall recall) {
+  @Override
+  public BlockingCall.Result recall(BlockingCall.Recall recall) {
     return trace(recall.job(), recall.url()) instanceof BlockingCall.Published published
         ? published
         : new BlockingCall.NoneRecalled(false);
@@ -180,5 +223,61 @@ final class Publishing {
 
   private static BlockingCall.Failed failed(StoreException failure) {
     return BlockingCall.Failed.of(failure.asJobException());
+  }
+
+  private @Nullable StoreException tryToAbort(String url, String uploadId) {
+    try {
+      store.abortUpload(url, uploadId);
+      return null;
+    } catch (StoreException e) {
+      return e;
+    }
+  }
+
+  @Override
+  public BlockingCall.Cleaned clean(BlockingCall.Clean clean, BooleanSupplier stillLeads) {
+    opened.forget(clean.job());
+    // One that the store has damaged must not keep the others open.
+    List<StoreException> failures = tryToAbortAll(clean.url(), clean.uploadIds());
+    if (clean.published() instanceof String uploadId) {
+      discardReceipt(clean, uploadId);
+    }
+
+    if (clean.hasStoredPlans()) {
+      plans.discard(clean.job());
+    }
+    if (clean.mayHaveStrays()) {
+      // S3 does not tell whose an open upload is. But workers hear only of ids that are witnessed,
+      // so one with parts is another writer's.
+      List<String> strays =
+          store.listUploads(clean.url()).stream()
+              .filter(id -> !id.equals(clean.spared()) && !clean.uploadIds().contains(id))
+              .filter(id -> !store.hasParts(clean.url(), id))
+              .toList();
+      // Invariant: it still led after the listing, so none of these is a later leader's.
+      if (!strays.isEmpty() && !stillLeads.getAsBoolean()) {
+        throw new StoreException(
+            StoreException.Kind.TRY_AGAIN, "Its sweep is left to the next leader.");
+      }
+      failures.addAll(tryToAbortAll(clean.url(), opened.unusedAmong(clean.url(), strays)));
+    }
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+    return new BlockingCall.Cleaned();
+  }
+
+  private void discardReceipt(BlockingCall.Clean clean, String uploadId) {
+    try {
+      store.discardReceipt(clean.url(), uploadId);
+    } catch (StoreException e) {
+      LOG.warn("Job {} leaves an empty folder beside its output: {}", clean.job(), e.getMessage());
+    }
+  }
+
+  private List<StoreException> tryToAbortAll(String url, List<String> uploadIds) {
+    return uploadIds.stream()
+        .flatMap(id -> Stream.ofNullable(tryToAbort(url, id)))
+        .collect(toCollection(ArrayList::new));
   }
 }

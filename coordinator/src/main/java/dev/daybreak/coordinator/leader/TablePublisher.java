@@ -1,8 +1,11 @@
 package dev.daybreak.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.daybreak.coordinator.leader.BlockingCall.Doubt;
-import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.coordinator.log.Blob;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Query;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.storage.iceberg.Catalog;
@@ -12,6 +15,7 @@ import dev.daybreak.storage.iceberg.WrittenFiles;
 import dev.daybreak.storage.store.JudgedFiles;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.StoreException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,25 +25,32 @@ import org.jspecify.annotations.Nullable;
  * the job's, its parts are data files, and completing it commits them. Every attempt writes the
  * same files, so nothing is deleted before the job has ended.
  */
-final class TablePublishing {
+final class TablePublisher implements Publisher {
   private final ObjectStore store;
   private final Catalog catalog;
+  private final StoredPlans plans;
   private final Consumer<String> outputCheck;
 
-  TablePublishing(ObjectStore store, Catalog catalog, Consumer<String> outputCheck) {
+  TablePublisher(
+      ObjectStore store, Catalog catalog, StoredPlans plans, Consumer<String> outputCheck) {
+    this.plans = plans;
     this.store = store;
     this.catalog = catalog;
     this.outputCheck = outputCheck;
   }
 
-  BlockingCall.Opened open(BlockingCall.Open open) {
+  @Override
+  public BlockingCall.Opened open(BlockingCall.Open open) {
     String folder = TableOutput.dataFolder(open.url(), open.job());
     outputCheck.accept(folder);
     new JudgedFiles(store, outputCheck).makeFolder(folder);
     return new BlockingCall.Opened(open.job());
   }
 
-  BlockingCall.Result publish(BlockingCall.Publish publish, Supplier<WrittenFiles> files) {
+  @Override
+  public BlockingCall.Result publish(BlockingCall.Publish publish) {
+    var list = new Blob(publish.upload().etags().getFirst(), null, 0);
+    Supplier<WrittenFiles> files = () -> plans.read(publish.job(), list, WrittenFiles.class);
     try {
       sweepOf(publish.job(), publish.url()).dropTemporaryNames();
     } catch (StoreException | JobException _) {
@@ -58,26 +69,32 @@ final class TablePublishing {
     };
   }
 
-  BlockingCall.Result recall(
-      BlockingCall.Recall recall, Supplier<TargetTable.@Nullable Version> base) {
+  @Override
+  public BlockingCall.Result recall(BlockingCall.Recall recall) {
+    Supplier<TargetTable.@Nullable Version> base =
+        () ->
+            recall.query() instanceof Blob query
+                ? requireNonNull(plans.read(recall.job(), query, Query.class).output()).base()
+                : recall.atSubmission();
     var commit =
         new TableCommit(store, catalog, recall.url(), recall.job(), outputCheck)
             .vouchingFor(recall.rival());
     return switch (commit.recall(base)) {
       case TableCommit.Committed() -> new BlockingCall.Published();
-      case TableCommit.Rejected(JobException cause) ->
-          new BlockingCall.NoneRecalled(cause.code() == ErrorCode.TABLE_NOT_FOUND);
+      case TableCommit.Uncommitted(boolean provisional) ->
+          new BlockingCall.NoneRecalled(provisional);
       case TableCommit.Untraceable lack -> untraceable(lack);
-      case TableCommit.Unsettled(JobException cause, _) -> BlockingCall.Failed.of(cause);
     };
   }
 
   /** Only an upload that has not been decided is asked about: its workers could write no file. */
-  static BlockingCall.Result inquire(BlockingCall.Inquire inquiry) {
+  @Override
+  public BlockingCall.Result inquire(BlockingCall.Inquire inquiry) {
     return unpublished(inquiry.cause());
   }
 
-  void clean(BlockingCall.Clean clean) {
+  @Override
+  public BlockingCall.Cleaned clean(BlockingCall.Clean clean, BooleanSupplier stillLeads) {
     if (clean.published() != null) {
       sweepOf(clean.job(), clean.url()).tidy();
     } else if (!clean.uploadIds().isEmpty()) {
@@ -85,6 +102,7 @@ final class TablePublishing {
     } else {
       sweepOf(clean.job(), clean.url()).dropStrays();
     }
+    return new BlockingCall.Cleaned();
   }
 
   private static BlockingCall.Result untraceable(TableCommit.Untraceable lack) {
