@@ -14,8 +14,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -39,17 +42,20 @@ class SharedExchangeTest {
   private Path table;
 
   @BeforeEach
-  void start() throws Exception {
+  void makeTable() {
     duckDb = DuckDb.open(1);
     table = folder.resolve("t.parquet");
     duckDb.execute(
         "COPY (%s) TO %s (COMPRESSION uncompressed, ROW_GROUP_SIZE 4096)"
             .formatted(ROWS, DuckDb.quote(table)));
+  }
+
+  private void start(int workers, int slots, int laneRows) throws Exception {
     cluster =
         new RealCluster(
             folder.resolve("cluster"),
-            Map.of("DAYBREAK_COORDINATOR_OPTS", "-Ddaybreak.laneRows=256"));
-    cluster.up("--workers", 3, "--slots", 1, "--memory", "512m", "--coordinators", 1);
+            Map.of("DAYBREAK_COORDINATOR_OPTS", "-Ddaybreak.laneRows=" + laneRows));
+    cluster.up("--workers", workers, "--slots", slots, "--memory", "512m", "--coordinators", 1);
   }
 
   @AfterEach
@@ -60,6 +66,7 @@ class SharedExchangeTest {
 
   @Test
   void theOthersAreRightWhenTheFirstJobIsCancelled() throws Exception {
+    start(3, 1, 256);
     List<String> jobs = submitWhileWorkersAreDrained(first -> cluster.client().cancel(first));
 
     for (int job = 1; job < JOBS; job++) {
@@ -72,6 +79,7 @@ class SharedExchangeTest {
 
   @Test
   void damageInAColumnThatIsOnlyCarriedFailsNobody() throws Exception {
+    start(3, 1, 256);
     byte[] bytes = Files.readAllBytes(table);
     bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("note1")] = (byte) 0xFF;
     Files.write(table, bytes);
@@ -83,6 +91,28 @@ class SharedExchangeTest {
           .extracting(StageProfile::label)
           .doesNotContain("gather");
     }
+  }
+
+  /** A reader has work for only two workers of so many slots. */
+  @Test
+  void aSmallTableIsGatheredTwiceFromOneScan() throws Exception {
+    start(4, 16, 2048);
+    List<String> jobs = submitWhileWorkersAreDrained(_ -> {});
+
+    Map<String, Set<String>> sharedByLabel = new HashMap<>();
+    for (int job = 0; job < JOBS; job++) {
+      assertRight(jobs, job);
+      for (StageProfile stage : cluster.client().detail(jobs.get(job)).profile().stages()) {
+        if (stage.shared() instanceof String name) {
+          sharedByLabel.computeIfAbsent(stage.label(), _ -> new HashSet<>()).add(name);
+        }
+        if (stage.label().equals("gather")) {
+          assertThat(stage.splits()).isEqualTo(2);
+        }
+      }
+    }
+    assertThat(sharedByLabel.get("scan t")).hasSize(1);
+    assertThat(sharedByLabel.get("gather")).hasSize(2);
   }
 
   /** Drained workers start nothing, so every job is still there when the last is planned. */

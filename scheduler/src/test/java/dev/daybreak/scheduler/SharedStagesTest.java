@@ -3,6 +3,9 @@ package dev.daybreak.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.Program;
+import dev.daybreak.plan.stage.Replica;
+import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
@@ -108,6 +111,26 @@ class SharedStagesTest {
         .filteredOn(task -> task.stage() == 2)
         .extracting(task -> task.range().start())
         .containsExactlyInAnyOrder(0, 1, 3);
+  }
+
+  @Test
+  void aReplicaIsGatheredOnItsOwnWorkersOnly() {
+    int width = Rig.scan(0, 1).program().sink().buckets() / 2;
+    List<Split> halves =
+        IntStream.of(0, width)
+            .mapToObj(from -> new Slice(0, 0, from, from + width, 0, SPLITS, false, 1L << 30))
+            .map(slice -> new Split(List.of(), List.of(slice), 1, Rig.SPLIT_MICROS, null))
+            .toList();
+    var sink = new Sink.Refine(List.of(), 2 * width, List.of(0, width), new Replica(0, 2, 2));
+    var program = new Program(Rig.withSplits(1, halves, 1).program().root(), sink, Map.of());
+    rig.tell(
+        new Event.JobAdded("a", "team", null, false),
+        shared("a", new Stage(1, "gather", program, halves, 1, 1L)));
+    rig.finishAll();
+
+    assertThat(rig.finished.subList(SPLITS, rig.finished.size()))
+        .map(Rig.Held::worker)
+        .containsExactlyInAnyOrder("w0", "w2");
   }
 
   @Test

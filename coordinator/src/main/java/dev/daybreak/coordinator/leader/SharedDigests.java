@@ -1,9 +1,12 @@
 package dev.daybreak.coordinator.leader;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.Field;
 import dev.daybreak.plan.stage.Remainder;
+import dev.daybreak.plan.stage.Replica;
 import dev.daybreak.plan.stage.Sharing;
+import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.Step;
@@ -23,7 +26,8 @@ final class SharedDigests {
       String key,
       int buckets,
       int maxRange,
-      List<Work> splits) {}
+      List<Work> splits,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Replica replica) {}
 
   private SharedDigests() {}
 
@@ -44,7 +48,8 @@ final class SharedDigests {
                 source.exchange().key(),
                 stage.program().sink().buckets(),
                 stage.maxRange(),
-                stage.splits().stream().map(SharedDigests::work).toList())));
+                stage.splits().stream().map(SharedDigests::work).toList(),
+                stage.program().sink() instanceof Sink.Refine sink ? sink.replica() : null)));
   }
 
   private static Work work(Split split) {

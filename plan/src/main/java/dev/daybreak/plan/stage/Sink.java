@@ -38,8 +38,15 @@ public sealed interface Sink {
    * writes a range of buckets of its own, and their readers need only its run.
    *
    * @param starts each split's first bucket, ascending. Its range ends at the next greater one
+   * @param replica null unless a shared exchange is gathered several times
    */
-  record Refine(List<Symbol> keys, int buckets, List<Integer> starts) implements Sink {
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Refine(List<Symbol> keys, int buckets, List<Integer> starts, @Nullable Replica replica)
+      implements Sink {
+    public Refine(List<Symbol> keys, int buckets, List<Integer> starts) {
+      this(keys, buckets, starts, null);
+    }
+
     /** The first split whose range starts at this bucket or after it. */
     public int firstSplitFrom(int bucket) {
       int split = Collections.binarySearch(starts, bucket);

@@ -31,11 +31,6 @@ import java.util.TreeMap;
 public final class Cutter {
   private static final int MAX_STAGES = 2000;
   private static final int MAX_TRUSTED_REDUCTION = 64;
-  private static final int MIN_BUCKETS = 16;
-  static final int MAX_BUCKETS = 1 << 14;
-
-  /** Beyond this, longer blocks save more than lanes of twice the size cost. */
-  private static final int AMPLE_BUCKETS_PER_SLOT = 8;
 
   private static final int ORDINARY_ROW_BYTES = 64;
   private static final int MAX_ROW_WEIGHT = 4;
@@ -213,11 +208,8 @@ public final class Cutter {
     if (keys.isEmpty()) {
       return new Sink.Single(List.of(), 0);
     }
-    double lanes = rows / (double) sizing.laneRows();
-    double fewer = Math.max(lanes / 2, (double) AMPLE_BUCKETS_PER_SLOT * pool.slots());
-    int wanted = (int) Math.clamp(Math.min(lanes, fewer), MIN_BUCKETS, MAX_BUCKETS);
     return new Sink.Hash(
-        keys, Math.max(Integer.highestOneBit(2 * wanted - 1), bucketed.mostBuckets()));
+        keys, Math.max(BucketCounts.of(rows, pool, sizing), bucketed.mostBuckets()));
   }
 
   /** The rows to size buckets for, if they are to be read beside the shared exchanges in a tree. */

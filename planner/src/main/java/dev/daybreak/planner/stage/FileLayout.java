@@ -21,7 +21,7 @@ final class FileLayout {
 
   static final int AMPLE_BUCKETS = 256;
   private static final long LARGE_BUCKET_ROWS = 1 << 22;
-  private static final int MOST_BUCKETS = Cutter.MAX_BUCKETS / 4;
+  private static final int MOST_BUCKETS = BucketCounts.MAX / 4;
 
   /** One writer may have this many times the rows of a bucket. */
   private static final int MOST_BUCKETS_PER_WRITER = 4;

@@ -4,6 +4,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.stage.Replica;
 import dev.daybreak.plan.stage.SharedExchange;
 import dev.daybreak.plan.stage.Sharing;
 import dev.daybreak.plan.stage.Sink;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /**
@@ -25,7 +27,8 @@ import java.util.stream.Collectors;
  * each through its own filter.
  *
  * <p>Both stages depend on the table and the exchange alone, never on the job or the present pool,
- * or they would not be equal in every job.
+ * or they would not be equal in every job. A job only chooses which replica of a small table it
+ * reads.
  */
 public final class SharedStages {
   /** With this many, the fullest worker's share is at most a quarter above the mean. */
@@ -40,6 +43,12 @@ public final class SharedStages {
   /** A bucket is cut among gatherers once it has this many slots' shares of the rows. */
   private static final int HOT_SHARES = 2;
 
+  /** A table of which each worker would hold more is too dear to gather twice. */
+  private static final int MAX_LANES_PER_OWNER_OF_REPLICA = 32;
+
+  /** What a job is taken to spend on a row in the stage that reads it. */
+  private static final double READER_MICROS_PER_ROW = 0.05;
+
   private final Cutter cutter;
   private final long laneRows;
 
@@ -53,7 +62,8 @@ public final class SharedStages {
     Sharing sharing = cutter.sharing();
     if (!sharing.stages().isEmpty()) {
       return Nodes.rewrite(
-          root, node -> node instanceof Node.Read read && isScattered(read) ? gather(read) : node);
+          root,
+          node -> node instanceof Node.Read read && isScattered(read) ? gather(read, root) : node);
     }
     if (sharing.offered().isEmpty()) {
       return root;
@@ -119,7 +129,7 @@ public final class SharedStages {
     return Nodes.select(Nodes.filter(read, scan.filters()), scan.outputs());
   }
 
-  private Node gather(Node.Read scattered) {
+  private Node gather(Node.Read scattered, Node query) {
     Sharing.Source source =
         Objects.requireNonNull(cutter.sharing().stages().get(scattered.stage()));
     Node.Scan rows = source.rows();
@@ -127,7 +137,7 @@ public final class SharedStages {
     long[] bucketRows = cutter.summary(scattered).bucketRows();
     long total = cutter.summary(scattered).rows();
     int buckets = Math.max(bucketRows.length, buckets(total / laneRows));
-    int workers = workers(exchange, cutter.estimator().table(rows));
+    Replica replica = replicaFor(query, exchange, cutter.estimator().table(rows));
     long hotRows =
         Math.max(
             laneRows * LANES_PER_SCAN, HOT_SHARES * total / Math.max(1, exchange.pool().slots()));
@@ -147,7 +157,8 @@ public final class SharedStages {
       long taken = bucketRows[from];
       for (to = from + 1;
           to < bucketRows.length
-              && owner(to, bucketRows.length, workers) == owner(from, bucketRows.length, workers)
+              && replica.owner(to, to + 1, bucketRows.length)
+                  == replica.owner(from, from + 1, bucketRows.length)
               && Math.max(bucketRows[from], bucketRows[to]) <= hotRows
               && taken + bucketRows[to] <= mostRows;
           to++) {
@@ -167,17 +178,44 @@ public final class SharedStages {
         starts.add(from * (buckets / bucketRows.length));
       }
     }
-    Sink sink = new Sink.Refine(keyAmong(rows.columns(), exchange), buckets, starts);
+    Sink sink =
+        new Sink.Refine(
+            keyAmong(rows.columns(), exchange),
+            buckets,
+            starts,
+            replica.count() == 1 ? null : replica);
     Node.Read gathered = cutter.cut(scattered, sink, splits, 1, true);
     cutter.share(gathered, source);
     return gathered;
   }
 
-  /** Tables that are shared on one pool have the same owners, so joins of them move nothing. */
-  private static int owner(int bucket, int buckets, int workers) {
-    return (int) ((2L * bucket + 1) * workers / (2L * buckets));
+  /**
+   * Readers run where the rows lie. Were a small table spread over half of a large pool, so would
+   * each of them be, and its exchanges would be mostly requests. Such a table is gathered several
+   * times, each on no more workers than a reader has work for.
+   */
+  private Replica replicaFor(Node query, SharedExchange exchange, PinnedTable table) {
+    int workers = workers(exchange, table);
+    double readerMicros = READER_MICROS_PER_ROW * (double) table.rows();
+    long fewest =
+        Math.max(
+            Math.max(
+                cutter.sizing().minReplicaOwners(),
+                table.rows() / (laneRows * MAX_LANES_PER_OWNER_OF_REPLICA)),
+            cutter.sizing().partOf(exchange.pool(), readerMicros).workers());
+    int count = (int) Math.max(1, workers / fewest);
+    return new Replica(
+        count == 1 ? 0 : Math.floorMod(fingerprint(query), count), count, workers / count);
   }
 
+  /** A number that differs between most queries, and is the same on every leader. */
+  private static int fingerprint(Node query) {
+    var filters =
+        Nodes.find(query, Node.Filter.class).stream().map(Node.Filter::conjuncts).toList();
+    return new SplittableRandom((query.outputs() + " " + filters).hashCode()).nextInt();
+  }
+
+  /** Large tables all have the whole pool, and the same owners, so joins of them move nothing. */
   private int workers(SharedExchange exchange, PinnedTable table) {
     return Math.clamp(
         table.rows() / (laneRows * MIN_LANES_PER_WORKER),
@@ -186,7 +224,7 @@ public final class SharedStages {
   }
 
   private static int buckets(long wanted) {
-    return Integer.highestOneBit(2 * Math.clamp(wanted, 1, Cutter.MAX_BUCKETS) - 1);
+    return Integer.highestOneBit(2 * Math.clamp(wanted, 1, BucketCounts.MAX) - 1);
   }
 
   private static List<Symbol> keyAmong(List<Symbol> columns, SharedExchange exchange) {

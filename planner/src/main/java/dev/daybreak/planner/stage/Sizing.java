@@ -45,6 +45,11 @@ public record Sizing(long laneRows) {
     return micros(60_000_000);
   }
 
+  /** Among so few workers, requests cost too little to be worth gathering a shared table twice. */
+  long minReplicaOwners() {
+    return scaled(32);
+  }
+
   long maxSplitBytes() {
     return scaled(128L << 20);
   }

@@ -2,7 +2,10 @@ package dev.daybreak.scheduler.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.daybreak.plan.stage.Replica;
+import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.lineage.Splits;
@@ -50,10 +53,19 @@ final class GatherShares {
     stage.runs.values().forEach(run -> run.holders.forEach(holder -> count(holder, run.range)));
     stage.attempts.forEach(attempt -> count(attempt.worker, attempt.range));
     for (int split = splits.nextPending(0); split >= 0; split = splits.nextPending(split + 1)) {
-      Slice slice = stage.plan.splits().get(split).slices().getFirst();
-      long buckets = stage.job.stage(slice.stage()).plan.buckets();
-      long place = (long) (slice.fromBucket() + slice.toBucket()) * usable.size() / (2 * buckets);
-      give(requireNonNull(shares.get(usable.get((int) place))), split);
+      int buckets =
+          stage
+              .job
+              .stage(stage.plan.splits().get(split).slices().getFirst().stage())
+              .plan
+              .buckets();
+      give(
+          requireNonNull(shares.get(usable.get(place(stage.plan, split, buckets, usable.size())))),
+          split);
+    }
+    if (replicaOf(stage.plan, usable.size()).count() > 1) {
+      // The others belong to other replicas, and each that took a split would widen every reader.
+      shares.values().removeIf(share -> share.cost == 0);
     }
     List<Share> givers = new ArrayList<>(shares.values());
     while (!givers.isEmpty()) {
@@ -66,6 +78,19 @@ final class GatherShares {
 
   @Nullable Worker owner(int split) {
     return owners.get(split);
+  }
+
+  private static int place(Stage gather, int split, int buckets, int workers) {
+    Slice slice = gather.splits().get(split).slices().getFirst();
+    Replica replica = replicaOf(gather, workers);
+    return replica.place(replica.owner(slice.fromBucket(), slice.toBucket(), buckets), workers);
+  }
+
+  private static Replica replicaOf(Stage gather, int workers) {
+    return gather.program().sink() instanceof Sink.Refine sink
+            && sink.replica() instanceof Replica own
+        ? own
+        : new Replica(0, 1, workers);
   }
 
   private void count(Worker worker, Range range) {
