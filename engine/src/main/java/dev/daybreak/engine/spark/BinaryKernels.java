@@ -36,6 +36,8 @@ final class BinaryKernels {
           checksum.update(args.bytes(0));
           return checksum.getValue();
         });
+    kernels.define(
+        "strict unbase64", args -> Base64.getDecoder().decode(args.text(0).replaceAll("\\s", "")));
     kernels.define("sha2", BinaryKernels::sha2);
     kernels.define("encode", BinaryKernels::encode);
     kernels.define("decode", BinaryKernels::decode);

@@ -30,6 +30,7 @@ public final class SparkKernels {
     BinaryKernels.define(this);
     PatternKernels.define(this);
     TimeKernels.define(this);
+    NumberFormats.define(this);
     Urls.define(this);
     JsonQueries.define(this);
     defineWithState("hash", () -> new Hashes(false));

@@ -30,6 +30,7 @@ final class TextKernels {
             args.text(0).contains(",")
                 ? 0
                 : List.of(args.text(1).split(",", -1)).indexOf(args.text(0)) + 1);
+    kernels.define("luhn_check", args -> passesLuhn(args.text(0)));
     kernels.defineForNullsToo("mask", TextKernels::mask);
     kernels.defineWithState(
         "format_string",
@@ -80,6 +81,18 @@ final class TextKernels {
     }
     int at = text.indexOf(sought, text.offsetByCodePoints(0, args.integer(2) - 1));
     return at < 0 ? 0 : text.codePointCount(0, at) + 1;
+  }
+
+  private static boolean passesLuhn(String digits) {
+    int sum = 0;
+    for (int i = 0; i < digits.length(); i++) {
+      int digit = digits.charAt(digits.length() - 1 - i) - '0';
+      if (digit < 0 || digit > 9) {
+        return false;
+      }
+      sum += i % 2 == 0 ? digit : 2 * digit % 10 + digit / 5;
+    }
+    return !digits.isEmpty() && sum % 10 == 0;
   }
 
   private static String soundex(String text) {

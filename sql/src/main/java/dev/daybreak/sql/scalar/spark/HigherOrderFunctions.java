@@ -116,12 +116,20 @@ final class HigherOrderFunctions {
     if (!SparkTypes.namedAs(c.type(1), c.type(2)).equals(c.type(1))) {
       throw c.args().mismatch(2, "a lambda that gives " + c.type(1));
     }
-    Expr last =
-        NestedExprs.reduce(
+    UnaryOperator<Expr> last =
+        array ->
+            NestedExprs.reduce(
+                array,
+                Nested.part(c.get(1)),
+                (soFar, item) -> c.to(soFar.type(), c.args().apply(2, soFar, item)));
+    return c.size() == 3
+        ? last.apply(c.get(0))
+        : Lambdas.let(
             c.get(0),
-            Nested.part(c.get(1)),
-            (soFar, item) -> c.to(soFar.type(), c.args().apply(2, soFar, item)));
-    return c.size() == 3 ? last : Lambdas.let(last, value -> c.args().apply(3, value));
+            array ->
+                Build.onlyIf(
+                    Build.isNotNull(array),
+                    Lambdas.let(last.apply(array), value -> c.args().apply(3, value))));
   }
 
   private static Expr sort(SparkCall c) {

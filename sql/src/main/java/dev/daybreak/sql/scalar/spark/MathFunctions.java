@@ -154,7 +154,7 @@ final class MathFunctions {
   }
 
   private static Expr toWhole(Function direction, SparkCall written) {
-    if (written.size() == 2 && written.type(0).string()) {
+    if (written.size() == 2 && !SparkTypes.isNumber(written.type(0))) {
       return written.call(
           written.name(), written.to(Type.decimal(38, 18), written.get(0)), written.get(1));
     }

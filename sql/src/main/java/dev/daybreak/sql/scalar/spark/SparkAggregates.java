@@ -58,7 +58,28 @@ final class SparkAggregates {
     define("bool_and,bool_or,every,some,any", "boolean", shared);
     define("bit_and,bit_or,bit_xor", "integer", shared);
     define("var_samp,variance,var_pop,stddev,stddev_samp,std,stddev_pop", "double", shared);
-    define("covar_samp,covar_pop", "double double", shared);
+    define(
+        "covar_samp,covar_pop,regr_count,regr_sxx,regr_sxy,regr_syy,regr_r2,regr_intercept",
+        "double double",
+        shared);
+    define(
+        "regr_slope",
+        "double double",
+        (c, rows) ->
+            Build.onlyIf(
+                c.call("<>", rows.shared("regr_sxx", c.get(0), c.get(1)), SparkCall.ZERO),
+                shared.apply(c, rows)));
+    define(
+        "regr_avgx,regr_avgy",
+        "number number",
+        (c, rows) -> {
+          int own = c.name().endsWith("y") ? 0 : 1;
+          return call(
+              c.session(),
+              "avg",
+              List.of(Build.onlyIf(Build.isNotNull(c.get(1 - own)), c.get(own))),
+              rows);
+        });
     define("corr", "double double", SparkAggregates::correlation);
     define("array_agg", "any", (c, rows) -> rows.shared("collect_list", c.get(0)));
     define(

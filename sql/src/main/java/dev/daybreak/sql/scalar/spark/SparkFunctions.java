@@ -31,6 +31,7 @@ final class SparkFunctions {
     SparkArithmetic.define(this);
     MathFunctions.define(this);
     StringFunctions.define(this);
+    ConversionFunctions.define(this);
     DocumentFunctions.define(this);
     DateFunctions.define(this);
     TimeArithmetic.define(this);

@@ -15,15 +15,11 @@ import dev.daybreak.sql.scalar.Nested;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Spark's functions of maps and structs, and those that are named after a type and cast to it. */
+/** Spark's functions of maps and structs. */
 final class StructureFunctions {
   private StructureFunctions() {}
 
   static void define(SparkFunctions functions) {
-    functions.define(
-        "boolean,tinyint,smallint,int,bigint,float,double,decimal,string,binary,date,timestamp",
-        "any",
-        c -> c.session().cast(Function.CAST, c.get(0), SparkTypes.named(c.name())));
     functions.define(
         "struct",
         "any*",

@@ -1,0 +1,163 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
+import dev.daybreak.sql.syntax.Language;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Spark's dialect against the recorded answers of real Spark. {@code scripts/record-spark} records
+ * them anew.
+ */
+class SparkAnswersTest {
+  private static final Pattern REAL = Pattern.compile("-?\\d++\\.\\d++(?:E-?\\d++)?");
+  private static Warehouse warehouse;
+
+  @BeforeAll
+  static void open(@TempDir Path empty, @TempDir Path scratch)
+      throws IOException, InterruptedException {
+    warehouse = new Warehouse(empty, scratch, 1);
+    if (System.getProperty("spark.record") instanceof String which) {
+      SparkRecord.write(which.equals("--new"), scratch);
+    }
+  }
+
+  @AfterAll
+  static void close() {
+    warehouse.close();
+  }
+
+  @Test
+  void onlyTheListedCasesDiffer() throws IOException {
+    Map<String, List<String>> recorded = SparkRecord.read();
+    List<String> cases =
+        SparkRecord.cases().values().stream().flatMap(List::stream).distinct().toList();
+    assertThat(cases)
+        .filteredOn(text -> !recorded.containsKey(text))
+        .as("not yet recorded")
+        .isEmpty();
+    Map<String, String> differing = new ConcurrentHashMap<>();
+    cases.parallelStream()
+        .forEach(
+            text -> {
+              for (int i = 0; i < SparkRecord.SESSIONS.size(); i++) {
+                String given = answer(text, SparkRecord.SESSIONS.get(i));
+                if (!rounded(given).equals(rounded(recorded.get(text).get(i)))) {
+                  differing.putIfAbsent(
+                      text,
+                      "%s%n  in %s is %s%n  but in Spark %s%n"
+                          .formatted(
+                              text, SparkRecord.SESSIONS.get(i), given, recorded.get(text).get(i)));
+                }
+              }
+            });
+    List<String> mended =
+        ExpectedRows.lines("spark/differences.txt")
+            .filter(text -> differing.remove(text) == null)
+            .toList();
+    assertThat(differing.values().stream().sorted().toList()).isEmpty();
+    assertThat(mended).as("listed, but no longer different").isEmpty();
+  }
+
+  @Test
+  void everyFunctionIsComparedAndInTheManual() throws IOException {
+    SparkDialect spark = SparkRecord.SESSIONS.getFirst();
+    String manual = Files.readString(Path.of("../docs/spark-functions.md"));
+    String answered =
+        SparkRecord.read().entrySet().stream()
+            .filter(entry -> !entry.getValue().getFirst().equals("fails"))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.joining(" "));
+    List<String> names =
+        Stream.concat(spark.functions().stream(), spark.aggregates().stream())
+            .filter(name -> name.matches("\\w+") && !name.equals("list_extract"))
+            .toList();
+    assertThat(names)
+        .filteredOn(Predicate.not(words(manual)::contains))
+        .as("not in the manual")
+        .isEmpty();
+    assertThat(names)
+        .filteredOn(
+            Predicate.not(
+                words(answered + manual.substring(manual.indexOf("## Refused")))::contains))
+        .as("not compared")
+        .isEmpty();
+  }
+
+  private static Set<String> words(String text) {
+    return Set.copyOf(Splitter.onPattern("\\W+").splitToList(text.toLowerCase(Locale.ROOT)));
+  }
+
+  /**
+   * The last digits of a floating value, and the sign of its zero, may differ. So may the words of
+   * a failure.
+   */
+  private static String rounded(String answer) {
+    if (answer.startsWith("fails")) {
+      return "fails";
+    }
+    MathContext digits = new MathContext(answer.contains("float") ? 7 : 13);
+    return answer.contains("float") || answer.contains("double")
+        ? REAL.matcher(answer)
+            .replaceAll(
+                real -> new BigDecimal(real.group(), digits).stripTrailingZeros().toString())
+        : answer;
+  }
+
+  private static String answer(String text, SparkDialect session) {
+    String sql =
+        "SET spark.sql.ansi.enabled = %s; %s".formatted(session.ansi(), SparkRecord.query(text));
+    var environment = new Environment(Instant.EPOCH, session.zone(), Map.of(), Language.SPARK);
+    try {
+      if (SparkRecord.isQuery(text)) {
+        return warehouse
+            .run(sql, Warehouse.PLAIN.withEnvironment(environment))
+            .answer()
+            .rows()
+            .stream()
+            .map(List::getFirst)
+            .sorted()
+            .collect(Collectors.joining(";"));
+      }
+      // The kernels of a job compute constants too, and spare this test tens of thousands of jobs.
+      var row = (Node.Project) SqlCompiler.compile(sql, Map.of(), environment).root();
+      return ((Literal.Text) Constants.evaluate(row.exprs().getFirst()))
+          .value()
+          .replace("\t", "\\t")
+          .replace("\r", "\\r")
+          .replace("\n", "\\n");
+    } catch (JobException e) {
+      return (e.code().fault() == ErrorCode.Fault.USER ? "fails: " : "breaks: ")
+          + e.getMessage().lines().findFirst().orElse("");
+    } catch (IOException | RuntimeException e) {
+      return "breaks: " + e;
+    }
+  }
+}
