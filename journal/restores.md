@@ -18,6 +18,7 @@ A job then guessed whether its table had been rebuilt, from the parents of the m
 2. **Each job from before then looks at its output at once,** and does not pin, commit or end until it has. If it finds its output, it has succeeded.
 3. **A table proves that there was no commit** only if it is the table that the job was submitted to, with every snapshot or every receipt since.
    If there was no table then, its first snapshot must be of a job that the log shows to have pinned its input for that table.
+   In a catalog, no table that the job [noted as its own](creating-in-a-catalog.md) may be unaccounted for, either.
    A lost reply needs the same proof. Without it the job ends as `OUTCOME_UNKNOWN`.
 
 A job that finds no table looks once more before it commits, since the table may be rebuilt meanwhile.
@@ -52,7 +53,8 @@ After the restore the pool reads the same bytes in both, so it acts alike in bot
   which would be lost or restored in its turn; the credentials' folder is each machine's own, and may be read-only.
 - **An output that was published and then removed without trace is published again.** Otherwise no unfinished job could publish after a power cut.
   A bucket with versioning keeps a trace, and the first look now finds it. In 0.3.0 such a job looked only before it failed, and so published again.
-  A table that is dropped and then rebuilt by a later job of this pool is such a case too: that job cannot be told from the winner of a race.
+  A table that loses all trace of its creation, and is then rebuilt by a job that the pool remembers, is such a case too: that job cannot be told from the winner of a race.
+  That takes a restore and the deletion of the table's folder or, at a path, a lost reply and the deletion of its versions by hand.
 - **The key of a job that was submitted after the backup is free.** Only the output can remember it. An object refuses a second job by being there.
   A table's snapshot now holds a digest of the key and the request, so a retry that would add the rows again fails, and names the first job
   (`RestoredJobTest.aKeyThatARestoreHasFreedAddsNoRowsTwice`). Once that snapshot has expired, nothing is left to tell.

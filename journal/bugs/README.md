@@ -234,6 +234,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a restore, a job was cancelled with its output in place if one look failed](restored-cancel-passes-failed-look.md)
 - [A restored first append added its rows to a rebuilt table](restored-first-append-doubles.md)
 - [After images of a pool's disks are put back, an append can be committed twice](restored-image-appends-twice.md)
+- [After a lost reply, a job added its rows to a table that had been rebuilt from them](rebuilt-after-lost-reply.md)
 - [A restored job published again, or was reported cancelled, though the store could tell that it had published](restore-republishes-consumed-output.md)
 - [After a restore, a job could still add its rows twice](restored-job-commits-twice.md)
 - [After a restore, a job failed with its output in place if its look was refused](restored-job-fails-on-refused-look.md)

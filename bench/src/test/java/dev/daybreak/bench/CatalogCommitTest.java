@@ -381,6 +381,18 @@ class CatalogCommitTest {
     assertThat(catalog.tables().tableExists(table)).isFalse();
   }
 
+  @Test
+  void norAreItsRowsAddedToOneThatAnotherJobHasRebuiltFromThem() throws Exception {
+    loseReply(
+        504,
+        () -> {
+          catalog.tables().dropTable(TableIdentifier.parse(name), false);
+          append(1);
+        });
+    assertThat(write(1, Mode.APPEND).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(rows(name)).containsExactly("1");
+  }
+
   /** The names in the catalog of the tables in this test's folder. */
   private List<String> namesOfItsFolder() {
     String place = table().location();

@@ -173,6 +173,11 @@ final class CatalogEntry implements TableHome {
   }
 
   @Override
+  public boolean showsCreationBy(JobTrace job) {
+    return new NewTable(client.get(), name, job).mayHaveBeenPublished();
+  }
+
+  @Override
   public void deleteStraysOf(JobTrace job) {
     new NewTable(client.get(), name, job).drop();
   }

@@ -59,7 +59,7 @@ record CommitEvidence(
     if (trace.hasManifestIn(table) || (!whole && trace.hasLiveFileIn(table))) {
       return Finding.COMMITTED;
     }
-    if (!whole && inDoubt) {
+    if (inDoubt && (!whole || (base == null && home.showsCreationBy(trace)))) {
       return Finding.LOST;
     }
     if (base == null && table.snapshots().isEmpty()) {

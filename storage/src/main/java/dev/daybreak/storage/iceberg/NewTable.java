@@ -3,6 +3,7 @@ package dev.daybreak.storage.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.storage.store.Condition;
+import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,11 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
  */
 final class NewTable {
   private static final String PREFIX = "daybreak_new_";
+  private static final String CREATED = ".created";
+
+  /** Follows the name of a note whose table the job has itself dropped, having lost the race. */
+  private static final String WITHDRAWN = ".withdrawn";
+
   private static final Pattern UNPUBLISHED = Pattern.compile(PREFIX + "\\p{XDigit}{32}");
 
   private final CatalogClient client;
@@ -56,9 +62,9 @@ final class NewTable {
             NextVersion.manifestPrefix(job.root(), job.job())
                 + NextVersion.IN_CATALOG
                 + key
-                + ".created");
-    Optional<String> noted = io.files().get(note).map(file -> new String(file.bytes(), UTF_8));
-    Optional<String> found = client.load(ownName).map(table -> table.metadata().uuid());
+                + CREATED);
+    Optional<String> noted = uuidIn(note);
+    Optional<String> found = ownUuid();
     if (noted.isPresent()) {
       return noted.equals(found);
     }
@@ -99,10 +105,47 @@ final class NewTable {
         throw new StoreException(StoreException.Kind.GIVEN_UP, String.valueOf(e.getMessage()), e);
       }
       if (client.load(name).isPresent()) {
-        drop();
+        withdraw();
       }
       throw e;
     }
+  }
+
+  /** Whether a noted table has left the job's own name, other than by the job's own drop. */
+  boolean mayHaveBeenPublished() {
+    // Read first: another leader that withdraws the table notes that before it drops it.
+    Optional<String> own = ownUuid();
+    return openNotes().stream()
+        .map(this::uuidIn)
+        .anyMatch(noted -> !noted.equals(own) && !noted.equals(ownUuid()));
+  }
+
+  private void withdraw() {
+    Optional<String> own = ownUuid();
+    openNotes().stream()
+        .filter(note -> uuidIn(note).equals(own))
+        .forEach(note -> job.io().files().put(note + WITHDRAWN, new byte[0], Condition.ALWAYS));
+    drop();
+  }
+
+  /** Under any key, since a restore may have forgotten one. */
+  private List<String> openNotes() {
+    List<String> files =
+        job.io().metadataFiles(job.root()).stream()
+            .map(ObjectInfo::url)
+            .filter(job::isManifest)
+            .toList();
+    return files.stream()
+        .filter(url -> url.endsWith(CREATED) && !files.contains(url + WITHDRAWN))
+        .toList();
+  }
+
+  private Optional<String> uuidIn(String note) {
+    return job.io().files().get(note).map(file -> new String(file.bytes(), UTF_8));
+  }
+
+  private Optional<String> ownUuid() {
+    return client.load(ownName).map(table -> table.metadata().uuid());
   }
 
   /** Drops the table if it still has the job's own name. Its files stay. */

@@ -48,6 +48,13 @@ sealed interface TableHome permits TableFolder, CatalogEntry {
    */
   boolean commit(@Nullable Version base, Next next);
 
+  /**
+   * Whether it shows that the job may have published a table of its own, whatever became of that.
+   */
+  default boolean showsCreationBy(JobTrace job) {
+    return false;
+  }
+
   /** Whether another writer's version surely has the place of the last one, which was declined. */
   default boolean hasLostToAnother() {
     return false;
