@@ -18,6 +18,8 @@ def test_each_change_to_a_job_that_writes_an_object_is_named(cluster: Cluster) -
     job = run(cluster, ALL, **request)
     assert cluster.client.compare(job, ALL, **request) == []
     assert cluster.client.compare(job, f"{ALL} LIMIT 1", **request) == ["request"]
+    output.write_text("edited")
+    assert cluster.client.compare(job, ALL, **request) == ["output"]
     run(cluster, "SELECT 1 AS n", output=output, overwrite=True)
     assert cluster.client.compare(job, ALL, **request) == ["output"]
     output.unlink()

@@ -32,9 +32,11 @@ import dev.daybreak.storage.iceberg.CommittedRows;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Outage;
 import dev.daybreak.storage.store.Outputs;
 import dev.daybreak.storage.store.StoreException;
+import java.io.File;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -302,9 +304,19 @@ public final class Submitter {
       return CommittedRows.of(
           job.id(), url, store, planning.catalog(), place -> guard.checkWrite(place, grants));
     }
-    return store.head(url).filter(object -> job.id().equals(object.owner())).isPresent()
+    return store
+            .head(url)
+            .filter(object -> job.id().equals(object.owner()) && !wasEdited(job))
+            .isPresent()
         ? CommittedRows.LATEST
         : CommittedRows.CHANGED;
+  }
+
+  /** A local file keeps its owner's mark when it is written in place. */
+  private static boolean wasEdited(LoggedJob job) {
+    return ObjectStores.isLocal(job.output())
+        && job.ending() != null
+        && new File(job.output()).lastModified() > job.ending().at().toEpochMilli();
   }
 
   /** Answers a question that changes nothing, under grants that still hold when it is answered. */
