@@ -64,6 +64,7 @@ public final class Explain {
               .formatted(by.buckets(), list(by.partition()), list(by.keys()));
       case Sink.Range range -> "to " + range.buckets() + " ranges of " + order(range.order());
       case Sink.Single _ -> "to one bucket";
+      case Sink.Sample _ -> "only sampled";
       case Sink.Encode encode -> "encoded as " + encode.layout().format();
       case Sink.Upload _ -> "to the output";
     };

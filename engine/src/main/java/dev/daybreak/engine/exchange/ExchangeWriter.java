@@ -51,7 +51,17 @@ public final class ExchangeWriter {
    */
   public static StageSummary write(
       BatchStream rows, List<Symbol> layout, Sink sink, BlockSink blocks, TaskContext task) {
-    return write(rows, layout, sink, 0, sink.buckets(), blocks, task);
+    return sink instanceof Sink.Sample sample
+        ? sample(rows, new RowSampler(sample.sampled(), sample.samples(), layout))
+        : write(rows, layout, sink, 0, sink.buckets(), blocks, task);
+  }
+
+  private static StageSummary sample(BatchStream rows, RowSampler sampler) {
+    for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+      sampler.observe(batch);
+    }
+    return new StageSummary(
+        new long[1], new long[1], List.of(), sampler.samples(), List.of(), List.of());
   }
 
   /** The same for rows that all belong in a range of the sink's buckets. */
@@ -170,7 +180,7 @@ public final class ExchangeWriter {
       case Sink.Range(var order, var bounds) -> new RangeFinder(order, layout, bounds)::find;
       case Sink.Single _ -> (batch, _) -> sampler.observe(batch);
       case Sink.ByPartition by -> new PartitionRouter(by, layout)::route;
-      case Sink.Refine _, Sink.Counted _, Sink.Encode _, Sink.Upload _ ->
+      case Sink.Refine _, Sink.Counted _, Sink.Sample _, Sink.Encode _, Sink.Upload _ ->
           throw new IllegalArgumentException("Not an exchange: " + sink);
     };
   }

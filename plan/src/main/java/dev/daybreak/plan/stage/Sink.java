@@ -132,6 +132,14 @@ public sealed interface Sink {
     }
   }
 
+  /** Nowhere: its runs are empty. Each task reports about {@code samples} of its rows. */
+  record Sample(List<Symbol> sampled, int samples) implements Sink {
+    @Override
+    public int buckets() {
+      return 1;
+    }
+  }
+
   /** Sorted rows, encoded as chunks of the output. The result of a split is its size. */
   record Encode(Layout layout) implements Sink {
     public static final int CHUNKS = 0;

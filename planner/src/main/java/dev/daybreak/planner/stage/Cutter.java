@@ -1,5 +1,7 @@
 package dev.daybreak.planner.stage;
 
+import static java.util.function.Predicate.not;
+
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.JobException;
@@ -22,10 +24,16 @@ import dev.daybreak.planner.cost.Costs;
 import dev.daybreak.planner.cost.Estimator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one step: what is known of earlier stages, and the new ones cut so far. */
 public final class Cutter {
@@ -53,6 +61,7 @@ public final class Cutter {
   private final Costs costs;
   private final Map<Integer, Remainder.Input> inputs = new TreeMap<>();
   private final List<Stage> stages = new ArrayList<>();
+  private final Set<Remainder.Input> awaited = new LinkedHashSet<>();
   private final EarlySamples earlySamples;
   private final BucketedScans bucketed;
   private Sharing sharing;
@@ -266,7 +275,9 @@ public final class Cutter {
     }
     int id = nextStage++;
 
-    stages.add(new Stage(id, Labels.of(program), program, splits, maxRange, storedBytes(node)));
+    boolean stores = !(sink instanceof Sink.Sample);
+    long bytes = stores ? storedBytes(node) : 0;
+    stages.add(new Stage(id, Labels.of(program), program, splits, maxRange, bytes));
     remember(
         new Remainder.Input(
             id,
@@ -274,10 +285,43 @@ public final class Cutter {
             sink,
             splits.size(),
             maxRange,
-            estimator.rows(node),
+            stores ? estimator.rows(node) : 0,
             estimator.beliefs(node),
             shared));
     return new Node.Read(ids.fresh(), id, false, node.outputs());
+  }
+
+  /**
+   * Makes a stage of a flow that {@link Flow#readsAllBuckets}, and is hashed on these keys. Each
+   * split writes just the buckets that it read, so the next stage runs beside its rows.
+   */
+  Node.Read cutInPlace(Flow flow, List<Symbol> keys) {
+    Sink byHash = sinkBy(keys, flow.node());
+    List<Split> splits =
+        new SplitLayout(this, flow.node(), costs.micros(flow.node(), byHash)).splits(false);
+    List<Slice> read =
+        splits.stream()
+            .map(split -> split.slices().stream().filter(not(Slice::whole)).toList().getFirst())
+            .toList();
+    int before = Objects.requireNonNull(inputs.get(read.getFirst().stage())).sink().buckets();
+    var asRead = new Sink.Refine(keys, before, read.stream().map(Slice::fromBucket).toList());
+    int buckets = Math.max(byHash.buckets(), asRead.wideBuckets());
+    List<Integer> starts = asRead.starts().stream().map(start -> start * buckets / before).toList();
+    return cut(flow.node(), new Sink.Refine(keys, buckets, starts), splits, 1, false);
+  }
+
+  /**
+   * The summary of a stage that only samples these columns, or null while it has yet to end. The
+   * first call cuts that stage. No leaf reads it, so it is kept for as long as each step asks.
+   */
+  @Nullable StageSummary sample(List<Symbol> sampled, Supplier<Node.Read> cut) {
+    Optional<Remainder.Input> earlier =
+        inputs.values().stream()
+            .filter(each -> each.sink() instanceof Sink.Sample(var of, _) && of.equals(sampled))
+            .findFirst();
+    Remainder.Input stage = earlier.isPresent() ? earlier.get() : input(cut.get());
+    awaited.add(stage);
+    return complete.get(stage.stage());
   }
 
   /** Another leaf that reads the same stage. */
@@ -285,20 +329,28 @@ public final class Cutter {
     return new Node.Read(ids.fresh(), read.stage(), false, read.outputs(), read.only());
   }
 
-  /** Another leaf that reads only some of the same stage's buckets. */
-  Node.Read only(Node.Read read, int fromBucket, int toBucket) {
-    return new Node.Read(
-        ids.fresh(),
-        read.stage(),
-        false,
-        read.outputs(),
-        new Node.Read.Buckets(fromBucket, toBucket));
+  /** A subtree of one read, over another leaf that reads only some of that stage's buckets. */
+  Node only(Node rows, int fromBucket, int toBucket) {
+    var buckets = new Node.Read.Buckets(fromBucket, toBucket);
+    return Nodes.rewrite(
+        rows,
+        each ->
+            each instanceof Node.Read read
+                ? new Node.Read(ids.fresh(), read.stage(), false, read.outputs(), buckets)
+                : each);
+  }
+
+  /** The subtree over other leaves that read the same stages. */
+  Node readAgain(Node rows) {
+    return Nodes.rewrite(rows, each -> each instanceof Node.Read read ? again(read) : each);
   }
 
   /** The stages cut so far, with this much of the query still to come. */
   Step step(Node rest) {
     List<Remainder.Input> needed =
-        Nodes.find(rest, Node.Read.class).stream().map(this::input).distinct().toList();
+        Stream.concat(Nodes.find(rest, Node.Read.class).stream().map(this::input), awaited.stream())
+            .distinct()
+            .toList();
     Sink output = new Sink.Encode(OutputStages.layout(query));
     return new Step(
         List.copyOf(stages),

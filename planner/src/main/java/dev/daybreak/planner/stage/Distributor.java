@@ -1,10 +1,12 @@
 package dev.daybreak.planner.stage;
 
+import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.planner.rewrite.AggregateSteps;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Walks what is left of a query, and cuts a stage wherever an operator needs its rows moved. */
@@ -38,6 +40,7 @@ public final class Distributor {
       case Node.Use n -> Flow.waiting(n);
       case Node.Read n -> read(n);
       case Node.Project n -> project(n, wanted);
+      case Node.Expand n -> expand(n, wanted);
       case Node.Aggregate n when !n.partial() -> aggregate(n, wanted);
       case Node.TopPerGroup n when !n.partial() -> top(n);
       case Node.Window n -> window(n);
@@ -60,7 +63,11 @@ public final class Distributor {
     }
     return switch (cutter.input(read).sink()) {
       case Sink.Hash hash -> Flow.hashed(read, hash.keys(), false);
-      case Sink.Refine refine -> Flow.hashed(read, refine.keys(), SharedStages.isSkewed(refine));
+      case Sink.Refine refine ->
+          Flow.hashed(
+              read,
+              refine.keys(),
+              cutter.input(read).shared() && read.only() == null && SharedStages.isSkewed(refine));
       default -> Flow.spread(read);
     };
   }
@@ -68,6 +75,21 @@ public final class Distributor {
   private Flow project(Node.Project node, List<Symbol> wanted) {
     Flow flow = visit(node.input(), UseKeys.below(node, wanted));
     return flow.through(node).with(Nodes.withInput(node, flow.node()));
+  }
+
+  /** A column that is the same in every copy of a row is as good as projected. */
+  private Flow expand(Node.Expand node, List<Symbol> wanted) {
+    List<Symbol> same = new ArrayList<>();
+    List<Expr> first = node.projections().getFirst();
+    for (int i = 0; i < first.size(); i++) {
+      int column = i;
+      if (node.projections().stream().allMatch(row -> row.get(column).equals(first.get(column)))) {
+        same.add(node.outputs().get(column));
+      }
+    }
+    var kept = new Node.Project(node.input(), same, Nodes.pick(first, node.outputs(), same));
+    Flow flow = visit(node.input(), UseKeys.below(kept, wanted));
+    return flow.through(kept).with(Nodes.withInput(node, flow.node()));
   }
 
   private Flow keyFilter(Node.KeyFilter node) {
@@ -103,6 +125,17 @@ public final class Distributor {
     return Nodes.withInput(consumer, cutter.cut(input, cutter.sinkBy(keys, input.node())));
   }
 
+  /**
+   * Brings together rows that each split has combined. If they lie by some of the group's keys, and
+   * only a hot bucket was cut among splits, all but that bucket's stay where they are.
+   */
+  private Node merge(Node.Unary consumer, Flow combined, List<Symbol> group, List<Symbol> keys) {
+    List<Symbol> lyingBy = combined.hashedAmong(group).stream().map(group::get).toList();
+    return !lyingBy.isEmpty() && combined.readsAllBuckets()
+        ? Nodes.withInput(consumer, cutter.cutInPlace(combined, lyingBy))
+        : exchange(consumer, combined, keys);
+  }
+
   private Flow aggregate(Node.Aggregate node, List<Symbol> wanted) {
     return grouped(
         node,
@@ -112,9 +145,10 @@ public final class Distributor {
           AggregateSteps steps = AggregateSteps.of(node.calls(), cutter.ids());
           Node partial = new Node.Aggregate(input.node(), node.keys(), steps.first(), true);
           Node merging = new Node.Aggregate(partial, node.keys(), steps.second(), false);
-          return exchange(
+          return merge(
               (Node.Unary) merging,
               input.with(partial),
+              node.keys(),
               input.isPart() ? node.keys() : spreadingKeys(node, wanted));
         });
   }
@@ -133,11 +167,14 @@ public final class Distributor {
 
   private Flow window(Node.Window node) {
     Flow input = visit(node.input(), node.partition());
+    Flow uncut = input.filtered() == null ? input : input.uncut();
     HotWindows hot = new HotWindows(cutter, node);
-    Node cooled = hot.apart(input);
-    return cooled == null
-        ? grouped(node, input, node.partition(), hot::exchange)
-        : Flow.waiting(cooled);
+    if (hot.apart(uncut) instanceof Node cooled) {
+      return Flow.waiting(cooled);
+    }
+    // A move by the keys that the rows lie by would only bring a hot bucket together again.
+    Flow rows = uncut.isSpreadBy(node.partition()) ? uncut : input;
+    return grouped(node, rows, node.partition(), hot::exchange);
   }
 
   private Flow top(Node.TopPerGroup node) {
@@ -146,11 +183,12 @@ public final class Distributor {
         visit(node.input(), node.partition()),
         node.partition(),
         input ->
-            exchange(
+            merge(
                 node,
                 input.with(
                     new Node.TopPerGroup(
                         input.node(), node.partition(), node.order(), node.limit(), true)),
+                node.partition(),
                 node.partition()));
   }
 

@@ -122,6 +122,26 @@ public record Flow(
         && IntStream.range(0, keys.size()).allMatch(i -> hashedOn.get(i).contains(keys.get(i)));
   }
 
+  /** The flow, for an operator that will see to hot buckets itself. */
+  Flow uncut() {
+    return new Flow(node, state, hashedOn, false, eitherOf);
+  }
+
+  /** Whether its rows all come from stages, of which it reads every bucket. */
+  boolean readsAllBuckets() {
+    return Nodes.find(node, Node.Scan.class).isEmpty()
+        && Nodes.find(node, Node.Read.class).stream().allMatch(read -> read.only() == null);
+  }
+
+  /** The stored rows that this flow only filters and computes columns of, or else null. */
+  Node.@Nullable Read filtered() {
+    Node below = node;
+    while (below instanceof Node.Project || below instanceof Node.Filter) {
+      below = ((Node.Unary) below).input();
+    }
+    return below instanceof Node.Read read ? read : null;
+  }
+
   /** Whether it is some buckets of a stage, which have been set apart from the rest. */
   boolean isPart() {
     if (node instanceof Node.Union union) {

@@ -68,9 +68,14 @@ final class HotGroups {
       next = buckets.to();
     }
     addCold(branches, node, next, cutter.buckets(read).to());
-    Node hotRows = new Node.Union(hot.stream().map(this::only).toList(), input.node().outputs());
-    branches.add(move.apply(Flow.spread(hotRows)));
+    branches.add(move.apply(rowsOf(hot)));
     return new Node.Union(branches, node.outputs());
+  }
+
+  /** The input's rows in these buckets of its one read. */
+  Flow rowsOf(List<Node.Read.Buckets> hot) {
+    return Flow.spread(
+        new Node.Union(hot.stream().map(this::only).toList(), input.node().outputs()));
   }
 
   /** Rows that are still hot after their move are not set apart again. */
@@ -85,11 +90,6 @@ final class HotGroups {
   }
 
   private Node only(Node.Read.Buckets buckets) {
-    return Nodes.rewrite(
-        input.node(),
-        each ->
-            each instanceof Node.Read read
-                ? cutter.only(read, buckets.from(), buckets.to())
-                : each);
+    return cutter.only(input.node(), buckets.from(), buckets.to());
   }
 }

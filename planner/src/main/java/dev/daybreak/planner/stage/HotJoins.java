@@ -74,8 +74,8 @@ final class HotJoins {
   private Node withoutKey(Node.Join outer, Flow right) {
     List<Symbol> keys = outer.rightKeys().stream().distinct().toList();
     List<Symbol> hashed = right.hashedAmong(keys).stream().map(keys::get).toList();
-    Node stored = store(thinned(readAgain(outer.right()), keys), hashed, outer);
-    Node left = readAgain(outer.left());
+    Node stored = store(thinned(cutter.readAgain(outer.right()), keys), hashed, outer);
+    Node left = cutter.readAgain(outer.left());
     return new Node.Join(JoinKind.ANTI, left, stored, outer.keys(), List.of(), left.outputs());
   }
 
@@ -124,11 +124,7 @@ final class HotJoins {
   }
 
   private Node again(Node.Join like, JoinKind kind, List<Symbol> outputs) {
-    return readAgain(
+    return cutter.readAgain(
         new Node.Join(kind, like.left(), like.right(), like.keys(), like.residual(), outputs));
-  }
-
-  private Node readAgain(Node side) {
-    return Nodes.rewrite(side, each -> each instanceof Node.Read read ? cutter.again(read) : each);
   }
 }

@@ -16,6 +16,8 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.WindowPieces;
 import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.StageSummary.Sample;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,8 +31,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a hot partition from pinning a window. The window's exchange samples its rows. A bucket in
- * which that shows a hot partition is moved once more, in pieces that are cut by the order.
+ * Keeps a hot partition from pinning a window. The window's exchange samples its rows, or, if they
+ * need none, a stage samples the fullest buckets where they lie. A bucket in which that shows a hot
+ * partition is moved in pieces that are cut by the order.
  */
 final class HotWindows {
   /** A partition of fewer lanes than this is done sooner than another stage would be. */
@@ -72,13 +75,7 @@ final class HotWindows {
     double rows = cutter.estimator().rows(input.node());
     Sink sink = cutter.sinkBy(window.partition(), input.node());
     if (rows >= minHotRows() && canShare) {
-      double lanes = rows / (double) cutter.sizing().laneRows();
-      int wanted =
-          (int)
-              Math.min(
-                  Math.max(SAMPLES_PER_SLOT * cutter.pool().slots(), SAMPLES_PER_PIECE * lanes),
-                  Samples.MAX_COUNT);
-      int perTask = Math.clamp(wanted / cutter.tasks(input, sink), 8, 1024);
+      int perTask = samplesPerTask(input, sink);
       sink =
           sink instanceof Sink.Hash hash
               ? new Sink.Hash(hash.keys(), hash.buckets(), sampled, perTask)
@@ -87,41 +84,45 @@ final class HotWindows {
     return Nodes.withInput(window, cutter.cut(input, sink));
   }
 
+  private int samplesPerTask(Flow rows, Sink sink) {
+    double lanes = cutter.estimator().rows(rows.node()) / (double) cutter.sizing().laneRows();
+    double wanted = Math.max(SAMPLES_PER_SLOT * cutter.pool().slots(), SAMPLES_PER_PIECE * lanes);
+    return Math.clamp(
+        (int) Math.min(wanted, Samples.MAX_COUNT) / cutter.tasks(rows, sink), 8, 1024);
+  }
+
   /**
-   * The window over an input that is moved once more, or null if no partition is hot. Of rows that
-   * were sampled, only the hot buckets move.
+   * The window over an input that waits for more stages, or null if no partition is hot. Of rows
+   * that are stored, only the hot buckets move.
    */
   @Nullable Node apart(Flow input) {
     if (!canShare || input.isWaiting() || input.isPart() || !cutter.hasStagesToSpare()) {
       return null;
     }
     if (input.node() instanceof Node.Read read && isSampled(cutter.input(read).sink())) {
-      return hotApart(read, cutter.input(read).sink());
+      return hotApart(read, read, cutter.summary(read).samples());
     }
-    List<Node.Read.Buckets> hot = pinning(input);
+    Node.Read read = input.filtered();
+    List<Node.Read.Buckets> hot = read != null && read.only() != null ? List.of() : pinning(input);
     if (hot.isEmpty()) {
       return null;
     }
-    List<Node.Read> reads = Nodes.find(input.node(), Node.Read.class);
-    Node.Read read = reads.getFirst();
-    if (reads.size() > 1
-        || !(cutter.input(read).sink() instanceof Sink.Refine)
-        || !isRowWise(input.node())) {
+    if (read == null) {
       return exchange(input);
     }
-    // The rest of a shared exchange is read where it lies.
-    return read.only() == null
-        ? new HotGroups(cutter, input).apart(window, read, hot, this::exchange)
-        : null;
+    HotGroups groups = new HotGroups(cutter, input);
+    if (!liesInPlace(read) || !input.isSpreadBy(window.partition())) {
+      return groups.apart(window, read, hot, this::exchange);
+    }
+    StageSummary sample = cutter.sample(sampled, () -> sampleOf(groups.rowsOf(hot)));
+    return sample == null
+        ? Nodes.withInput(window, input.node())
+        : hotApart(input.node(), read, sample.samples());
   }
 
-  private static boolean isRowWise(Node node) {
-    return Nodes.find(node, Node.class).stream()
-        .allMatch(
-            each ->
-                each instanceof Node.Read
-                    || each instanceof Node.Filter
-                    || each instanceof Node.Project);
+  private Node.Read sampleOf(Flow rows) {
+    int perTask = samplesPerTask(rows, new Sink.Sample(sampled, 0));
+    return cutter.cut(rows, new Sink.Sample(sampled, perTask));
   }
 
   private boolean isSampled(Sink sink) {
@@ -144,8 +145,10 @@ final class HotWindows {
     return new Lanes(cutter, input.node(), false, leastRows / 2).hotBuckets(leastRows);
   }
 
-  private @Nullable Node hotApart(Node.Read read, Sink sink) {
-    SortedMap<Integer, List<WindowPieces.Hot>> hot = hotByBucket(read, sink.buckets());
+  /** The rows are those of the read, through any filters and projections. */
+  private @Nullable Node hotApart(Node rows, Node.Read read, List<Sample> samples) {
+    int buckets = cutter.buckets(read).to();
+    SortedMap<Integer, List<WindowPieces.Hot>> hot = hotByBucket(rows, read, samples);
     if (hot.isEmpty()) {
       return null;
     }
@@ -155,9 +158,9 @@ final class HotWindows {
       if (!cutter.hasStagesToSpare()) {
         break;
       }
-      addCold(branches, read, next, entry.getKey());
+      addCold(branches, rows, next, entry.getKey());
       next = entry.getKey() + 1;
-      Node.Read bucket = cutter.only(read, entry.getKey(), next);
+      Node bucket = cutter.only(rows, entry.getKey(), next);
       if (entry.getValue().stream().anyMatch(each -> each.bounds().isEmpty())) {
         branches.add(new PeerGroups(cutter, window).over(bucket));
         continue;
@@ -168,7 +171,7 @@ final class HotWindows {
               : inPieces(bucket, entry.getValue());
       branches.add(Nodes.select(passes.finish(first), window.outputs()));
     }
-    addCold(branches, read, next, sink.buckets());
+    addCold(branches, rows, next, buckets);
     return new Node.Union(branches, window.outputs());
   }
 
@@ -177,16 +180,24 @@ final class HotWindows {
   }
 
   private double leastHotRows(Node input) {
-    return Math.max(
-        minHotRows() * (passes.second().isEmpty() ? 1 : COST_OF_TWO_PASSES),
-        SplitLayout.hotRows(cutter, Nodes.withInput(window, input)));
+    double rows = SplitLayout.hotRows(cutter, Nodes.withInput(window, input));
+    // Rows that are read where they lie keep the whole pool busy, however large it is.
+    if (Flow.spread(input).filtered() instanceof Node.Read read && liesInPlace(read)) {
+      rows = Math.min(rows, cutter.estimator().rows(read) / Math.max(1, cutter.pool().slots()));
+    }
+    return Math.max(minHotRows() * (passes.second().isEmpty() ? 1 : COST_OF_TWO_PASSES), rows);
+  }
+
+  private boolean liesInPlace(Node.Read read) {
+    return cutter.input(read).sink() instanceof Sink.Refine;
   }
 
   /** A partition has no bounds if it is for {@link PeerGroups}. */
-  private SortedMap<Integer, List<WindowPieces.Hot>> hotByBucket(Node.Read read, int buckets) {
+  private SortedMap<Integer, List<WindowPieces.Hot>> hotByBucket(
+      Node input, Node.Read read, List<Sample> all) {
     int width = window.partition().size();
     Map<List<Literal>, List<Sample>> byKey = new LinkedHashMap<>();
-    for (Sample sample : cutter.summary(read).samples()) {
+    for (Sample sample : all) {
       List<Literal> values = sample.values();
       // A sample that ends within the partition's columns does not say which it is of.
       if (values.size() > width) {
@@ -195,12 +206,7 @@ final class HotWindows {
             .add(new Sample(values.subList(width, values.size()), sample.weight()));
       }
     }
-    double leastRows = Math.max(leastHotRows(read), aboveTheCrowd(byKey.values()));
-    int senders = Math.ceilDiv(cutter.input(read).splits(), cutter.input(read).maxRange());
-    // Each sender gives a piece up to four times the reach in neighbours.
-    long neighbours =
-        passes.byCells() ? 0 : 4L * WindowPieces.reach(passes.first().calls()) * senders;
-    long pieceRows = Math.max(cutter.sizing().laneRows(), ROWS_PER_NEIGHBOUR * neighbours);
+    double leastRows = Math.max(leastHotRows(input), aboveTheCrowd(byKey.values()));
     SortedMap<Integer, List<WindowPieces.Hot>> hot = new TreeMap<>();
     byKey.forEach(
         (key, samples) -> {
@@ -209,7 +215,8 @@ final class HotWindows {
             return;
           }
           int most = Math.clamp(samples.size() / SAMPLES_PER_PIECE, 1, MAX_PIECES);
-          int pieces = Math.clamp((long) rows / pieceRows, 1, most);
+          int bucket = bucket(key, cutter.buckets(read).to());
+          int pieces = Math.clamp((long) rows / pieceRows(read, bucket), 1, most);
           boolean tied = PeerGroups.suit(window) && mostPeers(samples) >= leastRows;
           List<List<Literal>> bounds =
               tied ? List.of() : RangeBounds.choose(samples, cutKeys, pieces);
@@ -218,10 +225,19 @@ final class HotWindows {
               || (passes.byCells()
                   ? new RangeCells(passes.first()).helps(cut)
                   : !bounds.isEmpty())) {
-            hot.computeIfAbsent(bucket(key, buckets), _ -> new ArrayList<>()).add(cut);
+            hot.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(cut);
           }
         });
     return hot;
+  }
+
+  /** Each sender gives a piece up to four times the reach in neighbours. */
+  private long pieceRows(Node.Read read, int bucket) {
+    Slice slice = cutter.slice(read, bucket, bucket + 1);
+    int senders = Math.ceilDiv(slice.toSplit() - slice.fromSplit(), cutter.input(read).maxRange());
+    long neighbours =
+        passes.byCells() ? 0 : 4L * WindowPieces.reach(passes.first().calls()) * senders;
+    return Math.max(cutter.sizing().laneRows(), ROWS_PER_NEIGHBOUR * neighbours);
   }
 
   /** Cutting a partition gains little unless it is twice as large as those that must stay whole. */
@@ -252,7 +268,7 @@ final class HotWindows {
     return bucket[0];
   }
 
-  private Node inPieces(Node.Read bucket, List<WindowPieces.Hot> hot) {
+  private Node inPieces(Node bucket, List<WindowPieces.Hot> hot) {
     WindowPieces pieces = WindowPieces.of(passes.first(), cutter.ids());
     int hotPieces = hot.stream().mapToInt(WindowPieces.Hot::pieces).sum();
     List<List<Literal>> numbers =
@@ -267,9 +283,9 @@ final class HotWindows {
     return new Node.WindowPiece(cutter.only(moved, 0, hotPieces + 1), pieces, hotPieces);
   }
 
-  private void addCold(List<Node> branches, Node.Read read, int from, int to) {
+  private void addCold(List<Node> branches, Node rows, int from, int to) {
     if (from < to) {
-      branches.add(Nodes.withInput(window, cutter.only(read, from, to)));
+      branches.add(Nodes.withInput(window, cutter.only(rows, from, to)));
     }
   }
 }

@@ -21,8 +21,9 @@ final class Labels {
       case Sink.Encode _ -> words.add("encode");
       case Sink.Upload _ -> words.add("upload");
       case Sink.Range _ -> words.add("spread by order");
-      case Sink.Refine _ -> words.add("gather");
-      case Sink.Hash _, Sink.Counted _, Sink.ByPartition _, Sink.Single _ -> {}
+      case Sink.Sample _ -> words.add("sample");
+      case Sink.Refine _ when words.isEmpty() -> words.add("gather");
+      case Sink.Refine _, Sink.Hash _, Sink.Counted _, Sink.ByPartition _, Sink.Single _ -> {}
     }
     return words.isEmpty() ? "redistribute" : String.join(", ", words);
   }

@@ -28,6 +28,7 @@ final class Lanes {
   private static final double HOT_OVER_TARGET = 2;
   private static final double HOT_OVER_MEDIAN = 3;
   private static final double MAX_TARGETS_PER_RUN = 4;
+  private static final int MIN_LANES_READ_APART = 8;
 
   private final Cutter cutter;
   private final List<Node.Read> reads;
@@ -160,7 +161,7 @@ final class Lanes {
     while (lane < count) {
       int first = lane;
       long taken = rows[lane++];
-      if (isHot(first) && !cuttable.isEmpty()) {
+      if (isCut(first)) {
         shares.addAll(cutByProducer(first));
         continue;
       }
@@ -168,6 +169,7 @@ final class Lanes {
           && scanned.isEmpty()
           && (double) taken + (double) rows[lane] / 2 < targetRows
           && !isHot(lane)
+          && !isCut(lane)
           && !seams.get(lane)) {
         taken += rows[lane++];
       }
@@ -226,7 +228,7 @@ final class Lanes {
         byProducer(
             whole.get(reads.indexOf(hot)),
             cutter.input(hot),
-            (int) (cutRows / Math.max(targetRows, copiedRows / 4)));
+            (int) (cutRows / Math.max(liesApart(hot, lane) ? 1 : targetRows, copiedRows / 4)));
     return pieces.stream()
         .map(
             piece ->
@@ -258,6 +260,18 @@ final class Lanes {
 
   private boolean isHot(int lane) {
     return (double) rows[lane] > hotRows;
+  }
+
+  private boolean isCut(int lane) {
+    return cuttable.stream().anyMatch(read -> isHot(lane) || liesApart(read, lane));
+  }
+
+  /** Whether it is large and was gathered by several workers, each of which can read its own. */
+  private boolean liesApart(Node.Read read, int lane) {
+    int bucket = start(read, lane);
+    return cutter.input(read).sink() instanceof Sink.Refine sink
+        && rows(read, lane) > MIN_LANES_READ_APART * cutter.sizing().laneRows()
+        && sink.firstSplitFrom(bucket + 1) - sink.firstSplitWith(bucket) > 1;
   }
 
   private Node.Read heaviest(List<Node.Read> among, int lane) {

@@ -58,7 +58,7 @@ final class PeerGroups {
   }
 
   /** The window's rows for some buckets of its input. */
-  Node over(Node.Read buckets) {
+  Node over(Node buckets) {
     List<Symbol> peers =
         Nodes.concat(window.partition(), window.order().stream().map(SortKey::symbol).toList())
             .stream()
@@ -68,7 +68,7 @@ final class PeerGroups {
         peers.stream().map(own -> new Node.Join.Key(own, like(own), true)).toList();
     List<Expr> values = window.calls().stream().map(this::valueOf).toList();
     AggregateSteps steps = AggregateSteps.of(ofGroup, cutter.ids());
-    Node partial = new Node.Aggregate(cutter.again(buckets), peers, steps.first(), true);
+    Node partial = new Node.Aggregate(cutter.readAgain(buckets), peers, steps.first(), true);
     Node groups = new Node.Aggregate(moved(partial, peers), peers, steps.second(), false);
     Node results =
         new Node.Project(

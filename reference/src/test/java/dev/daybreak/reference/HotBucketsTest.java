@@ -1,0 +1,179 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.stage.Sink;
+import dev.daybreak.plan.stage.Slice;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.testkit.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Of rows that already lie by a key, only the hot buckets move. Two keys have a tenth of the rows
+ * each, so a shared exchange cuts their buckets among several workers.
+ */
+class HotBucketsTest {
+  private static final Reference.Options SHARED = Warehouse.SHARING.withPool(24, 2, 256 << 20);
+
+  @TempDir static Path folder;
+  @TempDir static Path scratch;
+  private static Warehouse warehouse;
+
+  @BeforeAll
+  static void makeTables() throws IOException {
+    try (DuckDb db = DuckDb.open(1)) {
+      String rows =
+          """
+          SELECT CASE WHEN hash(i) %% 10 < %d THEN nullif(hash(i) %% 10, 0) ELSE 2 + hash(i, 1) %% 6000 END::BIGINT AS k,
+                 i AS id, (hash(i, 2) %% 1000)::BIGINT AS v
+          FROM range(40000) t(i)""";
+      write(db, "hot", rows.formatted(2));
+      write(db, "even", rows.formatted(0));
+      write(db, "owners", "SELECT i::INTEGER AS k, i % 7 AS w FROM range(6000) t(i)");
+    }
+    warehouse = new Warehouse(folder, scratch, 2);
+  }
+
+  @AfterAll
+  static void close() {
+    warehouse.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lag(v) OVER (PARTITION BY k ORDER BY id)",
+        "sum(v) OVER (PARTITION BY k ORDER BY id + v, id)",
+        "dense_rank() OVER (PARTITION BY k ORDER BY v)",
+        "rank() OVER (PARTITION BY k ORDER BY v % 2)",
+        "count(*) OVER (PARTITION BY k ORDER BY id RANGE 50 PRECEDING)"
+      })
+  void aWindowSamplesHotBucketsWhereTheyLie(String call) throws IOException {
+    List<Stage> stages = run("SELECT id, %s AS x FROM hot WHERE v > 99".formatted(call), SHARED);
+
+    assertThat(((Sink.Refine) stages.get(1).program().sink()).starts().stream().distinct().count())
+        .isLessThan(stages.get(1).splits().size());
+    assertThat(stages.get(2).label()).isEqualTo("sample");
+    assertOnlyTheWindowReadsMostOf(stages, 1);
+  }
+
+  @Test
+  void aWindowOfMoreKeysSpreadsOnlyTheHotBucketsByThem() throws IOException {
+    List<Stage> stages =
+        run("SELECT id, lag(id) OVER (PARTITION BY k, v ORDER BY id) AS x FROM hot", SHARED);
+
+    assertThat(stages.get(2).label()).isEqualTo("redistribute");
+    assertOnlyTheWindowReadsMostOf(stages, 1);
+  }
+
+  @Test
+  void aWindowOverAStoredWithMovesOnlyItsHotBuckets() throws IOException {
+    List<Stage> stages =
+        run(
+            """
+            WITH t AS (SELECT k, id, max(v) AS v FROM hot GROUP BY ALL)
+            SELECT id, lag(v) OVER (PARTITION BY k ORDER BY id) AS x FROM t WHERE v > 99
+            UNION ALL SELECT id, lead(id) OVER (PARTITION BY k ORDER BY v, id) FROM t""",
+            SHARED.withSizing(new Sizing(32)));
+
+    Stage last = stages.get(stages.size() - 2);
+    assertOnlyTheWindowReadsMostOf(stages, last.inputs().getFirst());
+  }
+
+  @Test
+  void evenKeysAreNotSampled() throws IOException {
+    assertThat(run("SELECT id, lag(v) OVER (PARTITION BY k ORDER BY id) AS x FROM even", SHARED))
+        .map(Stage::label)
+        .startsWith("scan even", "gather", "window, combine");
+  }
+
+  @Test
+  void nothingMovesIfAFilterDropsTheHotKeys() throws IOException {
+    String sql = "SELECT id, lag(v) OVER (PARTITION BY k ORDER BY id) AS x FROM hot WHERE k > 1";
+    assertThat(run(sql, SHARED))
+        .map(Stage::label)
+        .startsWith("scan hot", "gather", "sample", "window, combine");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k AS id, sum(v) AS x FROM hot GROUP BY k",
+        "SELECT k AS id, count(DISTINCT v % 9) + count(DISTINCT id) AS x FROM hot GROUP BY k",
+        "SELECT id, k AS x FROM hot QUALIFY row_number() OVER (PARTITION BY k ORDER BY v, id) < 3",
+        "SELECT k AS id, max(v * w) AS x FROM hot LEFT JOIN owners USING (k) GROUP BY k"
+      })
+  void combinedRowsStayWhereTheyWereRead(String sql) throws IOException {
+    List<Stage> stages = run(sql, SHARED);
+
+    Stage combining =
+        stages.stream()
+            .filter(stage -> stage.label().endsWith("combine"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(combining.program().sink()).isInstanceOf(Sink.Refine.class);
+    assertThat(slices(stages.get(combining.id() + 1), combining.id()))
+        .isNotEmpty()
+        .allMatch(slice -> slice.toSplit() - slice.fromSplit() < combining.splits().size() / 4);
+  }
+
+  @Test
+  void rowsThatAreCombinedByAnotherKeyMove() throws IOException {
+    List<Stage> stages =
+        run(
+            "SELECT v + w AS id, max(id) AS x FROM hot JOIN owners USING (k) GROUP BY v + w",
+            SHARED);
+
+    assertThat(stages)
+        .filteredOn(stage -> stage.label().equals("join, combine"))
+        .singleElement()
+        .matches(stage -> stage.program().sink() instanceof Sink.Hash);
+  }
+
+  private static void assertOnlyTheWindowReadsMostOf(List<Stage> stages, int stored) {
+    int buckets = stages.get(stored).buckets();
+    assertThat(stages)
+        .filteredOn(
+            stage ->
+                slices(stage, stored).stream()
+                        .mapToInt(slice -> slice.toBucket() - slice.fromBucket())
+                        .sum()
+                    > buckets / 4)
+        .map(Stage::label)
+        .singleElement()
+        .asString()
+        .contains("window", "combine");
+  }
+
+  private static List<Slice> slices(Stage reader, int stage) {
+    return reader.splits().stream()
+        .flatMap(split -> split.slices().stream())
+        .filter(slice -> slice.stage() == stage)
+        .toList();
+  }
+
+  private static List<Stage> run(String rows, Reference.Options shape) throws IOException {
+    List<Stage> stages = new ArrayList<>();
+    warehouse.check(
+        "SELECT count(*) AS n, sum((2 * x)::BIGINT * (id %% 97))::BIGINT AS total FROM (%s)"
+            .formatted(rows),
+        List.of(shape.withOnStage(stages::add)));
+    return stages;
+  }
+
+  private static void write(DuckDb db, String table, String rows) throws IOException {
+    Path file = Files.createDirectory(folder.resolve(table)).resolve("0.parquet");
+    db.execute("COPY (%s) TO %s (ROW_GROUP_SIZE 2048)".formatted(rows, DuckDb.quote(file)));
+  }
+}
