@@ -25,9 +25,9 @@ These were weighed, and not built.
 ## What it costs
 
 - Each pool with allowed folders takes one upgrade step. A disk that nobody can write to, or a single mounted file, cannot be marked.
-- Where only `/` allows it, a path that a job names on an unmarked disk is used as it stands. 0.3.0 noted such a disk at its first use, and refused its bare mount point afterwards.
-  Now an output lands below that mount point, and stray files there are read, unless the disk is marked. An empty mount point gives an error, since a table with declared columns
-  needs a marker if its folder is the mount point, and no other table may be empty.
+- Where only `/` allows it, a job may name a path on an unmarked disk. At first that path was used as it stood, and a trial lost a succeeded append below the bare mount point,
+  which 0.3.0 had refused. So the leader notes such a mount point at its first use. It keeps only the path, and a note only ever refuses. Another disk in its place, or one that
+  is missing at its first use, still needs a marker. An empty mount point gives an error, since a table with declared columns needs a marker if its folder is the mount point.
 - A glob may pass over an unmarked disk that has none of its files. If that disk is filled and unmounted before the next job, nothing misses it.
   To refuse every disk that a glob passes would stop `home/*/sales.csv` whenever a phone is plugged in.
 

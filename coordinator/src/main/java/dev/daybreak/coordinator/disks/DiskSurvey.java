@@ -90,8 +90,20 @@ final class DiskSurvey {
     }
   }
 
-  /** Fails for a disk of an earlier release that is neither marked nor mounted. */
-  void requireNoted(OldDiskNotes notes, MountPoints mounts) {
+  /** Notes the unmarked mounts that {@link #requireMarked} has let pass, before they are used. */
+  void noteUnmarked(MountNotes notes, MountPoints mounts) {
+    for (Reach reach : reaches) {
+      Path mountPoint = mounts.of(reach.start());
+      if (!AllowedFolders.needsMarker(requireNonNull(allowed.holding(reach.start())))
+          && mounts.has(mountPoint)
+          && !held.has(mountPoint)) {
+        notes.add(mountPoint);
+      }
+    }
+  }
+
+  /** Fails for a noted disk that is neither marked nor mounted. */
+  void requireNoted(MountNotes notes, MountPoints mounts) {
     if (reaches.isEmpty()) {
       return;
     }
@@ -104,14 +116,14 @@ final class DiskSurvey {
                     && reaches.stream().anyMatch(reach -> reach.overlaps(folder))
                     && Files.isDirectory(folder));
     if (bare.isPresent()) {
-      throw missingSinceUpgrade(bare.get());
+      throw missing(bare.get());
     }
   }
 
-  private StoreException missingSinceUpgrade(Path folder) {
+  private StoreException missing(Path folder) {
     return held.miss(
         """
-        The leader does not see the disk that the pool had at %s before its upgrade. Mount it, and \
+        The leader does not see the disk that the pool has used at %s. Mount it, and \
         run 'daybreak disk mark %s'. If it has gone for good, mark the other disks and delete \
         'disks' in the pool's state."""
             .formatted(folder, folder));

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Guards a leader's use of local folders. By itself a node cannot tell a bare mount point from an
- * empty folder, so the operator marks each disk, and the pool learns nothing.
+ * empty folder, so the operator marks each disk. Of an unmarked one, the pool keeps only {@link
+ * MountNotes}.
  *
  * <p>Invariant: a place is used only while every disk that it lies on or reaches has the id that is
  * declared for it, in the pool's file or in {@link DiskMarkers}.
@@ -35,7 +36,7 @@ public final class SharedDisks {
   private static final Logger LOG = LoggerFactory.getLogger(SharedDisks.class);
 
   private final AllowedFolders allowed;
-  private final OldDiskNotes oldNotes;
+  private final MountNotes notes;
   private final Path mountinfo;
   private final AtomicBoolean missed = new AtomicBoolean();
 
@@ -46,7 +47,7 @@ public final class SharedDisks {
   /** The same, with another table of mounts than the kernel's. */
   public SharedDisks(ObjectStore store, StateFolder state, AllowedFolders allowed, Path mountinfo) {
     this.allowed = allowed;
-    this.oldNotes = new OldDiskNotes(store, state);
+    this.notes = new MountNotes(store, state);
     this.mountinfo = mountinfo;
   }
 
@@ -136,8 +137,9 @@ public final class SharedDisks {
           if (first && !held.areUnmovedIn(mounts)) {
             continue; // The survey itself makes an automounter mount its disks.
           }
-          survey.requireNoted(oldNotes, mounts);
+          survey.requireNoted(notes, mounts);
           survey.requireMarked(mounts);
+          survey.noteUnmarked(notes, mounts);
           T result = whileUnmoved(held, call);
           survey.requireMarked(MountPoints.read(mountinfo));
           return result;

@@ -350,13 +350,31 @@ class SharedDisksTest {
   @Test
   void aDiskThatWasUnmountedDuringTheUpgradeIsMissedUntilTheOldNotesGo() throws IOException {
     Path disk = Files.createDirectories(lake.resolve("sales/old"));
-    var note = new OldDiskNotes.Note(disk.toString(), disk.getNameCount());
-    Files.write(root.resolve("state/disks"), Stored.encode(new OldDiskNotes.Notes(List.of(note))));
+    var note = new MountNotes.Note(disk.toString(), disk.getNameCount());
+    Files.write(root.resolve("state/disks"), Stored.encode(new MountNotes.Notes(List.of(note))));
     assertMissed(disk, () -> read(lake));
     assertUnusable(disk);
     read(lake + "/other");
     Files.delete(root.resolve("state/disks"));
     read(lake);
+  }
+
+  @Test
+  void anUnmarkedDiskThatAJobHasUsedIsMissed() throws IOException {
+    allowEverything();
+    Path written = mount("nfs");
+    Path scanned = mount("usb");
+    disks.requireMounted("iceberg:" + written + "/totals");
+    read(scanned + "/a.csv");
+    unmount(written);
+    unmount(scanned);
+    assertUnusable(written);
+    allowEverything();
+    assertUnusable(written);
+    assertUnusable(scanned);
+    read(mount("usb"));
+    Files.delete(root.resolve("state/disks"));
+    read(written);
   }
 
   @Test
@@ -373,7 +391,7 @@ class SharedDisksTest {
   @CsvSource({"disks,/mnt", "disks-marks,/mnt", "disks-scopes,/a", "disks-away,"})
   void savedNotesStillOpen(String sample, Path mountPoint) throws IOException {
     Files.copy(Path.of("src/test/resources/stored-v2", sample), root.resolve("state/disks"));
-    assertThat(new OldDiskNotes(ObjectStores.fromEnvironment(), state).find(_ -> true).orElse(null))
+    assertThat(new MountNotes(ObjectStores.fromEnvironment(), state).find(_ -> true).orElse(null))
         .isEqualTo(mountPoint);
   }
 }
