@@ -166,7 +166,7 @@ joinStep
     JOIN relation (ON expr | USING names)?
   | lateralView
   ;
-lateralView : LATERAL VIEW OUTER? call word? (AS anyName (',' anyName)*)? ;
+lateralView : LATERAL VIEW OUTER? call alias=word? ((AS anyName | column=word) (',' anyName)*)?? ;
 relation : VALUES row (',' row)* tableAlias?? reshaping* | table ;
 // The alias is reluctant, so that t SEMI JOIN u has none.
 table : LATERAL? (call | path | '(' (bareQuery | table joinStep* queryRest) ')') tableAlias?? reshaping* ;

@@ -15,6 +15,7 @@ import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
+import dev.daybreak.sql.scalar.Nested;
 import dev.daybreak.sql.scalar.TimeFunctions;
 import dev.daybreak.sql.scalar.Unrounded;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
@@ -103,14 +104,26 @@ final class Context {
   /**
    * The values of one column, cast to one type.
    *
-   * @param orText whether DuckDB lets unlike types meet as strings there
+   * @param ofSets whether they are the sides of a set operation, and not rows of VALUES
    */
-  List<Expr> unify(List<Expr> values, boolean orText) {
+  List<Expr> unify(List<Expr> values, boolean ofSets) {
     if (spark && !values.stream().allMatch(Literals::isUntypedNull)) {
-      return dialect.unify(values);
+      return ofSets ? unifyInTurn(values) : dialect.unify(values);
     }
-    Type type = Coercion.common(values, orText);
+    Type type = Coercion.common(values, ofSets);
     return values.stream().map(value -> Unrounded.to(type, value)).toList();
+  }
+
+  /** Spark widens one UNION after another, so 1, 2.50 and 'x' meet as '1.00', '2.50' and 'x'. */
+  private List<Expr> unifyInTurn(List<Expr> values) {
+    List<Expr> done = new ArrayList<>(List.of(Nested.part(values.getFirst())));
+    for (Expr value : values.subList(1, values.size())) {
+      Expr next = dialect.unify(List.of(done.getLast(), value)).getLast();
+      done.replaceAll(
+          earlier -> earlier.type().equals(next.type()) ? earlier : cast(earlier, next.type()));
+      done.add(next);
+    }
+    return done;
   }
 
   /** Notes a name that is resolved in the scope. */

@@ -12,7 +12,6 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.scalar.Aggregates;
-import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Comparisons;
 import dev.daybreak.sql.scalar.Functions;
@@ -98,6 +97,7 @@ final class ExprBinder {
   }
 
   private Aliases aliasRule = Aliases.AFTER_COLUMNS;
+  private boolean underNot;
   private boolean mayUnnest;
   private @Nullable Table unnested;
   private boolean afterGrouping;
@@ -283,6 +283,11 @@ final class ExprBinder {
     if (parameter.isPresent()) {
       return parameter.get();
     }
+    if (context.spark
+        && NameCase.same(name.toString(), "grouping__id")
+        && scope.matching(name).isEmpty()) {
+      return invoke(Invocation.function(name.at(), "grouping_id", List.of()));
+    }
     return scope.withFields(name, start -> aliases.containsKey(Names.fold(start.toString())))
             instanceof Member field
         ? bind(field)
@@ -357,6 +362,7 @@ final class ExprBinder {
       case Numeral number -> context.dialect.number(number.written());
       case Text string -> string(string);
       case Invocation call -> call(call);
+      case Cast cast when context.spark && cast.literal() -> sparkLiteral(cast);
       case Cast cast when context.spark || !(cast.type() instanceof TypeName.Simple) ->
           context.dialect.cast(
               cast.lenient() ? Function.TRY_CAST : Function.CAST,
@@ -375,7 +381,7 @@ final class ExprBinder {
                   .toList());
       case Subquery value -> context.subqueries.scalar(subquery(value.query()));
       case Exists test -> context.subqueries.exists(subquery(test.query()).node());
-      case In test -> test.negated() ? Build.not(tests.in(test)) : tests.in(test);
+      case In test -> tests.in(test, underNot);
       case Quantified test -> tests.quantified(test);
       case LikeAny test -> tests.like(test);
       case Row row ->
@@ -397,6 +403,17 @@ final class ExprBinder {
     return text.error(ErrorCode.SYNTAX_ERROR, node, message);
   }
 
+  /** Unlike a cast, it is refused even with ANSI mode off. */
+  private Expr sparkLiteral(Cast literal) {
+    Literal value =
+        Literals.constant(
+            context.cast(bind(literal.value()), context.dialect.type(literal.type())), "A literal");
+    if (value instanceof Literal.Null) {
+      throw text.error(ErrorCode.BAD_CAST, literal, "This is no %s.".formatted(literal.type()));
+    }
+    return value;
+  }
+
   private Literal string(Text written) {
     Literal string = Literal.of(written.value());
     if (written.parameter() && NumberParameters.isDecimal(written.value())) {
@@ -407,14 +424,25 @@ final class ExprBinder {
 
   private Expr call(Invocation call) {
     List<Expression> args = call.args();
+    if (context.spark && call.isOperator() && call.name().equals("not")) {
+      if (args.getFirst() instanceof In in && in.among() instanceof Subquery) {
+        return tests.in(new In(in.at(), in.value(), in.among(), !in.negated()), underNot);
+      }
+      underNot = !underNot;
+      Expr negation = invoke(call);
+      underNot = !underNot;
+      return negation;
+    }
     if (call.isConnective()) {
-      // A part of the chain is no key of GROUP BY, even in parentheses.
+      // In DuckDB a part of the chain is no key of GROUP BY, even in parentheses.
       return context.dialect.call(
           call.name(),
           args.stream()
               .map(
                   term ->
-                      term instanceof Invocation part && part.name().equals(call.name())
+                      !context.spark
+                              && term instanceof Invocation part
+                              && part.name().equals(call.name())
                           ? call(part)
                           : bind(term))
               .toList());

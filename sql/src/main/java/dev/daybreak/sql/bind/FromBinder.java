@@ -52,25 +52,24 @@ final class FromBinder {
   }
 
   /** The table under an alias, with new names for its first columns. */
-  static Table aliased(Table table, String alias, List<Name> columnNames, SqlText text) {
+  static Table aliased(Table table, String alias, List<Name> columnNames, Context context) {
     List<Column> visible =
         table.columns().stream().filter(column -> !column.qualifiedOnly()).toList();
     if (columnNames.size() > visible.size()) {
-      throw text.error(
+      throw context.text.error(
           ErrorCode.SYNTAX_ERROR,
           columnNames.get(visible.size()),
           "There are only %d columns to name.".formatted(visible.size()));
     }
     List<String> names =
-        Names.distinct(
-            IntStream.range(0, visible.size())
-                .mapToObj(
-                    i -> i < columnNames.size() ? columnNames.get(i).last() : visible.get(i).name())
-                .toList());
+        IntStream.range(0, visible.size())
+            .mapToObj(
+                i -> i < columnNames.size() ? columnNames.get(i).last() : visible.get(i).name())
+            .toList();
     return new Table(
         table.node(),
         Streams.zip(
-                names.stream(),
+                (context.spark ? names : Names.distinct(names)).stream(),
                 visible.stream(),
                 (name, column) -> new Column(alias, name, column.value(), false, column.beside()))
             .toList(),
@@ -145,9 +144,9 @@ final class FromBinder {
   private Table item(Source item, Scope scope) {
     return switch (item) {
       case Source.Named(var _, var name) ->
-          aliased(table(name, scope), name.toString(), List.of(), text);
+          aliased(table(name, scope), name.toString(), List.of(), context);
       case Source.Renamed(var _, var source, var alias, var columns) ->
-          aliased(item(source, scope), alias.last(), columns, text);
+          aliased(item(source, scope), alias.last(), columns, context);
       case Source.Join join -> bind(join, scope);
       case Source.Pivot pivot ->
           text.at(item, () -> new Pivots(context).pivot(item(pivot.source(), scope), pivot, scope));
@@ -156,7 +155,7 @@ final class FromBinder {
       case Source.Generated(var _, var call) ->
           text.at(item, () -> new TableFunctions(context).bind(call, scope));
       case Source.Derived(var _, var query) ->
-          aliased(new QueryBinder(context).bind(query, scope), "", List.of(), text);
+          aliased(new QueryBinder(context).bind(query, scope), "", List.of(), context);
     };
   }
 
@@ -223,7 +222,10 @@ final class FromBinder {
     }
     List<Column> columns = Nodes.concat(left.columns(), right.columns());
     Expression on = join.on();
-    if (on == null && join.type() != JoinType.CROSS && join.type() != JoinType.COMMA) {
+    if (on == null
+        && !context.spark
+        && join.type() != JoinType.CROSS
+        && join.type() != JoinType.COMMA) {
       throw text.error(
           ErrorCode.SYNTAX_ERROR,
           join,
@@ -311,18 +313,12 @@ final class FromBinder {
             .map(pair -> context.equal(pair.getKey().value(), pair.getValue().value()))
             .toList();
     Relation rows = new Relation(context, joinOn(kind, left.node(), right.node(), conditions));
-    // Spark puts the joined columns first.
-    List<Column> ordered =
-        context.spark
-            ? Nodes.concat(
-                pairs.keySet(),
-                left.columns().stream().filter(column -> !pairs.containsKey(column)).toList())
-            : left.columns();
+    List<Column> ordered = keysFirst(left, List.copyOf(pairs.keySet()));
     if (!kind.emitsRight()) {
       return new Table(rows.node(), ordered);
     }
     List<Column> columns = new ArrayList<>();
-    for (Column column : Nodes.concat(ordered, right.columns())) {
+    for (Column column : Nodes.concat(ordered, keysFirst(right, List.copyOf(pairs.values())))) {
       Column partner = pairs.get(column);
       if (partner != null) {
         columns.add(
@@ -344,6 +340,14 @@ final class FromBinder {
       columns.add(partner != null || pairs.containsValue(column) ? column.hidden() : column);
     }
     return new Table(rows.node(), columns);
+  }
+
+  /** Only Spark moves the columns of a USING to the front. */
+  private List<Column> keysFirst(Table side, List<Column> keys) {
+    return context.spark
+        ? Nodes.concat(
+            keys, side.columns().stream().filter(column -> !keys.contains(column)).toList())
+        : side.columns();
   }
 
   static Column column(Table table, Name name, SqlText text) {

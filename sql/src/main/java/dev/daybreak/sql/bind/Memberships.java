@@ -53,8 +53,19 @@ final class Memberships {
     this.exprs = exprs;
   }
 
-  /** Leaves any NOT to the caller. */
-  Expr in(In test) {
+  /**
+   * Spark plans an IN of a subquery as a join, which says false where the standard says null.
+   *
+   * @param underNot whether a NOT further out must still tell the two apart
+   */
+  Expr in(In test, boolean underNot) {
+    Expr result = test.negated() ? Build.not(isAmong(test)) : isAmong(test);
+    return context.spark && !underNot && test.among() instanceof Subquery
+        ? Exprs.connect(Function.AND, context.subqueries.conjuncts(result))
+        : result;
+  }
+
+  private Expr isAmong(In test) {
     if (context.spark && test.among() instanceof Row candidates) {
       return context.dialect.in(
           exprs.bind(unnamed(test.value())),

@@ -11,17 +11,21 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Build;
 import dev.daybreak.sql.scalar.Coercion;
+import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.ColumnNames;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.Case;
+import dev.daybreak.sql.syntax.Expression.Cast;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Null;
 import dev.daybreak.sql.syntax.Expression.Row;
 import dev.daybreak.sql.syntax.Expression.Text;
 import dev.daybreak.sql.syntax.Expression.Truth;
 import dev.daybreak.sql.syntax.Invocation;
+import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.Position;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Source;
@@ -77,7 +81,8 @@ final class Pivots {
                   axes.stream(),
                   values.stream(),
                   (axis, value) ->
-                      Invocation.operator(at, "is not distinct from", List.of(axis, value)))
+                      Invocation.operator(
+                          at, "is not distinct from", List.of(axis, typedAs(axis, value, source))))
               .toList();
       Expression matches =
           tests.size() == 1 ? tests.getFirst() : Invocation.operator(at, "and", tests);
@@ -117,6 +122,22 @@ final class Pivots {
             List.of(),
             null);
     return new SelectBinder(context, source, scope).bind(select, null);
+  }
+
+  /** Spark casts each value to its column's type. */
+  private Expression typedAs(Name axis, Expression value, Table source) {
+    if (!context.spark) {
+      return value;
+    }
+    Expr type =
+        context.dialect.call(
+            "typeof", List.of(FromBinder.column(source, axis, context.text).value()));
+    return new Cast(
+        value.at(),
+        value,
+        Parser.type(Literals.text(type, "A type"), Language.SPARK),
+        false,
+        false);
   }
 
   /** To DuckDB a name in the list is text, even if a column has it. */
@@ -198,11 +219,14 @@ final class Pivots {
   private String nameOf(Expression entry) {
     return switch (entry) {
       case Aliased named -> named.name().last();
-      case Row row -> row.items().stream().map(this::nameOf).collect(Collectors.joining("_"));
+      case Row row -> {
+        List<String> parts = row.items().stream().map(this::nameOf).toList();
+        yield context.spark ? "{" + String.join(", ", parts) + "}" : String.join("_", parts);
+      }
       case Text text -> text.value();
       case Truth truth -> Boolean.toString(truth.value());
       case Null _ when context.spark -> "null";
-      default -> context.spark ? SparkColumnNames.of(entry) : ColumnNames.of(entry);
+      default -> context.spark ? SparkColumnNames.of(entry, _ -> true) : ColumnNames.of(entry);
     };
   }
 }

@@ -94,9 +94,10 @@ final class SelectBinder {
                 "WHERE"));
     Expression having = select.having();
     Query.GroupBy groupBy = select.groupBy();
-    List<Set<Key>> sets = groupBy == null ? List.of(Set.of()) : groupingSets(groupBy);
-    List<Key> listed =
-        groupBy == null ? List.of() : groupBy.listed().stream().map(outputs::key).toList();
+    // Spark's grouping_id has a bit for each key, in written order.
+    List<Key> written = new ArrayList<>();
+    List<Set<Key>> sets = groupBy == null ? List.of(Set.of()) : groupingSets(groupBy, written);
+    List<Key> listed = context.spark ? written : List.of();
     // An ALL that finds no key groups nothing, in DuckDB.
     boolean groups = groupBy != null && !(isEveryColumn(groupBy) && sets.getFirst().isEmpty());
     if (sets.size() == 1 && !sets.getFirst().containsAll(listed)) {
@@ -184,7 +185,8 @@ final class SelectBinder {
     return groupBy.items().size() == 1 && groupBy.items().getFirst() instanceof EveryColumn;
   }
 
-  private List<Set<Key>> groupingSets(Query.GroupBy groupBy) {
+  private List<Set<Key>> groupingSets(Query.GroupBy groupBy, List<Key> written) {
+    groupBy.listed().forEach(key -> written.add(outputs.key(key)));
     if (isEveryColumn(groupBy)) {
       return List.of(
           IntStream.range(0, outputs.columns().size())
@@ -197,6 +199,7 @@ final class SelectBinder {
                 item -> {
                   Key key = outputs.key(item);
                   exprs.requirePerRow(key.value(), item, "GROUP BY");
+                  written.add(key);
                   return key;
                 })
             .of(groupBy.items());
@@ -207,7 +210,9 @@ final class SelectBinder {
     Expr value = outputs.columns().get(output).value();
     return !exprs.usesAggregate(value)
         && !exprs.usesWindow(value)
-        && (outputs.isOfColumns(output) || !context.subqueries.inputsOf(value).isEmpty());
+        && (context.spark
+            || outputs.isOfColumns(output)
+            || !context.subqueries.inputsOf(value).isEmpty());
   }
 
   /** Groups the rows, and gives what turns an expression over rows into one over groups. */

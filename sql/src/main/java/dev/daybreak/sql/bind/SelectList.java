@@ -113,7 +113,13 @@ final class SelectList {
       }
       case Expression _ when exprs.context.spark -> {
         Expr value = exprs.bind(item);
-        put(Column.of(SparkColumnNames.of(item), value), item);
+        put(
+            Column.of(
+                SparkColumnNames.of(
+                    item,
+                    name -> name.isSimple() || !Scope.EMPTY.nested(from).matching(name).isEmpty()),
+                value),
+            item);
       }
       default -> {
         Expr value = exprs.bind(item);
@@ -195,20 +201,14 @@ final class SelectList {
       return key(named.getAsInt());
     }
     output = shapes.indexOf(shape);
-    if (output >= 0 && exprs.context.spark) {
-      return key(output);
-    }
+
     return output >= 0
         ? new Key(shape, output, true, true, columns.get(output).value())
         : otherKeys.computeIfAbsent(shape, _ -> new Key(shape, -1, false, false, exprs.bind(node)));
   }
 
   Key key(int output) {
-    if (exprs.context.spark) {
-      // Spark knows a key by its expression alone, whatever aliases that has.
-      int shape = shapes.get(output);
-      return new Key(shape, -1, false, false, columns.get(shapes.indexOf(shape)).value());
-    }
+
     return new Key(
         shapes.get(output), output, false, renamed.get(output), columns.get(output).value());
   }
@@ -257,7 +257,8 @@ final class SelectList {
 
   private Expr byName(Expression node) {
     // An alias wins over a column, and as in DuckDB over an earlier alias.
-    OptionalInt alias = named(node).filter(aliased::get).max();
+    OptionalInt alias =
+        exprs.context.spark ? OptionalInt.empty() : named(node).filter(aliased::get).max();
     List<Integer> meant = (alias.isPresent() ? alias.stream() : named(node)).boxed().toList();
     if (meant.stream().map(i -> columns.get(i).value()).distinct().count() > 1
         && meant.stream().map(shapes::get).distinct().count() > 1) {

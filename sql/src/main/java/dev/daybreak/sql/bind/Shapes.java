@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * that the query never wrote.
  */
 final class Shapes {
+  /** Spark finds a key whatever the order of these operators' operands. */
+  private static final Set<String> COMMUTE = Set.of("+", "*", "and", "or");
+
   private final Context context;
   private final Scope scope;
   private final Map<Object, Integer> numbers = new HashMap<>();
@@ -129,6 +133,12 @@ final class Shapes {
         && call.name().equals("not")
         && opposite(call.args().getFirst()) instanceof Expression test) {
       return of(test);
+    }
+    if (context.spark && call.isOperator() && COMMUTE.contains(call.name())) {
+      return number(
+          List.of(
+              call.name(),
+              Invocation.terms(call, call.name()).stream().map(this::of).sorted().toList()));
     }
     return ofParts(
         "call " + call.name(),

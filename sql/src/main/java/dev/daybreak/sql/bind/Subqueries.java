@@ -178,7 +178,7 @@ final class Subqueries {
     Call compared =
         (Call)
             (comparison == Function.EQUAL
-                ? context.equal(value, column)
+                ? matches(value, column)
                 : Comparisons.compare(comparison, value, column));
     Expr left = compared.args().getFirst();
     Expr right = compared.args().getLast();
@@ -205,11 +205,16 @@ final class Subqueries {
     return Call.of(Function.CASE, Type.BOOLEAN, found, Exprs.TRUE, unknown, UNKNOWN, Exprs.FALSE);
   }
 
+  private Expr matches(Expr value, Expr column) {
+    List<Expr> sides = List.of(value, column);
+    return context.dialect.call("=", context.spark ? context.dialect.unify(sides) : sides);
+  }
+
   /** IN with several columns: null if no row matches, but some row differs in no known value. */
   Expr in(List<Expr> values, Table table) {
     expectColumns(table, values.size());
     List<Expr> equal =
-        Streams.zip(values.stream(), table.values().stream(), context::equal).toList();
+        Streams.zip(values.stream(), table.values().stream(), this::matches).toList();
     List<Node> searches = new UnknownRows(context, table.node(), equal).searches();
     Expr unknown = Exprs.connect(Function.OR, searches.stream().map(this::hasRows).toList());
     return Call.of(

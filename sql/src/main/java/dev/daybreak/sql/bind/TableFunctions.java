@@ -49,6 +49,9 @@ final class TableFunctions {
   Table bind(Invocation call, Scope scope) {
     call.requirePlain();
     ExprBinder exprs = new ExprBinder(context, scope.nested(List.of()));
+    if (context.spark && call.name().equals("unnest")) {
+      throw context.text.unsupported(call, "In Spark's dialect, unnest (write explode)");
+    }
     if (Generators.generates(call)) {
       return unnest(call, exprs, scope);
     }

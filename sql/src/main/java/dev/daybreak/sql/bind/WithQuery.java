@@ -29,7 +29,7 @@ final class WithQuery {
     this.id = context.ids.fresh();
     Table query =
         FromBinder.aliased(
-            new QueryBinder(context).bind(item.query(), scope), "", item.columns(), context.text);
+            new QueryBinder(context).bind(item.query(), scope), "", item.columns(), context);
     List<Expr> values =
         Nodes.concat(query.values(), query.order().stream().map(SortKey::symbol).toList());
     Node rows = new Node.Project(query.node(), context.symbolsLike(values), values);

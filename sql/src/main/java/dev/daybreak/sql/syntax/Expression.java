@@ -77,8 +77,8 @@ public sealed interface Expression extends GroupingItem
     }
   }
 
-  /** TRY_CAST is the lenient one. */
-  record Cast(Position at, Expression value, TypeName type, boolean lenient)
+  /** TRY_CAST is the lenient one, and {@code DATE '2026-01-31'} is a literal. */
+  record Cast(Position at, Expression value, TypeName type, boolean lenient, boolean literal)
       implements Expression {}
 
   /** Its subject stands between CASE and the first WHEN. */

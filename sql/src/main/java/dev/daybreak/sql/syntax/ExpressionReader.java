@@ -195,7 +195,11 @@ final class ExpressionReader {
       value = suffixed(Position.of(rule.primary()), value, suffix);
     }
     for (Token sign : rule.signs.reversed()) {
-      value = signed(sign, value);
+      // To Spark, a minus before a parenthesis is no part of the number.
+      value =
+          terminals.spark() && rule.primary() instanceof GroupValueContext
+              ? Invocation.operator(Position.of(sign), sign.getText(), List.of(value))
+              : signed(sign, value);
     }
     return value;
   }
@@ -213,7 +217,7 @@ final class ExpressionReader {
 
   private Expression suffixed(Position at, Expression value, SuffixContext suffix) {
     return switch (suffix) {
-      case CastSuffixContext rule -> new Cast(at, value, types.type(rule.type()), false);
+      case CastSuffixContext rule -> new Cast(at, value, types.type(rule.type()), false, false);
       case AtTimeZoneContext rule ->
           Invocation.operator(at, Operators.AT_TIME_ZONE, List.of(value, primary(rule.primary())));
       case SubscriptContext rule when rule.COLON() == null ->
@@ -248,7 +252,7 @@ final class ExpressionReader {
       case GroupValueContext rule -> group(rule.group());
       case StarContext _ -> new Star(at, null, List.of(), List.of());
       case CastContext rule ->
-          new Cast(at, expr(rule.expr()), types.type(rule.type()), rule.TRY_CAST() != null);
+          new Cast(at, expr(rule.expr()), types.type(rule.type()), rule.TRY_CAST() != null, false);
       case CaseContext rule ->
           new Case(
               at,

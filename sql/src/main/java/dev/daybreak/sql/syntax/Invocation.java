@@ -2,6 +2,9 @@ package dev.daybreak.sql.syntax;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +37,19 @@ public record Invocation(
     return new Invocation(at, name, true, args, false, false, List.of(), null, null);
   }
 
-  /** The terms of a chain of "and" or "or", through any parentheses. Anything else is one term. */
-  public static List<Expression> terms(Expression chain, String connective) {
-    return chain instanceof Invocation call && call.isOperator && call.name.equals(connective)
-        ? call.args.stream().flatMap(term -> terms(term, connective).stream()).toList()
-        : List.of(chain);
+  /** The terms of a chain of one operator, through any parentheses. Anything else is one term. */
+  public static List<Expression> terms(Expression chain, String operator) {
+    List<Expression> terms = new ArrayList<>();
+    Deque<Expression> left = new ArrayDeque<>(List.of(chain));
+    while (!left.isEmpty()) {
+      Expression next = left.pop();
+      if (next instanceof Invocation call && call.isOperator && call.name.equals(operator)) {
+        call.args.reversed().forEach(left::push);
+      } else {
+        terms.add(next);
+      }
+    }
+    return terms;
   }
 
   public boolean isConnective() {

@@ -1,5 +1,6 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.NameCase;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,12 +29,25 @@ public record Script(
     Query query = null;
     for (Statement statement : Parser.script(text, language, Map.of())) {
       if (query != null
-          && !(statement instanceof Statement.Tuning || statement instanceof Statement.Command)) {
+          && !(statement instanceof Statement.Tuning
+              || statement instanceof Statement.DropView
+              || statement instanceof Statement.Command)) {
         throw text.unsupported(statement, "A statement after the job's query");
       }
       switch (statement) {
         case Query last -> query = last;
         case Statement.Temporary definition -> definitions.add(definition);
+        case Statement.DropView(var _, var name, var ifExists) -> {
+          boolean defined =
+              definitions.stream()
+                  .anyMatch(
+                      each -> each instanceof Statement.View && NameCase.same(each.name(), name));
+          if (defined ? query == null : !ifExists) {
+            throw text.unsupported(
+                statement,
+                defined ? "DROP VIEW before the job's query" : "DROP VIEW of a stored view");
+          }
+        }
         case Statement.Tuning _ -> {}
         case Statement.Command command -> throw text.unsupported(command, command.name());
         case Statement.Setting(var _, var name, var value) -> {

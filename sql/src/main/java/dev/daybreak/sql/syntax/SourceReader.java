@@ -17,6 +17,7 @@ import dev.daybreak.sql.syntax.Source.JoinType;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
@@ -101,8 +102,10 @@ final class SourceReader {
         new Source.Renamed(
             at,
             generated(rule.call()),
-            rule.word() == null ? new Name(at, "view") : terminals.name(rule.word()),
-            rule.anyName().stream().map(terminals::name).toList());
+            rule.alias == null ? new Name(at, "view") : terminals.name(rule.alias),
+            Stream.concat(Stream.ofNullable(rule.column), rule.anyName().stream())
+                .map(terminals::name)
+                .toList());
     return new Source.Join(
         at,
         rule.OUTER() == null ? JoinType.INNER : JoinType.LEFT,

@@ -23,6 +23,7 @@ import dev.daybreak.sql.syntax.Expression.Truth;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Names an output column that has no alias, as Spark does for the everyday expressions. */
@@ -46,19 +47,27 @@ public final class SparkColumnNames {
           Map.entry("percentile/2", ", 1"),
           Map.entry("percentile_approx/2", ", 10000"));
 
-  private SparkColumnNames() {}
+  private final Predicate<Name> isColumn;
 
-  public static String of(Expression node) {
+  private SparkColumnNames(Predicate<Name> isColumn) {
+    this.isColumn = isColumn;
+  }
+
+  /** A cast keeps the name of a column, but not that of a field. */
+  public static String of(Expression node, Predicate<Name> isColumn) {
     Expression inner = node;
     while (inner instanceof Cast cast) {
       inner = cast.value();
     }
-    return inner instanceof Name name ? name.last() : print(node);
+    return inner instanceof Name name && (inner.equals(node) || isColumn.test(name))
+        ? name.last()
+        : new SparkColumnNames(isColumn).print(node);
   }
 
-  private static String print(Expression node) {
+  private String print(Expression node) {
     return switch (node) {
-      case Name name -> name.last();
+      case Name name -> isColumn.test(name) ? name.last() : name.toString();
+      case Cast cast when cast.literal() -> "%s '%s'".formatted(cast.type(), print(cast.value()));
       case Text text -> text.value();
       case Numeral number -> number.written().replaceFirst("[A-Za-z]+$", "");
       case Truth truth -> Boolean.toString(truth.value());
@@ -102,17 +111,17 @@ public final class SparkColumnNames {
     };
   }
 
-  private static String print(List<Expression> nodes) {
-    return nodes.stream().map(SparkColumnNames::print).collect(Collectors.joining(", "));
+  private String print(List<Expression> nodes) {
+    return nodes.stream().map(this::print).collect(Collectors.joining(", "));
   }
 
   private static String negated(boolean negated, String test) {
     return negated ? "(NOT " + test + ")" : test;
   }
 
-  private static String printOperator(Invocation call) {
+  private String printOperator(Invocation call) {
     String word = call.name().toUpperCase(Locale.ROOT);
-    List<String> args = call.args().stream().map(SparkColumnNames::print).toList();
+    List<String> args = call.args().stream().map(this::print).toList();
     boolean not = word.startsWith("NOT ");
     return switch (call.name().replaceFirst("^not ", "")) {
       case Operators.SUBSCRIPT -> args.getFirst() + "[" + args.getLast() + "]";
@@ -133,7 +142,7 @@ public final class SparkColumnNames {
     };
   }
 
-  private static String printFunction(Invocation call) {
+  private String printFunction(Invocation call) {
     if (call.name().equals("if")) {
       return "(IF(" + print(call.args()) + "))";
     }

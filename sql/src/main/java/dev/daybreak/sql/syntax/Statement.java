@@ -6,7 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What stands between two semicolons. */
 public sealed interface Statement extends Syntax
-    permits Query, Statement.Setting, Statement.Temporary, Statement.Tuning, Statement.Command {
+    permits Query,
+        Statement.Setting,
+        Statement.Temporary,
+        Statement.DropView,
+        Statement.Tuning,
+        Statement.Command {
   /** {@code SET name = value}. */
   record Setting(Position at, String name, String value) implements Statement {}
 
@@ -34,6 +39,8 @@ public sealed interface Statement extends Syntax
 
   /** A parameter or a column, with any DEFAULT. */
   record Slot(String name, TypeName type, @Nullable Expression otherwise) {}
+
+  record DropView(Position at, String name, boolean ifExists) implements Statement {}
 
   /** A statement that can change no answer, such as UNCACHE TABLE. */
   record Tuning(Position at) implements Statement {}

@@ -8,6 +8,7 @@ import dev.daybreak.sql.grammar.SqlParser.CreateSchemaContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateTableContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateViewContext;
 import dev.daybreak.sql.grammar.SqlParser.DeclareContext;
+import dev.daybreak.sql.grammar.SqlParser.DropContext;
 import dev.daybreak.sql.grammar.SqlParser.SetContext;
 import dev.daybreak.sql.grammar.SqlParser.SetVariableContext;
 import dev.daybreak.sql.grammar.SqlParser.SimpleQueryContext;
@@ -62,6 +63,9 @@ final class StatementReader {
       case CacheContext cache when cache.query() != null ->
           new Statement.View(at, name(cache.target()), List.of(), queries.query(cache.query()));
       case CacheContext _, UncacheContext _ -> new Statement.Tuning(at);
+      case DropContext drop
+          when drop.VIEW() != null && drop.target().getStart().equals(drop.target().getStop()) ->
+          new Statement.DropView(at, name(drop.target()), drop.EXISTS() != null);
       case DeclareContext declare ->
           new Statement.Variable(
               at,

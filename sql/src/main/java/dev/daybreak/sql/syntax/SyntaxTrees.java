@@ -43,6 +43,7 @@ public final class SyntaxTrees {
               Window.Reference _,
               Statement.Command _,
               Statement.Setting _,
+              Statement.DropView _,
               Statement.Tuning _ ->
               parts;
           case Script n -> parts.add(n.definitions()).add(n.query());

@@ -97,12 +97,13 @@ record Terminals(SqlText text, Language language, Map<String, String> parameters
     }
     String written = token.getText().replace("_", "");
     Numeral number = new Numeral(at, written);
-    return written.endsWith(".")
+    return written.endsWith(".") && !spark()
         ? new Cast(
             at,
             number,
             new TypeName.Simple("DECIMAL(%d, 0)".formatted(written.length() - 1)),
-            false)
+            false,
+            true)
         : number;
   }
 

@@ -84,7 +84,8 @@ final class TypeReader {
             at,
             value,
             new TypeName.Simple(type.equals("DECIMAL") ? decimalFor(value.value()) : type),
-            false);
+            false,
+            true);
   }
 
   private static String words(List<ParseTree> parts) {

@@ -1,0 +1,85 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Select;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.scalar.Dialect;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares clauses, names and statements with the answers that real Spark gave. */
+class SparkScriptsTest {
+  private static final String GIVEN = "given ";
+  private static final Dialect SPARK = new SparkDialect(true, ZoneOffset.UTC);
+  private static final Environment ENVIRONMENT =
+      new Environment(
+          Instant.parse("2026-03-01T23:30:00Z"), ZoneOffset.UTC, Map.of(), Language.SPARK);
+
+  @TempDir Path folder;
+
+  @TestFactory
+  Stream<DynamicTest> eachScriptGivesSparksAnswer() throws IOException {
+    List<String> all = ExpectedRows.lines("spark/scripts.txt").toList();
+    String given =
+        all.stream()
+            .filter(line -> line.startsWith(GIVEN))
+            .map(line -> line.substring(GIVEN.length()) + ";\n")
+            .collect(Collectors.joining());
+    List<String> lines = all.stream().filter(line -> !line.startsWith(GIVEN)).toList();
+    return Lists.partition(lines, 2).stream()
+        .map(
+            pair ->
+                DynamicTest.dynamicTest(
+                    pair.getFirst(), () -> check(given, pair.getFirst(), pair.getLast().strip())));
+  }
+
+  private void check(String given, String script, String expected) throws IOException {
+    String sql = script.replaceFirst("^(SET .*? ; )*", "$0" + given);
+    if (expected.equals("fails") || script.endsWith("-- refused")) {
+      assertThatThrownBy(() -> answer(sql), "%s", script).isInstanceOf(JobException.class);
+    } else {
+      assertThat(answer(sql)).as("%s", script).isEqualTo(expected);
+    }
+  }
+
+  private String answer(String sql) throws IOException {
+    Select select = SqlCompiler.compile(sql, Map.of(), ENVIRONMENT);
+    Path output = folder.resolve("out.csv");
+    Files.deleteIfExists(output);
+    Reference.run(
+        sql,
+        Map.of(),
+        output.toString(),
+        ObjectStores.fromEnvironment(),
+        TestTable.options().withEnvironment(ENVIRONMENT));
+    Stream<String> rows =
+        Files.readAllLines(output).stream().skip(1).map(row -> row.replace("\"", ""));
+    return String.join(
+        " | ",
+        String.join(",", select.names()),
+        select.columns().stream()
+            .map(column -> ((Literal.Text) SPARK.call("typeof", List.of(column))).value())
+            .collect(Collectors.joining(",")),
+        (sql.endsWith("-- in order") ? rows : rows.sorted())
+            .collect(Collectors.joining(";", "[", "]")));
+  }
+}
