@@ -611,7 +611,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A worker with a slow disk exited long after its grace](sigterm-outlasts-grace.md)
 - [A job's and the pool's slot time fell](slot-time-falls.md)
 - [A wait for slots was shown as running](slot-wait-shown-as-running.md)
-- [A slow link from the leader has healthy workers given up again and again](slow-link-from-leader.md) (open)
+- [A slow link from the leader has healthy workers given up again and again](slow-link-from-leader.md)
+- [A busy leader gave healthy workers up, and then asked them all again](false-silences.md)
 - [An upload that the store opened as it answered SlowDown stayed open](slowdown-leaves-upload.md)
 - [Four kinds of valid query were newly refused](small-new-refusals.md)
 - [Snappy manifests were called damaged](snappy-manifests.md)

@@ -13,3 +13,5 @@ Heartbeats queue behind the summary, and the answer of an ended session is dropp
 ## Fix
 A worker that goes silent while it owes a summary is allowed twice the silence the next time that it owes one, until it restarts.
 The first rounds are still lost, and each new leader learns anew.
+
+In 0.4.0 that gave way to a plainer rule: bytes of a summary that keep arriving are a sign of life, so the first try succeeds.

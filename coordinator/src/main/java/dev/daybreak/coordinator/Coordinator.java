@@ -156,9 +156,9 @@ public final class Coordinator implements AutoCloseable {
     disks.warnOfUnmarked();
     var calls =
         new BlockingCalls(store, state, planning, outputCheck.andThen(trial::requireFor), disks);
-    var links = new WorkerLinks();
     var transport = new Transport(credentials, self.name(), NETWORK_THREADS);
     closers.push(transport::close);
+    var links = new WorkerLinks(transport);
     transport.serve(new InetSocketAddress(self.host(), self.workerPort()), ToLeader.class, links);
 
     Outage outage = store instanceof ObjectStores real ? real.outage() : new Outage();

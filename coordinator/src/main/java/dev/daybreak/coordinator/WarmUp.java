@@ -153,6 +153,7 @@ final class WarmUp {
               1,
               List.of(),
               List.of(),
+              List.of(),
               List.of());
       ToLeader received = Codec.decode(Codec.encode(register), ToLeader.class);
       inputs.add(new Input.FromPool(new Event.Received(JOB, received)));

@@ -165,7 +165,8 @@ public final class FakeWorker {
                         run.stage(), List.of(new ToLeader.HeldRun(run.range(), 1))))
             .toList();
     var self = new Peer(NAME, "127.0.0.1", 1);
-    return new ToLeader.Register(self, incarnation, 64, 1L << 30, DISK, 1, jobs, runs, List.of());
+    return new ToLeader.Register(
+        self, incarnation, 64, 1L << 30, DISK, 1, jobs, runs, List.of(), List.of());
   }
 
   private ToLeader run(ToWorker.RunTask task) {

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Use;
 import dev.daybreak.plan.stage.KeySketch;
+import dev.daybreak.plan.stage.PackedSummary;
+import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.StageSummary;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ public sealed interface ToLeader {
    * @param poolSize from the last {@link ToWorker.Ping} of any leader, or 0
    * @param jobs every job of which it keeps anything, so that those which ended can be dropped
    * @param tasks those that have not had their last message
+   * @param programs the stages that it need not be sent again
    */
   record Register(
       Peer peer,
@@ -30,7 +33,8 @@ public sealed interface ToLeader {
       int poolSize,
       List<String> jobs,
       List<HeldRuns> runs,
-      List<HeldTask> tasks)
+      List<HeldTask> tasks,
+      List<StageId> programs)
       implements ToLeader {}
 
   /**
@@ -153,11 +157,25 @@ public sealed interface ToLeader {
    */
   record Leaving() implements ToLeader {}
 
+  /**
+   * More of a long message has crossed the link, in either direction. So the worker lives, though
+   * pings or heartbeats queue behind that message.
+   */
+  record Crossing() implements ToLeader {}
+
   /** Its disk is slow, but it is getting on with the summaries that it was asked for. */
   record Summarizing() implements ToLeader {}
 
-  /** The answer to {@link ToWorker.Summarize}. */
-  record Summarized(long request, StageSummary summary) implements ToLeader {}
+  /**
+   * The answer to {@link ToWorker.Summarize}.
+   *
+   * @param without the peers that gave no summary, whose shares are left out
+   */
+  record Summarized(long request, PackedSummary summary, List<String> without) implements ToLeader {
+    public Summarized(long request, StageSummary summary) {
+      this(request, PackedSummary.of(summary, Samples.MAX_COUNT), List.of());
+    }
+  }
 
   /** Comes in place of a {@link Summarized} that is too large for a message or for memory. */
   record SummaryUnsent(long request, String cause) implements ToLeader {}

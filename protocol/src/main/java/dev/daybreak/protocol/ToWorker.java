@@ -2,6 +2,7 @@ package dev.daybreak.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.daybreak.plan.stage.Program;
+import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.Split;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,8 @@ public sealed interface ToWorker {
   record Ping(long number, int poolSize) implements ToWorker {}
 
   /**
-   * Comes once a session, before the stage's first task. The worker keeps it until the job ends.
+   * Comes before the stage's first task, unless the worker has said that it has the program. It
+   * keeps it until the job ends.
    *
    * @param inputs the stages that its slices name, by number. Shared ones belong to other jobs
    */
@@ -88,10 +90,21 @@ public sealed interface ToWorker {
   record CancelTask(long task) implements ToWorker {}
 
   /**
-   * Asks for the merged summary of these disjoint runs. The answer is {@link ToLeader.Summarized},
-   * or {@link ToLeader.RunsLost} naming those that the worker does not have.
+   * Asks for the merged summary of disjoint runs. The answer is {@link ToLeader.Summarized}, or
+   * {@link ToLeader.RunsLost} naming those of its own ranges that the worker does not have.
+   *
+   * @param samples the most that may stand for its own ranges
+   * @param others the worker asks these peers, and merges what they say with its own
    */
-  record Summarize(long request, StageId stage, List<Range> ranges) implements ToWorker {}
+  record Summarize(long request, StageId stage, List<Range> ranges, int samples, List<Share> others)
+      implements ToWorker {
+    /** One holder's runs, and the most samples that may stand for them. */
+    public record Share(Peer holder, List<Range> ranges, int samples) {}
+
+    public Summarize(long request, StageId stage, List<Range> ranges) {
+      this(request, stage, ranges, Samples.MAX_COUNT, List.of());
+    }
+  }
 
   /**
    * Fetch these whole runs, with their summaries, and hold them like one's own. Takes no slot. The

@@ -10,6 +10,12 @@ public sealed interface Command {
   /** Send these in order on the worker's current link, or drop them if it has none. */
   record Send(String worker, List<ToWorker> messages) implements Command {}
 
+  /**
+   * Answer with {@link Event.LinksPolled} once all that was sent before has been written as far as
+   * the links take it, and what had arrived by then has been passed on.
+   */
+  record PollLinks() implements Command {}
+
   /** A wanted stage is complete, and this describes one exact cover of it. */
   record StageComplete(String job, int stage, StageSummary summary) implements Command {}
 

@@ -90,6 +90,9 @@ public sealed interface Event {
   /** A message on the worker's current link. */
   record Received(String worker, ToLeader message) implements Event {}
 
+  /** The answer to {@link Command.PollLinks}. */
+  record LinksPolled() implements Event {}
+
   /** Starts or stops moving all work and needed runs off a worker. */
   record Drain(String worker, boolean draining) implements Event {}
 }

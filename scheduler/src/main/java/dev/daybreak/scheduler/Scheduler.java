@@ -26,6 +26,7 @@ import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.lineage.Summaries;
 import dev.daybreak.scheduler.membership.Adoption;
 import dev.daybreak.scheduler.membership.Draining;
+import dev.daybreak.scheduler.membership.Laggards;
 import dev.daybreak.scheduler.membership.Liveness;
 import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Sessions;
@@ -66,6 +67,7 @@ public final class Scheduler {
   private final Summaries summaries;
   private final Adoption adoption;
   private final Liveness liveness;
+  private final Laggards laggards;
   private final Quarantine quarantine;
   private final DiskTurns diskTurns;
   private final DiskPressure diskPressure;
@@ -98,6 +100,7 @@ public final class Scheduler {
 
     adoption = new Adoption(state, runs, attempts);
     liveness = new Liveness(state);
+    laggards = new Laggards(state, attempts);
     quarantine = new Quarantine(state, attempts);
     diskTurns = new DiskTurns(state, attempts);
     diskPressure = new DiskPressure(state, runs, quarantine, diskTurns);
@@ -220,6 +223,7 @@ public final class Scheduler {
       case Event.TeamWeighted(String team, double weight) -> state.jobs.team(team).weight = weight;
       case Event.WorkerConnected(String name) -> connected(state.pool.member(name));
       case Event.WorkerDisconnected(String name) -> disconnected(state.pool.member(name));
+      case Event.LinksPolled() -> liveness.linksPolled();
       case Event.Drain(String name, boolean on) -> draining.order(state.pool.member(name), on);
     }
   }
@@ -333,11 +337,13 @@ public final class Scheduler {
           withAttempt(worker, report.task(), attempt -> missingInputs.complain(attempt, report));
       case ToLeader.Heartbeat(long ping, ToLeader.Disk disk, long movedBytes, _, _) -> {
         worker.lastPingAnswered = Math.max(worker.lastPingAnswered, ping);
+        worker.heardAtPing = state.ping;
         worker.disk = disk;
         if (movedBytes > 0) {
           missingInputs.peerReached();
         }
       }
+      case ToLeader.Crossing() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> accounts.poolTime.metered(worker, measured);
       case ToLeader.Crashed(String cause) -> {
         sessions.end(worker.member, "stopped");
@@ -423,8 +429,14 @@ public final class Scheduler {
   }
 
   private void tick() {
-    for (Worker silent : liveness.ping(adoption.expectedWorkers(), summaries::isOwedBy)) {
+    for (Worker silent : liveness.ping(adoption.expectedWorkers())) {
       sessions.invite(silent.member, "went silent");
+    }
+    for (Worker laggard : laggards.review()) {
+      if (summaries.isOwedBy(laggard)) {
+        // The request queues on its link, and others can make the runs again sooner.
+        sessions.invite(laggard.member, "fell behind on a slow link");
+      }
     }
     quarantine.releaseDue();
     state.fetchCost.sample(state.now);
@@ -464,7 +476,7 @@ public final class Scheduler {
         Lineage.replan(job, state.shared).forEach(attempts::cancel);
       }
       for (StageState stage : job.stages.values()) {
-        summaries.askIfComplete(stage);
+        summaries.advance(stage);
       }
       job.stages.values().forEach(missingInputs::answer);
       state.shared.settled(job);

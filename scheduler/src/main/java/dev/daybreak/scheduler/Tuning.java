@@ -12,9 +12,12 @@ import dev.daybreak.plan.stage.PoolShape;
  *
  * @param lossesPerWorkerHour what is assumed until more losses than that have been seen
  * @param networkBytesPerSecond what moving data is assumed to achieve for one slot's time
+ * @param countsPerStage the counts of buckets that all answers about one stage may have. The
+ *     default takes about 3 MB: leader-load.md
  */
-public record Tuning(double lossesPerWorkerHour, double networkBytesPerSecond) {
-  public static final Tuning DEFAULT = new Tuning(0.01, PoolShape.MOVED_BYTES_PER_MICRO * SECOND);
+public record Tuning(double lossesPerWorkerHour, double networkBytesPerSecond, int countsPerStage) {
+  public static final Tuning DEFAULT =
+      new Tuning(0.01, PoolShape.MOVED_BYTES_PER_MICRO * SECOND, 1 << 20);
 
   // The leader's own time.
 
@@ -80,7 +83,7 @@ public record Tuning(double lossesPerWorkerHour, double networkBytesPerSecond) {
   /** Between pings. */
   public static final long PING_MICROS = 500 * MILLI;
 
-  /** A worker that leaves so many unanswered is given up: crash-or-kill.md. */
+  /** A worker that gives no sign of life during so many is given up: crash-or-kill.md. */
   public static final int SILENT_PINGS = 6;
 
   /** One that leaves no more than these was alive just now. */
@@ -265,7 +268,11 @@ public record Tuning(double lossesPerWorkerHour, double networkBytesPerSecond) {
   public static final int RUNS_PER_COPY = 8;
 
   public Tuning withLossRate(double perWorkerHour) {
-    return new Tuning(perWorkerHour, networkBytesPerSecond);
+    return new Tuning(perWorkerHour, networkBytesPerSecond, countsPerStage);
+  }
+
+  public Tuning withCountsPerStage(int counts) {
+    return new Tuning(lossesPerWorkerHour, networkBytesPerSecond, counts);
   }
 
   /** One object may go to one server, which takes it at about half the rate of a move. */

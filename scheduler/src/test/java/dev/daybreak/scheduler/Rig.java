@@ -6,6 +6,7 @@ import static dev.daybreak.scheduler.core.Micros.SECOND;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.stage.PackedSummary;
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
@@ -63,6 +64,7 @@ final class Rig {
   final Set<String> hungDisks = new HashSet<>();
   final Set<Long> started = new HashSet<>();
   ToLeader.Disk disk = new ToLeader.Disk(0, 1L << 40);
+  boolean linksStalled;
   Scheduler scheduler;
   long now;
 
@@ -259,6 +261,9 @@ final class Rig {
       List<Event> answers = new ArrayList<>();
       for (Command command : scheduler.step(now, next)) {
         commands.add(command);
+        if (command instanceof Command.PollLinks && !linksStalled) {
+          answers.add(new Event.LinksPolled());
+        }
         if (command instanceof Command.Send(String worker, List<ToWorker> messages)
             && !silent.contains(worker)) {
           received.computeIfAbsent(worker, _ -> new ArrayList<>()).addAll(messages);
@@ -281,10 +286,17 @@ final class Rig {
       case ToWorker.TakeBack(long task) when !started.contains(task) -> giveBack(task, answer);
       case ToWorker.CancelTask(long task) -> giveBack(task, answer);
       case ToWorker.Summarize order when !hungDisks.contains(worker) -> {
-        long splits = order.ranges().stream().mapToLong(Range::size).sum();
-        answer.accept(
-            new ToLeader.Summarized(
-                order.request(), StageSummary.of(new long[] {splits}, new long[1])));
+        List<Range> ranges = new ArrayList<>(order.ranges());
+        List<String> without = new ArrayList<>();
+        for (ToWorker.Summarize.Share share : order.others()) {
+          String peer = share.holder().name();
+          if (silent.contains(peer) || hungDisks.contains(peer)) {
+            without.add(peer);
+          } else {
+            ranges.addAll(share.ranges());
+          }
+        }
+        answer.accept(new ToLeader.Summarized(order.request(), summaryOf(ranges), without));
       }
       case ToWorker.CopyRuns order -> {
         disks.get(worker).addAll(order.runs());
@@ -297,6 +309,12 @@ final class Rig {
       }
       default -> {}
     }
+  }
+
+  /** It counts one row for each split. */
+  static PackedSummary summaryOf(List<Range> ranges) {
+    long splits = ranges.stream().mapToLong(Range::size).sum();
+    return PackedSummary.of(StageSummary.of(new long[] {splits}, new long[1]), 1);
   }
 
   private void giveBack(long id, Consumer<ToLeader> answer) {
@@ -329,6 +347,7 @@ final class Rig {
                         t.order.run(),
                         started.contains(t.order.task()),
                         t.order.kind()))
-            .toList());
+            .toList(),
+        on(worker).stream().map(task -> task.order.run().stage()).distinct().toList());
   }
 }

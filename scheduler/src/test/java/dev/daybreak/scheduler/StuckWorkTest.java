@@ -226,16 +226,14 @@ class StuckWorkTest {
     rig.hungDisks.add("w0");
     rig.submit("job", Rig.scan(0, 1));
     rig.finishAll();
-    for (int round = 0; round < 8 && rig.commands(Command.StageComplete.class).isEmpty(); round++) {
-      long request = rig.sent("w0", ToWorker.Summarize.class).getLast().request();
-      rig.silent.add("w0");
-      rig.pass(40 * SECOND);
-      rig.silent.remove("w0");
-      rig.say("w0", new ToLeader.Summarized(request, StageSummary.of(new long[1], new long[1])));
-      if (rig.stateOf("w0") != PoolView.State.UP) {
-        rig.say("w0", rig.inventory("w0"));
-      }
+    long request = rig.sent("w0", ToWorker.Summarize.class).getLast().request();
+    rig.silent.add("w0");
+    for (int second = 0; second < 40; second++) {
+      rig.pass(SECOND);
+      rig.say("w0", new ToLeader.Crossing());
     }
+    rig.say("w0", new ToLeader.Summarized(request, StageSummary.of(new long[1], new long[1])));
+
     assertThat(rig.commands(Command.StageComplete.class)).hasSize(1);
   }
 

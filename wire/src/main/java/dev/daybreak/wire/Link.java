@@ -12,6 +12,9 @@ public interface Link<O> {
   /** Queues an immutable message, which is encoded on another thread. A closed link drops it. */
   void send(O message);
 
+  /** The same for a message that other links are sent too. */
+  void sendShared(Shared<? extends O> message);
+
   /** The name that the other end gave. */
   String peer();
 
@@ -29,6 +32,9 @@ public interface Link<O> {
     void opened(Link<O> link);
 
     void received(Link<O> link, I message);
+
+    /** More of a message has come, but not all of it. Called at most twice a second. */
+    default void arriving(Link<O> link) {}
 
     /** What to send in place of a message that cannot be encoded. With none, the link closes. */
     default Optional<O> substitute(O message, Throwable failure) {

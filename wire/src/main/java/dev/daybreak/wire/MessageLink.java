@@ -8,26 +8,40 @@ import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Link} on an authenticated channel. It pings when idle, and closes after silence. */
 final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
   private static final int PING_SECONDS = 2;
-  private static final int SILENCE_SECONDS = 12;
+
+  /** Of the other end's pings. They are counted, so that a stall of this end is no silence. */
+  private static final int SILENT_PINGS = 6;
+
+  private static final int PIECE_BYTES = 64 << 10;
+  private static final long ARRIVING_EVERY_NANOS = 500_000_000;
   private static final long MAX_UNSENT_BYTES = 2L * Frames.MAX_MESSAGE_BYTES;
 
   private final Channel channel;
   private final Class<I> incoming;
   private final Listener<I, O> listener;
-  private final Queue<O> outbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Supplier<ByteBuf>> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushIsDue = new AtomicBoolean();
   private volatile @Nullable String peer;
+
+  /** They wait here, since the channel would take a copy of each, shared or not. */
+  private final Queue<ByteBuf> unsent = new ArrayDeque<>();
+
+  private long unsentBytes;
+  private int missedPings;
+  private long toldArrivingNanos = System.nanoTime();
 
   private MessageLink(Channel channel, Class<I> incoming, Listener<I, O> listener) {
     this.channel = channel;
@@ -39,7 +53,7 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
   static <I, O> void attach(
       Channel channel, String name, Class<I> incoming, Listener<I, O> listener) {
     MessageLink<I, O> link = new MessageLink<>(channel, incoming, listener);
-    channel.pipeline().addLast(new IdleStateHandler(SILENCE_SECONDS, PING_SECONDS, 0), link);
+    channel.pipeline().addLast(new IdleStateHandler(PING_SECONDS, PING_SECONDS, 0), link);
     var _ = channel.writeAndFlush(Frames.encode(channel.alloc(), name), channel.voidPromise());
   }
 
@@ -50,10 +64,22 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
 
   @Override
   public void send(O message) {
-    if (!channel.isOpen()) {
-      return;
+    enqueue(() -> encode(message));
+  }
+
+  @Override
+  public void sendShared(Shared<? extends O> message) {
+    enqueue(() -> message.frame(channel.alloc()));
+  }
+
+  private void enqueue(Supplier<ByteBuf> frame) {
+    if (channel.isOpen()) {
+      outbox.add(frame);
+      flushSoon();
     }
-    outbox.add(message);
+  }
+
+  private void flushSoon() {
     if (flushIsDue.compareAndSet(false, true)) {
       try {
         channel.eventLoop().execute(this::flush);
@@ -68,20 +94,37 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
     var _ = channel.close();
   }
 
-  /** Writes all that has been queued with one system call. */
+  /** Writes as much of what has been queued as the channel takes. */
   private void flush() {
     flushIsDue.set(false);
     try {
-      for (O message = outbox.poll(); message != null; message = outbox.poll()) {
-        var _ = channel.write(encode(message), channel.voidPromise());
+      for (Supplier<ByteBuf> next; channel.isOpen() && (next = outbox.poll()) != null; ) {
+        ByteBuf frame = next.get();
+        unsent.add(frame);
+        unsentBytes += frame.readableBytes();
+      }
+      while (channel.isWritable() && unsent.peek() instanceof ByteBuf frame) {
+        ByteBuf piece =
+            frame.readableBytes() > PIECE_BYTES
+                ? frame.readRetainedSlice(PIECE_BYTES)
+                : unsent.remove();
+        unsentBytes -= piece.readableBytes();
+        var _ = channel.write(piece, channel.voidPromise());
       }
       channel.flush();
-      if (channel.isOpen() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      if (channel.isOpen() && unsentBytes > MAX_UNSENT_BYTES) {
         throw new IOException("the other end has stopped reading");
       }
     } catch (IOException | RuntimeException | Error e) {
       // The link must not go on without that message.
       Transport.closeAfter(channel, e);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable() && !unsent.isEmpty()) {
+      flushSoon();
     }
   }
 
@@ -100,6 +143,7 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
     // Invariant: nothing is delivered after a message that failed, or there would be a gap.
     boolean intact = false;
+    missedPings = 0;
     try {
       if (peer == null) {
         peer = Frames.decode(in, String.class);
@@ -110,6 +154,12 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
       for (I message;
           peer != null && channel.isOpen() && (message = Frames.decode(in, incoming)) != null; ) {
         listener.received(this, message);
+      }
+      if (peer != null
+          && in.isReadable()
+          && System.nanoTime() - toldArrivingNanos >= ARRIVING_EVERY_NANOS) {
+        toldArrivingNanos = System.nanoTime();
+        listener.arriving(this);
       }
       intact = true;
     } finally {
@@ -123,8 +173,8 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent idle) {
       if (idle.state() == IdleState.WRITER_IDLE) {
-        var _ = channel.writeAndFlush(Frames.ping(channel.alloc()), channel.voidPromise());
-      } else {
+        enqueue(() -> Frames.ping(channel.alloc()));
+      } else if (++missedPings >= SILENT_PINGS) {
         close();
       }
     }
@@ -132,6 +182,8 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
+    unsent.forEach(ByteBuf::release);
+    unsent.clear();
     super.channelInactive(context);
     if (peer != null) {
       listener.closed(this);

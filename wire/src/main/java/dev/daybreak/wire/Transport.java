@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.File;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -149,6 +151,29 @@ public final class Transport implements AutoCloseable {
     } catch (ChannelException e) {
       throw new JobException(ErrorCode.NODE_FAILED, "Cannot open a socket: " + e.getCause(), e);
     }
+  }
+
+  /**
+   * Runs the action once each thread has written what was sent before this call, as far as its
+   * sockets take it, and has then read from them.
+   */
+  public void afterPoll(Runnable action) {
+    var waiting = new AtomicInteger(1);
+    Runnable done =
+        () -> {
+          if (waiting.decrementAndGet() == 0) {
+            action.run();
+          }
+        };
+    for (EventExecutor thread : threads) {
+      waiting.incrementAndGet();
+      // A thread reads its sockets before it next looks at its timers.
+      thread.execute(
+          () -> {
+            var _ = thread.schedule(done, 1, TimeUnit.MILLISECONDS);
+          });
+    }
+    done.run();
   }
 
   /** The network threads, for timers and work that never blocks. */

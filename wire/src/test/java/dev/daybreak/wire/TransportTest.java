@@ -21,7 +21,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +48,12 @@ class TransportTest {
     final BlockingQueue<Link<O>> opened = new LinkedBlockingQueue<>();
     final BlockingQueue<I> received = new LinkedBlockingQueue<>();
     final BlockingQueue<Link<O>> closed = new LinkedBlockingQueue<>();
+    final AtomicInteger arriving = new AtomicInteger();
+
+    @Override
+    public void arriving(Link<O> link) {
+      arriving.incrementAndGet();
+    }
 
     @Override
     public void opened(Link<O> link) {
@@ -88,6 +97,66 @@ class TransportTest {
       link.close();
       assertThat(server.closed.take()).isSameAs(link);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongSharedMessageKeepsItsPlaceOnEachLink(boolean tls) throws InterruptedException {
+    NodeCredentials credentials = NodeCredentials.create(dir, tls ? List.of("a.test") : List.of());
+    InetSocketAddress address = serve(credentials);
+    ToWorker message = new ToWorker.DropJob("j".repeat(3_000_000));
+    var shared = new Shared<>(message);
+    for (int links = 0; links < 2; links++) {
+      Recorder<ToWorker, ToLeader> client = new Recorder<>();
+      transport(credentials).keepConnected(address, ToWorker.class, client);
+      Link<ToWorker> link = server.opened.take();
+      link.sendShared(shared);
+      link.send(new ToWorker.MayStop());
+
+      assertThat(client.received.take()).isEqualTo(message);
+      assertThat(client.received.take()).isEqualTo(new ToWorker.MayStop());
+    }
+  }
+
+  @Test
+  void tellsOfAMessageThatIsSlowToArrive() throws InterruptedException {
+    var trusted = new CompletableFuture<Channel>();
+    connect(ours, serve(ours), trusted::complete);
+    ToLeader message = new ToLeader.Crashed("x".repeat(10_000));
+    ByteBuf bytes = frame(message);
+    trusted.join().writeAndFlush(frame("name")).sync();
+    while (server.arriving.get() < 2) {
+      trusted.join().writeAndFlush(bytes.readRetainedSlice(1)).sync();
+      Thread.sleep(20);
+    }
+    trusted.join().writeAndFlush(bytes).sync();
+
+    assertThat(server.received.take()).isEqualTo(message);
+  }
+
+  @Test
+  void aPollEndsOnlyAfterWhatArrivedDuringAStallHasBeenRead() throws InterruptedException {
+    Transport stalled = transport(ours);
+    var trusted = new CompletableFuture<Channel>();
+    connect(ours, stalled.serve(ANY_PORT, ToLeader.class, server), trusted::complete);
+    trusted.join().writeAndFlush(frame("name")).sync();
+    server.opened.take();
+    var stalls = new CountDownLatch(1);
+    var goesOn = new CompletableFuture<Boolean>();
+    stalled
+        .executor()
+        .execute(
+            () -> {
+              stalls.countDown();
+              goesOn.join();
+            });
+    stalls.await();
+    var readByThen = new CompletableFuture<Integer>();
+    stalled.afterPoll(() -> readByThen.complete(server.received.size()));
+    trusted.join().writeAndFlush(frame(new ToLeader.TaskStarted(1))).sync();
+    goesOn.complete(true);
+
+    assertThat(readByThen.join()).isEqualTo(1);
   }
 
   /** Stands for a message whose encoding needs a class that cannot be loaded. */

@@ -42,6 +42,11 @@ public final class LeaderLinks implements Link.Listener<ToWorker, ToLeader> {
     }
   }
 
+  @Override
+  public void arriving(Link<ToLeader> link) {
+    link.send(new ToLeader.Crossing());
+  }
+
   /** The leader would take a closed link for the worker's fault, and ask again for ever. */
   @Override
   public Optional<ToLeader> substitute(ToLeader message, Throwable failure) {

@@ -3,7 +3,6 @@ package dev.daybreak.worker;
 import dev.daybreak.engine.memory.Billing;
 import dev.daybreak.engine.memory.Heap;
 import dev.daybreak.engine.memory.MemoryPool;
-import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.NativeCode;
@@ -16,6 +15,7 @@ import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.control.WorkerControl;
 import dev.daybreak.worker.store.DiskBudget;
 import dev.daybreak.worker.store.FileStore;
+import dev.daybreak.worker.store.RunSummaries;
 import dev.daybreak.worker.transfer.Broadcasts;
 import dev.daybreak.worker.transfer.DiskWork;
 import dev.daybreak.worker.transfer.PeerClient;
@@ -24,7 +24,6 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,8 +45,6 @@ public final class Worker implements AutoCloseable {
   private static final int READING_THREADS = 4;
   private static final int POOL_BYTES_PER_CONNECTION = 1 << 20;
   private static final int LEAST_CONNECTIONS = 64;
-  private static final int SUMMARIES_AT_ONCE = 64;
-  private static final Duration SLOW_SUMMARY = Duration.ofSeconds(5);
 
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -212,6 +209,8 @@ public final class Worker implements AutoCloseable {
       case Command.SetPriority(long task, int priority) -> slots.setPriority(task, priority);
       case Command.Cancel(long task) -> slots.cancel(task);
       case Command.Summarize summarize -> chore(() -> host.post(summarize(summarize)));
+      case Command.AskSummary ask -> peers.summarize(ask);
+      case Command.MergeSummaries merge -> chore(() -> host.post(merge.answer()));
       case Command.Stop() -> drained.complete(true);
       case Command.Delete(long file) -> store.delete(file);
       case Command.ReleaseJob(String job) -> {
@@ -233,24 +232,16 @@ public final class Worker implements AutoCloseable {
   }
 
   private Event summarize(Command.Summarize order) {
-    List<StageSummary> parts = new ArrayList<>();
-    long toldNanos = System.nanoTime();
+    var summaries = new RunSummaries(store);
     for (long file : order.files()) {
       try {
-        parts.add(store.summary(file));
-        if (System.nanoTime() - toldNanos > SLOW_SUMMARY.toNanos()) {
-          toldNanos = System.nanoTime();
-          host.post(new Event.Summarizing());
-        }
-        if (parts.size() == SUMMARIES_AT_ONCE) {
-          parts = new ArrayList<>(List.of(StageSummary.merge(parts)));
-        }
+        summaries.add(file, () -> host.post(new Event.Summarizing()));
       } catch (CorruptRunException e) {
         LOG.warn(e.getMessage());
         return new Event.SummaryFailed(order.request(), file);
       }
     }
-    return new Event.Summarized(order.request(), StageSummary.merge(parts));
+    return new Event.Summarized(order.request(), summaries.pack(order.samples()));
   }
 
   private void measureDisk() {

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,9 +77,32 @@ class WorkerTest {
       assertThat(second.files()).hasSize(2);
       assertThat(dir.resolve("a/spill")).isEmptyDirectory();
       second.send(new ToWorker.Summarize(7, PRODUCER, ranges));
-      assertThat(second.next(ToLeader.Summarized.class).summary().bucketRows()).containsOnly(6);
+      assertThat(second.next(ToLeader.Summarized.class).summary().unpack().bucketRows())
+          .containsOnly(6);
       second.finish(consume(100, 0, BUCKETS, 3));
       assertThat(pool.arithmetic.sums.get(100L)).isEqualTo(expectedSum(0, BUCKETS, 3));
+    }
+  }
+
+  @Test
+  void mergesItsPeersSummariesAndNamesThoseThatGaveNone() throws Exception {
+    try (TestPool pool = pool()) {
+      Node[] nodes = {pool.start("a"), pool.start("b"), pool.start("empty"), pool.start("dead")};
+      nodes[0].finish(produce(1, 0, 2));
+      nodes[1].finish(produce(2, 2, 3));
+      nodes[3].worker.close();
+      var others =
+          IntStream.range(1, 4)
+              .mapToObj(
+                  i ->
+                      new ToWorker.Summarize.Share(
+                          nodes[i].registration.peer(), List.of(new Range(i + 1, i + 2)), 1))
+              .toList();
+      nodes[0].send(new ToWorker.Summarize(7, PRODUCER, List.of(new Range(0, 2)), 1, others));
+
+      ToLeader.Summarized answer = nodes[0].next(ToLeader.Summarized.class);
+      assertThat(answer.summary().unpack().bucketRows()).containsOnly(6);
+      assertThat(answer.without()).containsExactlyInAnyOrder("empty", "dead");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.daybreak.bench.scale;
 
+import dev.daybreak.plan.stage.PackedSummary;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.StageSummary;
@@ -114,8 +115,10 @@ final class LightWorker {
         links.send(send);
       }
       case Command.Start start -> start(start);
-      case Command.Summarize(long request, List<Long> runs) ->
-          events.add(new Event.Summarized(request, summary(runs)));
+      case Command.Summarize(long request, List<Long> runs, int samples) ->
+          events.add(new Event.Summarized(request, PackedSummary.of(summary(runs), samples)));
+      case Command.AskSummary ask -> events.add(new Event.SummaryRefused(ask.request()));
+      case Command.MergeSummaries merge -> events.add(merge.answer());
       case Command.Delete(long file) -> files.remove(file);
       case Command.ListRuns list -> events.add(new Event.Listed(list.request(), List.of()));
       case Command.Fetch fetch -> events.add(new Event.FetchFailed(fetch.file()));

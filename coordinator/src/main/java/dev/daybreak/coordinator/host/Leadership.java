@@ -22,6 +22,7 @@ import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.coordinator.witness.Witness;
 import dev.daybreak.coordinator.witness.WitnessSession;
 import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.scheduler.Event;
 import dev.daybreak.scheduler.Tuning;
 import java.io.IOException;
 import java.time.Duration;
@@ -182,7 +183,8 @@ public final class Leadership {
       stepping.expectWithin(STEP_WITHIN);
       long began = System.nanoTime();
       inbox.drainTo(taken);
-      core.step(now(), only(Input.class, taken)).forEach(this::perform);
+      WorkerLinks.Sender sender = tools.links().sender();
+      core.step(now(), only(Input.class, taken)).forEach(effect -> perform(effect, sender));
       long until = System.nanoTime() + QUESTIONS_SLICE_NANOS;
       questions.answer(core.reports(), () -> System.nanoTime() - until < 0);
       stepping.done();
@@ -210,10 +212,11 @@ public final class Leadership {
     return new Moment(System.nanoTime() / 1000, Instant.ofEpochMilli(System.currentTimeMillis()));
   }
 
-  private void perform(Effect effect) {
+  private void perform(Effect effect, WorkerLinks.Sender sender) {
     switch (effect) {
-      case Effect.Send(String worker, List<ToWorker> messages) ->
-          tools.links().send(worker, messages);
+      case Effect.Send(String worker, List<ToWorker> messages) -> sender.send(worker, messages);
+      case Effect.PollLinks() ->
+          tools.links().afterPoll(() -> inbox.add(new Input.FromPool(new Event.LinksPolled())));
       case Effect.Append(Batch batch) -> Thread.startVirtualThread(() -> append(batch));
       case Effect.Testify() -> writer.urge();
       case Effect.Run(BlockingCall call) -> Thread.startVirtualThread(() -> run(call));

@@ -4,7 +4,10 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
 import dev.daybreak.wire.Link;
+import dev.daybreak.wire.Shared;
+import dev.daybreak.wire.Transport;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +28,32 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
   private final Set<String> warned = new HashSet<>();
   private final Map<String, Link<ToWorker>> links = new ConcurrentHashMap<>();
   private final AtomicLong outrankedBy = new AtomicLong();
+  private final Transport transport;
   private @Nullable Consumer<Event> listener;
+
+  /** Sends the messages of one step. One that goes to many workers is encoded once. */
+  final class Sender {
+    private final IdentityHashMap<ToWorker, Shared<ToWorker>> shared = new IdentityHashMap<>();
+
+    void send(String worker, List<ToWorker> messages) {
+      if (links.get(worker) instanceof Link<ToWorker> link) {
+        for (ToWorker message : messages) {
+          switch (message) {
+            case ToWorker.Ping _,
+                ToWorker.DefineStage _,
+                ToWorker.Holders _,
+                ToWorker.PeersLost _ ->
+                link.sendShared(shared.computeIfAbsent(message, Shared::new));
+            default -> link.send(message);
+          }
+        }
+      }
+    }
+  }
+
+  public WorkerLinks(Transport transport) {
+    this.transport = transport;
+  }
 
   /** Reports every open link, and from then on all that happens, to this listener alone. */
   synchronized void listen(Consumer<Event> newListener) {
@@ -50,11 +78,18 @@ public final class WorkerLinks implements Link.Listener<ToLeader, ToWorker> {
     return List.copyOf(links.keySet());
   }
 
-  void send(String worker, List<ToWorker> messages) {
-    Link<ToWorker> link = links.get(worker);
-    if (link != null) {
-      messages.forEach(link::send);
-    }
+  Sender sender() {
+    return new Sender();
+  }
+
+  /** See {@link Transport#afterPoll}. */
+  void afterPoll(Runnable action) {
+    transport.afterPoll(action);
+  }
+
+  @Override
+  public void arriving(Link<ToWorker> link) {
+    received(link, new ToLeader.Crossing());
   }
 
   @Override

@@ -9,6 +9,9 @@ import java.util.List;
 public sealed interface Effect {
   record Send(String worker, List<ToWorker> messages) implements Effect {}
 
+  /** See {@link dev.daybreak.scheduler.Command.PollLinks}. */
+  record PollLinks() implements Effect {}
+
   /** Replicate this. Only one is under way at a time, and what comes up meanwhile is the next. */
   record Append(Batch batch) implements Effect {}
 

@@ -396,6 +396,7 @@ public final class LeaderCore {
     switch (command) {
       case Command.Send(String worker, List<ToWorker> messages) ->
           effects.add(new Effect.Send(worker, messages));
+      case Command.PollLinks() -> effects.add(new Effect.PollLinks());
       case Command.StageComplete(String job, int stage, StageSummary summary) ->
           withUnfinished(job, run -> run.stageComplete(stage, summary));
       case Command.StageFailed(String job, int stage, ErrorCode code, String message) ->

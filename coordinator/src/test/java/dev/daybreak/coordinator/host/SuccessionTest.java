@@ -7,6 +7,7 @@ import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.wire.Link;
 import dev.daybreak.wire.NodeCredentials;
+import dev.daybreak.wire.Shared;
 import dev.daybreak.wire.Transport;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -20,6 +21,9 @@ import org.junit.jupiter.api.Timeout;
 class SuccessionTest {
   private record Idle(String peer) implements Link<ToWorker> {
     @Override
+    public void sendShared(Shared<? extends ToWorker> message) {}
+
+    @Override
     public void send(ToWorker message) {}
 
     @Override
@@ -32,8 +36,8 @@ class SuccessionTest {
   private final Succession succession =
       new Succession(credentials, linksTo("w2", "w3"), () -> now.toNanos());
 
-  private static WorkerLinks linksTo(String... workers) {
-    var links = new WorkerLinks();
+  private WorkerLinks linksTo(String... workers) {
+    var links = new WorkerLinks(transport);
     Stream.of(workers).map(Idle::new).forEach(links::opened);
     return links;
   }

@@ -315,7 +315,11 @@ final class World {
   }
 
   private void tell(Input... inputs) {
-    for (Effect effect : leader.step(now(), List.of(inputs))) {
+    List<Effect> effects = new ArrayList<>(leader.step(now(), List.of(inputs)));
+    if (effects.remove(new Effect.PollLinks())) {
+      effects.addAll(leader.step(now(), List.of(new Input.FromPool(new Event.LinksPolled()))));
+    }
+    for (Effect effect : effects) {
       if (effect instanceof Effect.Finished(String job)) {
         JobState state = status(job).state();
         assertThat(reported.computeIfAbsent(job, _ -> state)).isEqualTo(state);

@@ -26,6 +26,12 @@ public final class Samples {
   private static final int MAX_ROW_BYTES = 2 << 10;
   private static final int MAX_BYTES = 8 << 20;
 
+  /**
+   * A holder may send this many times its share of the bytes. It cannot see what tells its rows
+   * from other holders', so it should seldom have to shorten them.
+   */
+  private static final int SPARE_BYTES = 4;
+
   /** The most that a value takes in a message, but for its text. */
   private static final int VALUE_BYTES = 32;
 
@@ -41,19 +47,25 @@ public final class Samples {
     return values.stream().mapToInt(Samples::bytes).sum();
   }
 
-  /** Equal samples are added up first, so counts of few values stay exact. */
   static List<Sample> fitted(List<Sample> all) {
-    if (all.size() <= MAX_COUNT && totalBytes(all) <= MAX_BYTES) {
+    return fitted(all, MAX_COUNT);
+  }
+
+  /** At most so many. Equal samples are added up first, so counts of few values stay exact. */
+  static List<Sample> fitted(List<Sample> all, int count) {
+    int leastWidth = MAX_BYTES / MAX_COUNT;
+    int mostBytes = Math.clamp((long) SPARE_BYTES * leastWidth * count, MAX_ROW_BYTES, MAX_BYTES);
+    if (all.size() <= count && totalBytes(all) <= mostBytes) {
       return all;
     }
-    List<Sample> samples = thinned(addedUp(all), MAX_COUNT);
-    for (int width = MAX_BYTES / MAX_COUNT;
-        width < MAX_ROW_BYTES && totalBytes(samples) > MAX_BYTES;
+    List<Sample> samples = thinned(addedUp(all), count);
+    for (int width = mostBytes / count;
+        width < MAX_ROW_BYTES && totalBytes(samples) > mostBytes;
         width *= 2) {
       samples = shortened(samples, width);
     }
-    for (long bytes; (bytes = totalBytes(samples)) > MAX_BYTES; ) {
-      samples = thinned(samples, (int) ((long) samples.size() * MAX_BYTES / bytes));
+    for (long bytes; (bytes = totalBytes(samples)) > mostBytes; ) {
+      samples = thinned(samples, (int) ((long) samples.size() * mostBytes / bytes));
     }
     return samples;
   }
@@ -120,8 +132,11 @@ public final class Samples {
     List<Literal> values = new ArrayList<>();
     for (int room = width; room >= VALUE_BYTES && row.hasNext(); ) {
       Literal value = row.next();
-      if (value instanceof Literal.Text(var type, var text) && bytes(value) > room) {
-        values.add(new Literal.Text(type, start(text, room - VALUE_BYTES)));
+      if (bytes(value) > room) {
+        // The start of a nested value is no value, so that is left out.
+        if (value instanceof Literal.Text(var type, var text)) {
+          values.add(new Literal.Text(type, start(text, room - VALUE_BYTES)));
+        }
         break;
       }
       values.add(value);
@@ -141,9 +156,12 @@ public final class Samples {
   }
 
   private static int bytes(Literal value) {
-    return VALUE_BYTES
-        + (value instanceof Literal.Text text
-            ? text.value().getBytes(StandardCharsets.UTF_8).length
-            : 0);
+    String text =
+        switch (value) {
+          case Literal.Text each -> each.value();
+          case Literal.Nested each -> each.bytes();
+          case Literal.Null _, Literal.Exact _, Literal.Real _ -> "";
+        };
+    return VALUE_BYTES + text.getBytes(StandardCharsets.UTF_8).length;
   }
 }

@@ -34,6 +34,18 @@ public record Stage(
     return program.sink().buckets();
   }
 
+  /** Whether its samples are exact counts, none of which may be left out. */
+  public boolean hasExactSamples() {
+    return program.sink() instanceof Sink.Counted;
+  }
+
+  /** About the most counts that one holder's summary has, however little it holds. */
+  public int countsPerSummary() {
+    return program.sink() instanceof Sink.Counted counted && !counted.partition().isEmpty()
+        ? Math.max(buckets(), Sink.Counted.MAX_PARTITIONS)
+        : buckets();
+  }
+
   /** Whether its tasks send the output to the store. */
   public boolean uploads() {
     return program.sink() instanceof Sink.Upload;

@@ -257,7 +257,9 @@ public final class Cutter {
     WorkerShares shares =
         flow.isSingle() ? null : WorkerShares.of(this, flow.node(), sink, micros, splits.size());
     int tasks = shares == null ? splits.size() : pool.workers();
-    Sink sampling = shared ? sink : earlySamples.addTo(sink, flow.node(), tasks);
+    // The rows of a table have no order.
+    Sink sampling =
+        shared || query.output() != null ? sink : earlySamples.addTo(sink, flow.node(), tasks);
     return shares == null
         ? cut(flow.node(), sampling, splits, maxRange(splits.size(), micros), shared)
         : cut(flow.node(), sampling, shares.splits(), shares.maxRange(), shared);

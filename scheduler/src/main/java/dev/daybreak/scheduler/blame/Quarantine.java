@@ -85,7 +85,6 @@ public final class Quarantine {
     release(member);
     member.quarantinedUntil = Long.MIN_VALUE / 2;
     member.badKeys = false;
-    member.summaryPings = Tuning.SILENT_PINGS;
     member.storeSuspectUntil = Long.MIN_VALUE;
     member.accusedAt = Member.NEVER;
   }

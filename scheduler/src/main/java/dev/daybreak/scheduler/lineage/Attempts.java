@@ -1,6 +1,5 @@
 package dev.daybreak.scheduler.lineage;
 
-import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Priorities;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -13,7 +12,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -54,8 +52,7 @@ public final class Attempts {
 
   public void handOut(Worker worker, StageState stage, Range range, int priority, TaskKind kind) {
     if (stage.mutableDefined.add(worker)) {
-      state.outbox.send(
-          worker, new ToWorker.DefineStage(stage.id, stage.plan.program(), stage.inputIds));
+      state.outbox.send(worker, stage.definition);
     }
     stage.inputs.forEach(input -> announceHolders(worker, input));
     boolean alone = stage.suspects.anyIsolated(range);
@@ -96,9 +93,9 @@ public final class Attempts {
     if (told != null && told == stage.version) {
       return;
     }
-    List<Peer> news = stage.holdersSince(told == null ? 0 : told);
-    if (!news.isEmpty()) {
-      state.outbox.send(worker, new ToWorker.Holders(stage.id, news));
+    ToWorker.Holders news = stage.holdersSince(told == null ? 0 : told);
+    if (!news.holders().isEmpty()) {
+      state.outbox.send(worker, news);
     }
   }
 

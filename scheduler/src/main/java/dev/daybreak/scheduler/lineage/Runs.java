@@ -56,8 +56,9 @@ public final class Runs {
       stage.mutableHolders.remove(worker);
     }
     stage.version++;
-    // The worker may have been asked for this run's summary, and then no answer will come.
-    stage.summaryRound = null;
+    if (stage.summaryRound != null) {
+      stage.summaryRound.lostBy(worker);
+    }
     if (run.holders.isEmpty()) {
       stage.mutableRuns.remove(run.range);
       stage.splits.countRun(run.range, -1);

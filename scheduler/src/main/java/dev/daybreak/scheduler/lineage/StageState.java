@@ -5,6 +5,7 @@ import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.blame.Suspects;
 import dev.daybreak.scheduler.forecast.Overdue;
 import dev.daybreak.scheduler.forecast.Pace;
@@ -40,7 +41,7 @@ public final class StageState {
     int version;
   }
 
-  private record News(int from, int to, List<Peer> peers) {}
+  private record News(int from, int to, ToWorker.Holders message) {}
 
   final NavigableMap<Range, Run> mutableRuns = new TreeMap<>();
   final Map<Worker, Holding> mutableHolders = new LinkedHashMap<>();
@@ -52,6 +53,9 @@ public final class StageState {
   public final Stage plan;
   public final List<StageState> inputs;
   public final Map<Integer, StageId> inputIds;
+
+  /** One object for all workers, so that it is encoded once. */
+  final ToWorker.DefineStage definition;
 
   /** The number of stages on the longest path to a scan, itself included. */
   public final int depth;
@@ -83,7 +87,7 @@ public final class StageState {
   /** The {@link #version} up to which each worker knows its holders. */
   final Map<Worker, Integer> told = new HashMap<>();
 
-  private News lastNews = new News(0, 0, List.of());
+  private @Nullable News lastNews;
 
   /** Consumers that lack some of it. */
   final MissingInputs.Complaints complaints = new MissingInputs.Complaints();
@@ -97,8 +101,7 @@ public final class StageState {
   public boolean wanted;
   boolean reported;
   public boolean failed;
-  Summaries.@Nullable Round summaryRound;
-  int summariesUnsent;
+  @Nullable SummaryRound summaryRound;
 
   /** When it was added, or one of its tasks was last handed out. */
   public long lastHandedMicros;
@@ -121,6 +124,7 @@ public final class StageState {
     Map<Integer, StageId> ids = new TreeMap<>();
     plan.inputs().forEach(number -> ids.put(number, job.stage(number).id));
     this.inputIds = Collections.unmodifiableMap(ids);
+    this.definition = new ToWorker.DefineStage(id, plan.program(), inputIds);
     this.inputs = inputIds.keySet().stream().map(job::stage).distinct().toList();
     inputs.stream()
         .filter(input -> input.job.equals(job))
@@ -143,6 +147,16 @@ public final class StageState {
             .filter(slice -> !slice.whole())
             .mapToLong(Slice::bytes)
             .sum();
+  }
+
+  /**
+   * The worker has its program from an earlier session. That of a shared stage does not count, for
+   * it may number its inputs as another borrower did.
+   */
+  public void definedOn(Worker worker) {
+    if (job.shared == null) {
+      mutableDefined.add(worker);
+    }
   }
 
   /** Whether every split that anything needs of it has a run. */
@@ -206,18 +220,18 @@ public final class StageState {
 
   /**
    * The workers that have gained a run since that version. Every consumer is sent this, and most of
-   * them the same, so they share one list.
+   * them the same, so they share one message.
    */
-  List<Peer> holdersSince(int known) {
-    if (lastNews.from != known || lastNews.to != version) {
+  ToWorker.Holders holdersSince(int known) {
+    if (lastNews == null || lastNews.from != known || lastNews.to != version) {
       List<Peer> peers =
           holders.entrySet().stream()
               .filter(holder -> holder.getValue().version > known)
               .map(holder -> holder.getKey().peer)
               .toList();
-      lastNews = new News(known, version, peers);
+      lastNews = new News(known, version, new ToWorker.Holders(id, peers));
     }
-    return lastNews.peers;
+    return lastNews.message;
   }
 
   /** Whether a task could have had this range. */

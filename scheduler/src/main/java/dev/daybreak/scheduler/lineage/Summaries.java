@@ -1,13 +1,15 @@
 package dev.daybreak.scheduler.lineage;
 
+import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.StageSummary;
-import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
+import dev.daybreak.protocol.ToWorker.Summarize.Share;
 import dev.daybreak.scheduler.Command;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.blame.Quarantine;
 import dev.daybreak.scheduler.core.State;
+import dev.daybreak.scheduler.lineage.SummaryRound.Part;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,27 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Collects the summary of a complete stage from the holders of one exact cover of it. */
+/**
+ * Collects the summary of a complete stage from the holders of one exact cover of it.
+ *
+ * <p>Invariant: what the leader is sent does not grow with the pool. Holders share one budget of
+ * samples, and where their counts would be too many, some of them merge the others' first.
+ */
 public final class Summaries {
-  /** Bounds the memory of a round, whatever the number of holders. */
-  private static final int MAX_UNMERGED = 16;
-
-  /** One try at collecting. It is dropped if any holder loses a run of the stage. */
-  static final class Round {
-    private final StageState stage;
-    private final List<StageSummary> parts = new ArrayList<>();
-    private int awaited;
-
-    private Round(StageState stage) {
-      this.stage = stage;
-    }
-
-    private boolean current() {
-      return stage.summaryRound == this && !stage.job.ended;
-    }
-  }
-
-  private record Request(Round round, Worker holder, long ping) {}
+  private record Request(Part part, long ping) {}
 
   private final State state;
   private final Runs runs;
@@ -43,8 +32,8 @@ public final class Summaries {
   private final LateParts lateParts;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
 
-  /** The rounds in which an answer could not be sent, and when each is begun anew. */
-  private final Map<Round, Long> retries = new LinkedHashMap<>();
+  /** The parts whose answers could not be sent, and when each is asked for again. */
+  private final Map<Part, Long> retries = new LinkedHashMap<>();
 
   public Summaries(State state, Runs runs, Quarantine quarantine, LateParts lateParts) {
     this.runs = runs;
@@ -53,71 +42,81 @@ public final class Summaries {
     this.state = state;
   }
 
-  public void askIfComplete(StageState stage) {
-    if (!stage.wanted || stage.reported || stage.summaryRound != null || !stage.satisfied()) {
+  /** Once a stage has all its runs, asks about those that are not described, or reports it. */
+  public void advance(StageState stage) {
+    if (!stage.wanted || stage.reported || !stage.satisfied()) {
       return;
     }
     if (lateParts.mayBeSending(stage)) {
       lateParts.await(stage);
       return;
     }
-    Round round = new Round(stage);
-    stage.summaryRound = round;
-    exactCover(stage)
-        .forEach(
-            (holder, ranges) -> {
-              long request = state.newId();
-              requests.put(request, new Request(round, holder, state.ping));
-              round.awaited++;
-              state.outbox.send(holder, new ToWorker.Summarize(request, stage.id, ranges));
-            });
+    if (stage.summaryRound == null) {
+      stage.summaryRound = new SummaryRound(stage);
+    }
+    SummaryRound round = stage.summaryRound;
+    if (round.isComplete()) {
+      report(stage, round.merged());
+    } else if (round.hasGaps()) {
+      double weight = weightOfCover(stage);
+      int mostAnswers = Math.ceilDiv(state.tuning.countsPerStage(), stage.plan.countsPerSummary());
+      round.fillGaps(mostAnswers).forEach(part -> ask(part, weight));
+    }
   }
 
-  /** Invariant: each split counts once. Runs nest, so the outermost ones are an exact cover. */
-  private static Map<Worker, List<Range>> exactCover(StageState stage) {
-    Map<Worker, List<Range>> cover = new LinkedHashMap<>();
+  private void ask(Part part, double weightOfCover) {
+    StageState stage = part.round.stage;
+    List<Share> shares = new ArrayList<>();
+    part.shares.forEach(
+        (holder, held) -> {
+          double share = held.stream().mapToDouble(Summaries::weight).sum() / weightOfCover;
+          int samples =
+              stage.plan.hasExactSamples()
+                  ? Samples.MAX_COUNT
+                  : Math.clamp((long) (share * Samples.MAX_COUNT), 1, Samples.MAX_COUNT);
+          shares.add(new Share(holder.peer, held.stream().map(run -> run.range).toList(), samples));
+        });
+    Share own = shares.removeFirst();
+    long request = state.newId();
+    requests.put(request, new Request(part, state.ping));
+    state.outbox.send(
+        part.merger(),
+        new ToWorker.Summarize(request, stage.id, own.ranges(), own.samples(), shares));
+  }
+
+  /** Runs nest, so the outermost ones are an exact cover. */
+  private static double weightOfCover(StageState stage) {
+    double weight = 0;
     int next = 0;
     for (Run run : stage.runs.values()) {
       if (run.range.start() == next) {
-        cover.computeIfAbsent(run.holders.getFirst(), _ -> new ArrayList<>()).add(run.range);
+        weight += weight(run);
         next = run.range.end();
       }
     }
-    if (next != stage.splits.count()) {
-      throw new IllegalStateException("The runs of " + stage.id + " stop at split " + next);
-    }
-    return cover;
+    return weight;
+  }
+
+  private static double weight(Run run) {
+    return (double) Math.max(1, run.bytes);
   }
 
   public void answered(ToLeader.Summarized answer) {
-    Request request = requests.remove(answer.request());
-    if (request == null) {
-      return;
+    if (requests.remove(answer.request()) instanceof Request(Part part, _)) {
+      advanced(part.merger());
+      if (part.isAwaited()) {
+        part.round.answered(part, answer.summary(), answer.without());
+        state.jobs.touch(part.round.stage.job);
+      }
     }
-    advanced(request.holder);
-    if (!request.round.current()) {
-      return;
-    }
-    Round round = request.round;
-    round.parts.add(answer.summary());
-    if (--round.awaited > 0 && round.parts.size() < MAX_UNMERGED) {
-      return;
-    }
-    StageSummary merged = StageSummary.merge(round.parts);
-    round.parts.clear();
-    if (round.awaited > 0) {
-      round.parts.add(merged);
-      return;
-    }
-    StageState stage = round.stage;
+  }
+
+  private void report(StageState stage, StageSummary summary) {
     stage.summaryRound = null;
-    if (stage.wanted) {
-      stage.reported = true;
-      stage.stats.finishedMicros = state.now;
-      state.jobs.touchLineage(stage.job);
-      state.shared.announce(
-          stage, new Command.StageComplete(stage.job.id, stage.plan.id(), merged));
-    }
+    stage.reported = true;
+    stage.stats.finishedMicros = state.now;
+    state.jobs.touchLineage(stage.job);
+    state.shared.announce(stage, new Command.StageComplete(stage.job.id, stage.plan.id(), summary));
   }
 
   /**
@@ -125,47 +124,61 @@ public final class Summaries {
    * stage if that has been tried enough.
    */
   public Optional<StageState> unsent(long id) {
-    Request request = requests.remove(id);
-    return request != null
-            && request.round.current()
-            && retries.putIfAbsent(request.round, state.now + Tuning.RETRY_MICROS) == null
-            && ++request.round.stage.summariesUnsent >= Tuning.STRIKES
-        ? Optional.of(request.round.stage)
+    if (!(requests.remove(id) instanceof Request(Part part, _)) || !part.isAwaited()) {
+      return Optional.empty();
+    }
+    // Holders that fail together are one try.
+    boolean newTry = retries.keySet().stream().noneMatch(other -> other.round == part.round);
+    retries.put(part, state.now + Tuning.RETRY_MICROS);
+    return newTry && ++part.round.unsent >= Tuning.STRIKES
+        ? Optional.of(part.round.stage)
         : Optional.empty();
   }
 
   public void retryDue() {
     retries.forEach(
-        (round, dueMicros) -> {
-          if (round.current() && dueMicros <= state.now) {
-            round.stage.summaryRound = null;
-            state.jobs.touch(round.stage.job);
+        (part, dueMicros) -> {
+          if (part.isAwaited() && dueMicros <= state.now) {
+            disband(part);
           }
         });
-    retries.keySet().removeIf(round -> !round.current());
+    retries.keySet().removeIf(part -> !part.isAwaited());
+  }
+
+  private void disband(Part part) {
+    part.round.disband(part);
+    state.jobs.touch(part.round.stage.job);
   }
 
   public boolean isOwedBy(Worker holder) {
-    return requests.values().stream().anyMatch(request -> request.holder == holder);
+    return requests.values().stream()
+        .anyMatch(request -> request.part.merger() == holder && request.part.isAwaited());
   }
 
   /** Slow is not dead: a holder that gets on with one request has more time for all. */
   public void advanced(Worker holder) {
     holder.summarizedAtPing = state.ping;
+    holder.heardAtPing = state.ping;
   }
 
   /** A worker whose disk hangs still answers pings. Runs that it cannot describe are lost. */
   public void giveUpOverdue() {
-    requests.values().removeIf(request -> !request.round.current());
+    requests.values().removeIf(request -> !request.part.isAwaited());
     for (Request request : requests.values()) {
-      // Counted in pings, like all silence.
-      if (state.ping - Math.max(request.ping, request.holder.summarizedAtPing)
-          >= Tuning.RETURN_MICROS / Tuning.PING_MICROS
-              + request.holder.member.summaryPings
-              - Tuning.SILENT_PINGS) {
-        Worker holder = request.holder;
+      Part part = request.part;
+      Worker holder = part.merger();
+      // Only pings that it has answered count, so no time on a slow link does.
+      long micros =
+          (holder.lastPingAnswered - Math.max(request.ping, holder.summarizedAtPing))
+              * Tuning.PING_MICROS;
+      if (micros < Tuning.RETURN_MICROS || !part.isAwaited()) {
+        continue;
+      }
+      if (part.shares.size() > 1) {
+        disband(part);
+      } else {
         runs.drop(
-            holder, holder.runs.stream().filter(run -> run.stage == request.round.stage).toList());
+            holder, holder.runs.stream().filter(run -> run.stage == part.round.stage).toList());
         quarantine.impose(holder, "it does not describe its runs");
       }
     }

@@ -1,6 +1,7 @@
 package dev.daybreak.scheduler.membership;
 
 import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Event;
@@ -41,6 +42,7 @@ public final class Adoption {
   private boolean inheritedAny;
   private int expectedWorkers;
   private long lastRegistration;
+  private long pingAtLastRegistration;
 
   public Adoption(State state, Runs runs, Attempts attempts) {
     this.state = state;
@@ -121,9 +123,15 @@ public final class Adoption {
     // One that keeps registering must not keep the jobs waiting.
     if (open && heard.add(worker.name())) {
       lastRegistration = state.now;
+      pingAtLastRegistration = state.ping;
     }
     inventory.jobs().forEach(id -> adoptJob(worker, id));
     inventory.runs().forEach(held -> adoptRuns(worker, held));
+    for (StageId program : inventory.programs()) {
+      if (state.jobs.find(program) instanceof StageState stage) {
+        stage.definedOn(worker);
+      }
+    }
     for (ToLeader.HeldTask task : inventory.tasks()) {
       StageState stage = state.jobs.find(task.run().stage());
       if (stage != null && stage.fits(task.run().range())) {
@@ -170,13 +178,18 @@ public final class Adoption {
     }
   }
 
+  /** Pings show that the leader has read its links meanwhile, and was not merely busy. */
+  private boolean noMoreAreComing() {
+    return state.now - lastRegistration >= Tuning.STUCK_MICROS
+        && state.ping - pingAtLastRegistration >= Tuning.PINGS_IN_FLIGHT;
+  }
+
   /** Lets the inherited jobs go on once all the workers are back, or no more are coming. */
   public void closeIfHeard() {
     int registered = state.pool.live.size();
     if (open
         && registered > 0
-        && ((expectedWorkers > 0 && registered >= expectedWorkers)
-            || state.now - lastRegistration >= Tuning.STUCK_MICROS)) {
+        && ((expectedWorkers > 0 && registered >= expectedWorkers) || noMoreAreComing())) {
       open = false;
       state.jobs.all().forEach(state.jobs::touchLineage);
     }

@@ -5,19 +5,20 @@ import dev.daybreak.scheduler.Command;
 import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.core.State;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Notices silent workers, and a leader that has lost touch with the pool.
  *
- * <p>Silence is counted in unanswered pings, not in time. A leader that is paused, or whose clock
- * jumps, sends no pings meanwhile, and so suspects nobody when it wakes.
+ * <p>Invariant: the leader's own lag is nobody's silence. Silence is counted in pings, and no ping
+ * is sent until the last has been written and the links have been read since. So a leader that is
+ * paused, short of a core or flooded with messages suspects nobody for that.
  */
 public final class Liveness {
 
   private final State state;
   private long nextPing;
+  private boolean awaitsPoll;
   private long nextOffer;
 
   /** When a split last waited for a slot. */
@@ -41,27 +42,27 @@ public final class Liveness {
   }
 
   /** Pings the workers if it is time to, and returns those that have been silent too long. */
-  public List<Worker> ping(int expectedWorkers, Predicate<Worker> owesSummary) {
-    if (state.now < nextPing) {
+  public List<Worker> ping(int expectedWorkers) {
+    if (state.now < nextPing || awaitsPoll) {
       return List.of();
     }
     nextPing = state.now + Tuning.PING_MICROS;
     List<Worker> silent =
-        state.pool.live.stream().filter(worker -> isSilent(worker, owesSummary)).toList();
-    silent.stream().filter(owesSummary).forEach(worker -> worker.member.doubleSummaryPings());
+        state.pool.live.stream()
+            .filter(worker -> state.ping - worker.heardAtPing >= Tuning.SILENT_PINGS)
+            .toList();
     int poolSize = Math.max(expectedWorkers, state.pool.live.size() - silent.size());
     ToWorker ping = new ToWorker.Ping(++state.ping, poolSize);
     state.pool.live.forEach(worker -> state.outbox.send(worker, ping));
+    state.outbox.add(new Command.PollLinks());
+    awaitsPoll = true;
     handOverIfCutOff(poolSize);
     handOverIfHeldUp();
     return silent;
   }
 
-  /** Heartbeats queue behind a summary, which on a slow link may take long to cross. */
-  private boolean isSilent(Worker worker, Predicate<Worker> owesSummary) {
-    long pings = state.ping - Math.max(worker.lastPingAnswered, worker.summarizedAtPing);
-    return pings >= Tuning.SILENT_PINGS
-        && (pings >= worker.member.summaryPings || !owesSummary.test(worker));
+  public void linksPolled() {
+    awaitsPoll = false;
   }
 
   /** A worker that this leader lacks may do what its own cannot. */

@@ -1,6 +1,5 @@
 package dev.daybreak.scheduler.membership;
 
-import dev.daybreak.scheduler.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /** What is remembered of a worker's name from one session to the next. */
@@ -46,15 +45,8 @@ public final class Member {
   /** When its last session ended. */
   long lostAt = Long.MIN_VALUE / 2;
 
-  /** The pings that it may leave unanswered while it owes a summary. */
-  public int summaryPings = Tuning.SILENT_PINGS;
-
   Member(String name) {
     this.name = name;
-  }
-
-  void doubleSummaryPings() {
-    summaryPings = (int) Math.min(2L * summaryPings, Tuning.MEMORY_MICROS / Tuning.PING_MICROS);
   }
 
   public @Nullable Worker live() {

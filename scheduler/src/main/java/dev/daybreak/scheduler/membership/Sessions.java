@@ -3,8 +3,10 @@ package dev.daybreak.scheduler.membership;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Command;
+import dev.daybreak.scheduler.Tuning;
 import dev.daybreak.scheduler.blame.Crashes;
 import dev.daybreak.scheduler.core.Micros;
+import dev.daybreak.scheduler.core.Pacer;
 import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.lineage.Attempt;
 import dev.daybreak.scheduler.lineage.Attempts;
@@ -36,6 +38,7 @@ public final class Sessions {
   private final Adoption adoption;
   private final ReplicationPolicy replicationPolicy;
   private final Set<String> newlyLost = new LinkedHashSet<>();
+  private final Pacer announcements = new Pacer();
 
   public Sessions(
       State state,
@@ -66,6 +69,10 @@ public final class Sessions {
   public Worker begin(Member member, ToLeader.Register register) {
     Worker worker = new Worker(member, register);
     worker.lastPingAnswered = state.ping;
+    worker.heardAtPing = state.ping;
+    if (member.session instanceof Worker last && last.incarnation == worker.incarnation) {
+      replicationPolicy.returned(last);
+    }
     member.session = worker;
     newlyLost.remove(member.name);
     state.pool.statusChanged(worker);
@@ -131,9 +138,10 @@ public final class Sessions {
     return (long) micros;
   }
 
-  /** Tells the workers whom not to wait for. Call before any new holders are announced. */
+  /** Tells the workers whom not to wait for. Many losses at once make few messages. */
   public void announceLosses() {
-    if (!newlyLost.isEmpty()) {
+    if (!newlyLost.isEmpty() && announcements.isDue(state.now)) {
+      announcements.charge(state.now, state.pool.live.size() * Tuning.LOOK_MICROS);
       ToWorker news = new ToWorker.PeersLost(List.copyOf(newlyLost));
       newlyLost.clear();
       state.pool.live.forEach(worker -> state.outbox.send(worker, news));

@@ -34,6 +34,15 @@ public final class Worker {
   public boolean live = true;
   public long lastPingAnswered;
 
+  /** The last ping that had been sent when it last gave a sign of life. */
+  public long heardAtPing;
+
+  /** It lives, but is far behind the others in answering pings. */
+  public boolean lagging;
+
+  /** The most pings by which half of the pool has been behind since this worker last was not. */
+  long commonLag;
+
   /** When it last got on with a summary. */
   public long summarizedAtPing;
 
@@ -82,7 +91,7 @@ public final class Worker {
 
   /** Whether it may be given tasks. Its runs count as long as it is live. */
   public boolean usable() {
-    return live && !member.draining && !member.quarantined;
+    return live && !lagging && !member.draining && !member.quarantined;
   }
 
   /** Its tasks that have no slot and have not been asked back, oldest first. */

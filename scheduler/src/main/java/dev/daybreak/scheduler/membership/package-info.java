@@ -4,6 +4,7 @@
  * <ul>
  *   <li>{@code Pool} has a {@code Member} for each name, and a {@code Worker} for each session.
  *   <li>{@code Liveness}: when a worker is given up, and when the leader hands over.
+ *   <li>{@code Laggards}: when one on a slow link is worked round.
  *   <li>{@code Sessions}: what is forgotten when one goes.
  *   <li>{@code Adoption}: what a registering worker brings, and how long a new leader waits.
  *   <li>{@code Draining}: emptying one that is to be stopped.

@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicationPolicy {
 
+  private record Loss(Worker worker, long atMicros) {}
+
   private final State state;
   private final Ranking ranking;
   private final Replicator replicator;
-  private final Deque<Long> lossTimes = new ArrayDeque<>();
+  private final Deque<Loss> losses = new ArrayDeque<>();
 
   public ReplicationPolicy(State state, Ranking ranking, Replicator replicator) {
     this.state = state;
@@ -41,10 +43,15 @@ public final class ReplicationPolicy {
     if (worker.member.drained) {
       return;
     }
-    lossTimes.add(state.now);
-    if (lossTimes.size() > Tuning.SAMPLES + 1) {
-      lossTimes.removeFirst();
+    losses.add(new Loss(worker, state.now));
+    if (losses.size() > Tuning.SAMPLES + 1) {
+      losses.removeFirst();
     }
+  }
+
+  /** The process of this session is back with all that it held, so it was no loss. */
+  public void returned(Worker worker) {
+    losses.removeIf(loss -> loss.worker == worker);
   }
 
   /** Call when a run is made, and when it loses a holder. */
@@ -171,9 +178,9 @@ public final class ReplicationPolicy {
   /** Of one worker. */
   private double lossesPerMicro() {
     double perMicro = state.tuning.lossesPerWorkerHour() / Micros.HOUR;
-    if (lossTimes.size() == Tuning.SAMPLES + 1) {
+    if (losses.size() == Tuning.SAMPLES + 1) {
       // A minute at least, so that a rack that goes at once is not taken for a steady rate.
-      double window = Math.max(Micros.MINUTE, state.now - lossTimes.getFirst());
+      double window = Math.max(Micros.MINUTE, state.now - losses.getFirst().atMicros);
       perMicro = Math.max(perMicro, Tuning.SAMPLES / window / state.pool.live.size());
     }
     return perMicro;

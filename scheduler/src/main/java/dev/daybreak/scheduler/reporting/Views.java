@@ -11,6 +11,7 @@ import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Adoption;
 import dev.daybreak.scheduler.membership.Draining;
+import dev.daybreak.scheduler.membership.Laggards;
 import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Worker;
 import dev.daybreak.scheduler.sharing.Team;
@@ -243,7 +244,7 @@ public final class Views {
   private static @Nullable String reasonOf(Worker worker) {
     Member member = worker.member;
     if (!member.draining || member.drained) {
-      return member.quarantined ? member.quarantinedFor : null;
+      return whySuspect(member);
     }
     return Stream.concat(
             worker.attempts.stream()
@@ -272,6 +273,13 @@ public final class Views {
     if (member.draining) {
       return member.drained ? PoolView.State.DRAINED : PoolView.State.DRAINING;
     }
-    return member.quarantined ? PoolView.State.SUSPECT : PoolView.State.UP;
+    return whySuspect(member) == null ? PoolView.State.UP : PoolView.State.SUSPECT;
+  }
+
+  private static @Nullable String whySuspect(Member member) {
+    if (!(member.live() instanceof Worker worker)) {
+      return null;
+    }
+    return member.quarantined ? member.quarantinedFor : worker.lagging ? Laggards.REASON : null;
   }
 }

@@ -148,6 +148,7 @@ final class Leadership {
         messages.forEach(message -> world.promises.sending(replica, worker, message));
         host.send(worker, epoch, messages);
       }
+      case Effect.PollLinks() -> after(world.latency(), () -> hear(new Event.LinksPolled()));
       case Effect.Append(Batch batch) -> world.time.after(world.latency(), () -> append(batch));
       case Effect.Testify() -> testify(() -> {});
       case Effect.Run(BlockingCall call) -> run(call);

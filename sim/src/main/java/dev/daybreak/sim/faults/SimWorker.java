@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.KeySketch;
+import dev.daybreak.plan.stage.PackedSummary;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.StageSummary;
@@ -214,6 +215,9 @@ final class SimWorker {
       case Command.Cancel(long task) ->
           life.after(world.latency(), () -> stop(task, ErrorCode.CANCELLED, 0));
       case Command.Summarize order -> life.after(world.latency(), () -> summarize(order));
+      case Command.AskSummary ask -> transfers.summarize(ask);
+      case Command.MergeSummaries merge ->
+          life.after(world.latency(), () -> handle(merge.answer()));
       case Command.Delete(long file) -> {
         world.promises.deleting(this, file);
         disk.remove(file);
@@ -343,6 +347,8 @@ final class SimWorker {
       }
       parts.add(file.summary());
     }
-    handle(new Event.Summarized(order.request(), StageSummary.merge(parts)));
+    handle(
+        new Event.Summarized(
+            order.request(), PackedSummary.of(StageSummary.merge(parts), order.samples())));
   }
 }

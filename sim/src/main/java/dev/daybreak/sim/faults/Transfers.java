@@ -4,6 +4,8 @@ import static dev.daybreak.sim.Timeline.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.stage.PackedSummary;
+import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
@@ -56,6 +58,25 @@ final class Transfers {
       store.run();
       self.handle(new Event.Listed(list.request(), usable, sent));
     };
+  }
+
+  void summarize(Command.AskSummary ask) {
+    Event refused = new Event.SummaryRefused(ask.request());
+    ask(
+        ask.share().holder(),
+        refused,
+        peer -> {
+          List<StageSummary> parts = new ArrayList<>();
+          for (Range range : ask.share().ranges()) {
+            SimFile run = peer.serve(new RunId(ask.stage(), range));
+            if (run == null || run.corrupt) {
+              return () -> self.handle(refused);
+            }
+            parts.add(run.summary());
+          }
+          var summary = PackedSummary.of(StageSummary.merge(parts), ask.share().samples());
+          return () -> self.handle(new Event.Summarized(ask.request(), summary));
+        });
   }
 
   void fetch(Command.Fetch fetch) {

@@ -52,7 +52,9 @@ final class World {
     this.random = new SplittableRandom(seed);
     this.tracer = tracer;
     // Jobs this short are not copied, unless the scheduler assumes extremes.
-    tuning = Tuning.DEFAULT.withLossRate(pick(List.of(0.0, 0.01, 1e9)));
+    Tuning copying = Tuning.DEFAULT.withLossRate(pick(List.of(0.0, 0.01, 1e9)));
+    // Nor do so few workers merge each other's summaries, unless the leader takes only two.
+    tuning = seed % 2 == 0 ? copying.withCountsPerStage(2 * Recipe.KEYS) : copying;
   }
 
   boolean chance(double probability) {

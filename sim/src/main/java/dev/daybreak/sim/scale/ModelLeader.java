@@ -149,6 +149,7 @@ final class ModelLeader {
     for (Command command : commands) {
       switch (command) {
         case Command.Send send -> sends.add(send);
+        case Command.PollLinks() -> events.add(new Event.LinksPolled());
         case Command.StageComplete(String id, int stage, _) -> {
           if (logged.get(id) instanceof ModelJob job) {
             time.after(delays.stepMicros(), () -> advance(job, stage));

@@ -162,7 +162,8 @@ final class ModelWorker {
             poolSize,
             jobs,
             held,
-            underWay));
+            underWay,
+            List.of()));
     gatherWhatLacked();
   }
 

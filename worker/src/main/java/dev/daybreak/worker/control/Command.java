@@ -1,5 +1,6 @@
 package dev.daybreak.worker.control;
 
+import dev.daybreak.plan.stage.PackedSummary;
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.protocol.Peer;
@@ -8,6 +9,7 @@ import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.TaskKind;
 import dev.daybreak.protocol.ToLeader;
+import dev.daybreak.protocol.ToWorker;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +99,20 @@ public sealed interface Command {
    * Merge the summaries of these runs. Answered by {@link Event.Summarized} or {@link
    * Event.SummaryFailed}.
    */
-  record Summarize(long request, List<Long> files) implements Command {}
+  record Summarize(long request, List<Long> files, int samples) implements Command {}
+
+  /**
+   * Answer with {@link Event.Summarized}, or {@link Event.SummaryRefused} if the peer gives none.
+   */
+  record AskSummary(long request, StageId stage, ToWorker.Summarize.Share share)
+      implements Command {}
+
+  /** Answer with {@link Event.Summarized}, from a thread that may take its time. */
+  record MergeSummaries(long request, List<PackedSummary> parts, int samples) implements Command {
+    public Event.Summarized answer() {
+      return new Event.Summarized(request, PackedSummary.of(PackedSummary.merge(parts), samples));
+    }
+  }
 
   record Delete(long file) implements Command {}
 

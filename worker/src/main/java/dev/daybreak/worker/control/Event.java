@@ -2,7 +2,7 @@ package dev.daybreak.worker.control;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.stage.KeySketch;
-import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.plan.stage.PackedSummary;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.ToWorker;
@@ -88,7 +88,9 @@ public sealed interface Event {
   /** A {@link Command.Summarize} is taking long, and has just read another file. */
   record Summarizing() implements Event {}
 
-  record Summarized(long request, StageSummary summary) implements Event {}
+  record Summarized(long request, PackedSummary summary) implements Event {}
+
+  record SummaryRefused(long request) implements Event {}
 
   /** One of the files of a {@link Command.Summarize} could not be read. */
   record SummaryFailed(long request, long file) implements Event {}

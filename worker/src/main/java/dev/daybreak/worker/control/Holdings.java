@@ -121,6 +121,13 @@ final class Holdings {
     return inventory;
   }
 
+  List<StageId> programs() {
+    return stages().stream()
+        .filter(stage -> stage.definition != null)
+        .map(stage -> stage.id)
+        .toList();
+  }
+
   private void letGo(Blob run) {
     for (Need need : run.stage.needs) {
       if (need.tasks == 0 && run.references > 1) {

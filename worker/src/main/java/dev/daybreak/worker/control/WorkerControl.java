@@ -100,6 +100,7 @@ public final class WorkerControl {
       case Event.TaskStopped stopped -> tasks.stopped(stopped);
       case Event.Summarizing() -> out.tell(new ToLeader.Summarizing());
       case Event.Summarized merged -> summaries.merged(merged.request(), merged.summary());
+      case Event.SummaryRefused(long request) -> summaries.refused(request);
       case Event.SummaryFailed(long request, long file) -> summaries.failed(request, file);
     }
     tasks.advance();
@@ -192,7 +193,8 @@ public final class WorkerControl {
             poolSize,
             holdings.jobNames(),
             holdings.inventory(),
-            tasks.inventory()));
+            tasks.inventory(),
+            holdings.programs()));
     tasks.tellWhichArePaused();
     if (excessBytes > 0) {
       out.tell(new ToLeader.OverMemory(excessBytes));

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 /** Carries out the commands that ask peers for something. Any thread may call it; none waits. */
 public final class PeerClient implements AutoCloseable {
   private static final int MOST_BUSY_IN_BACKGROUND = 4;
+  private static final int MOST_SUMMARIZED_PEERS = 32;
   private static final int FIRST_RELAY_WAIT_MILLIS = 5;
   private static final int LAST_RELAY_WAIT_MILLIS = 200;
   private static final int MOST_RELAY_TRIES = 50;
@@ -28,6 +29,7 @@ public final class PeerClient implements AutoCloseable {
   // Replies come in order, so what no task waits for has connections of its own.
   private final TaskConnections forTasks;
   private final Connections background;
+  private final Connections forSummaries;
 
   /**
    * Keeps up to {@code mostOpen} connections for tasks, as many for passing, and half as many for
@@ -46,6 +48,8 @@ public final class PeerClient implements AutoCloseable {
     transport = new Transport(credentials, "fetch", 1);
     forTasks = new TaskConnections(transport, store, disk, mostOpen);
     background = new Connections(transport, store, disk, MOST_BUSY_IN_BACKGROUND, mostOpen / 2);
+    forSummaries =
+        new Connections(transport, store, disk, MOST_SUMMARIZED_PEERS, MOST_SUMMARIZED_PEERS);
   }
 
   public void list(Command.ListRuns order) {
@@ -111,6 +115,11 @@ public final class PeerClient implements AutoCloseable {
             new Request.Copy(order.run()), order.file(), 0, Connection.TURN_BYTES, all, events));
   }
 
+  public void summarize(Command.AskSummary order) {
+    Call call = PeerSummaries.call(order, events);
+    transport.executor().execute(() -> forSummaries.call(order.share().holder(), call));
+  }
+
   public void disconnect(String peer) {
     transport
         .executor()
@@ -118,6 +127,7 @@ public final class PeerClient implements AutoCloseable {
             () -> {
               forTasks.disconnect(peer);
               background.disconnect(peer);
+              forSummaries.disconnect(peer);
             });
   }
 

@@ -49,6 +49,7 @@ public final class PeerServer extends ByteToMessageDecoder {
   private final DiskWork disk;
   private final PieceSizes sizes;
   private final Deque<Request> requests = new ArrayDeque<>();
+  private @Nullable Request answering;
   private @Nullable Outgoing outgoing;
   private int unflushedBytes;
   private @Nullable ChannelFuture lastWrite;
@@ -99,7 +100,8 @@ public final class PeerServer extends ByteToMessageDecoder {
         channel.config().setAutoRead(requests.size() < MOST_QUEUED_REQUESTS);
         while (unflushedBytes < PieceSizes.SHORT_BYTES
             && nextStep() instanceof Supplier<List<ByteBuf>> step) {
-          if (outgoing != null && outgoing.readsDisk()) {
+          if (answering instanceof Request.Summarize
+              || (outgoing != null && outgoing.readsDisk())) {
             var _ = flush();
             sendFromDisk(step);
             return;
@@ -130,7 +132,8 @@ public final class PeerServer extends ByteToMessageDecoder {
       return () -> List.of(piece(blocks));
     }
     endReply();
-    return switch (requests.poll()) {
+    answering = requests.poll();
+    return switch (answering) {
       case null -> null;
       case Request.ListRuns(StageId stage) -> () -> alone(new Reply.Runs(host.heldRuns(stage)));
       case Request.ListWithBlocks(StageId stage, int from, int to, Range splits) -> {
@@ -138,6 +141,7 @@ public final class PeerServer extends ByteToMessageDecoder {
         Outgoing blocks = ownRuns(new Request.Buckets(stage, from, to, listing.chosen()));
         yield () -> beginOrOnlyList(blocks, listing);
       }
+      case Request.Summarize wanted -> () -> alone(PeerSummaries.reply(wanted, host, store));
       case Request.Buckets buckets -> {
         Outgoing blocks = ownRuns(buckets);
         yield () -> begin(blocks, blocks.header(false));

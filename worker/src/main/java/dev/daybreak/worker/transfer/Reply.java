@@ -1,6 +1,7 @@
 package dev.daybreak.worker.transfer;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.daybreak.plan.stage.PackedSummary;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import java.util.List;
@@ -32,6 +33,8 @@ sealed interface Reply {
 
   /** The runs that a holder has, and those of them that it chose to send. */
   record Listing(List<Range> held, List<Range> chosen) {}
+
+  record Summary(PackedSummary summary) implements Reply {}
 
   record AskPeer(Peer peer) implements Reply {}
 
