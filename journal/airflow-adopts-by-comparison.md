@@ -30,6 +30,7 @@ three things.
   of their own, which may differ if the table's latest commit is the job's.
 - **The output** of a job that succeeded. An object must still be the job's. A table must have the
   job's commit in its history, all of that commit's files, and no later deletes.
+  If the job replaced all rows, its commit must be the latest.
 
 If all are the same, a new job would publish the same, and the try follows the old one. Otherwise
 it cancels that and submits another. If the cancel comes too late, the task fails and names the

@@ -44,3 +44,11 @@ def test_a_table_has_changed_only_once_the_job_would_find_or_leave_it_otherwise(
     assert cluster.client.compare(doubled, from_itself, **append) == ["input"]
     run(cluster, one_city, **city("Oslo"))
     assert cluster.client.compare(oslo, one_city, **city("Oslo")) == ["output"]
+
+
+def test_a_table_that_the_job_replaced_has_changed_with_any_later_commit(cluster: Cluster) -> None:
+    nothing = "SELECT 1 AS n WHERE false"
+    job = run(cluster, nothing, output="lake.emptied", overwrite=True)
+    assert cluster.client.compare(job, nothing, output="lake.emptied") == []
+    run(cluster, "SELECT 2 AS n", output="lake.emptied", mode="append")
+    assert cluster.client.compare(job, nothing, output="lake.emptied") == ["output"]

@@ -293,8 +293,13 @@ public final class Submitter {
         job.input() instanceof InputDigest(String outputTable, String rest)
             && rest.equals(now.rest())
             && (outputTable.equals(now.outputTable()) || published == CommittedRows.LATEST);
-    return new Comparison(
-        false, !sameInput, job.state() == JobState.SUCCEEDED && published == CommittedRows.CHANGED);
+    // A new job that replaces all rows would also remove those that others have added since.
+    boolean replacesAll =
+        job.submission().overwrite()
+            || (request.write() != null && request.write().mode() == TableWrite.Mode.OVERWRITE);
+    boolean sameOutput =
+        published == CommittedRows.LATEST || (published == CommittedRows.INTACT && !replacesAll);
+    return new Comparison(false, !sameInput, job.state() == JobState.SUCCEEDED && !sameOutput);
   }
 
   private CommittedRows published(LoggedJob job, @Nullable Grants grants) {
