@@ -2,5 +2,6 @@
 
 from .client import Client
 from .model import DaybreakError, Job, JobFailed, Pool, Refused, State, Table, Unreachable
+from .rows import Rows
 
-__all__ = ["Client", "DaybreakError", "Job", "JobFailed", "Pool", "Refused", "State", "Table", "Unreachable"]
+__all__ = ["Client", "DaybreakError", "Job", "JobFailed", "Pool", "Refused", "Rows", "State", "Table", "Unreachable"]

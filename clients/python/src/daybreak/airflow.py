@@ -15,7 +15,7 @@ from asgiref.sync import sync_to_async
 
 from .airflow_plugin import JOB_ENDED
 from .airflow_tries import OUTPUT_AS_WRITTEN, Tries
-from .client import Client, Parameter, WriteMode
+from .client import Client, Dialect, Parameter, WriteMode
 from .model import Job, JobFailed, Refused, Table, Unreachable
 
 POLL_S = 5
@@ -46,6 +46,7 @@ class DaybreakOperator(BaseOperator):
         overwrite: bool = False,
         mode: WriteMode | None = None,
         partition_by: Sequence[str] = (),
+        dialect: Dialect | None = None,
         cluster_file: str | None = None,
         deferrable: bool = False,
         **kwargs: Any,
@@ -61,6 +62,7 @@ class DaybreakOperator(BaseOperator):
         self.overwrite = overwrite
         self.mode = mode
         self.partition_by = partition_by
+        self.dialect = dialect
         self.cluster_file = cluster_file
         self.deferrable = deferrable
         self._tries: Tries | None = None
@@ -151,6 +153,7 @@ class DaybreakOperator(BaseOperator):
             "after": self.after,
             "mode": self.mode,
             "partition_by": self.partition_by,
+            "dialect": self.dialect,
         }
 
 

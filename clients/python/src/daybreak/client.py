@@ -1,5 +1,6 @@
 """Submits, follows and cancels jobs."""
 
+import base64
 import os
 import re
 import time
@@ -10,17 +11,22 @@ from dataclasses import asdict
 from datetime import date, datetime
 from decimal import Decimal
 from enum import Enum
+from importlib import import_module
 from pathlib import Path
 from typing import Any, Literal, Self
 from urllib.parse import quote, urlencode
 
 from .connection import LeaderConnection, read_cluster_file
 from .model import Job, Pool, State, Table, Unreachable
+from .rows import Rows
 
 Parameter = str | int | float | bool | Decimal | date
 Location = str | os.PathLike[str]
+Dialect = Literal["duckdb", "spark"]
 WriteMode = Literal["create", "append", "overwrite_partitions", "overwrite"]
 
+ROWS = "rows:"
+PARQUET_ROWS = "rows:parquet"
 POLL_S = 10.0
 MAX_WAIT_S = 30.0
 # A subclass may show itself in any way, so each value is written as its base type would be. A subtype comes first.
@@ -64,12 +70,13 @@ class Client:
         overwrite: bool = False,
         mode: WriteMode | None = None,
         partition_by: Sequence[str] = (),
+        dialect: Dialect | None = None,
     ) -> Job:
         """Return the job once it is durable. The same `key` from the same team gives the same job.
 
         `mode` and `partition_by` are for an output that is a table: `iceberg:FOLDER` or `NAMESPACE.TABLE`.
         """
-        submission = _request(sql, output, tables, parameters, after, mode, partition_by) | {
+        submission = _request(sql, output, tables, parameters, after, mode, partition_by, dialect) | {
             "team": team,
             "name": name,
             # Without a key, a request that is repeated after a lost reply would make a second job.
@@ -83,6 +90,35 @@ class Client:
             advice = f"To try again without making a second job, submit it with the key {submission['key']}."
             raise Unreachable(f"{error}\n{advice}") from error
 
+    def query(self, sql: str, **options: Any) -> Rows:
+        """Run a query, with the options of `submit`, and return its rows. Raise `JobFailed` if it fails."""
+        return self.rows(self._run(sql, ROWS, options))
+
+    def query_arrow(self, sql: str, **options: Any) -> Any:
+        """The same as a `pyarrow.Table`, which needs that package."""
+        pa, pq = import_module("pyarrow"), import_module("pyarrow.parquet")
+        pieces = self._pages(self._run(sql, PARQUET_ROWS, options), "file")
+        return pq.ParquetFile(pa.BufferReader(b"".join(base64.b64decode(piece["data"]) for piece in pieces))).read()
+
+    def rows(self, job_id: str) -> Rows:
+        """Return the rows of a job that has succeeded with the output "rows:"."""
+        return Rows(self._pages(job_id, "rows"))
+
+    def _run(self, sql: str, output: str, options: Mapping[str, Any]) -> str:
+        job = self.submit(sql, output=output, **options)
+        try:
+            return self.wait(job.id).check().id
+        except KeyboardInterrupt:
+            self.cancel(job.id)
+            raise
+
+    def _pages(self, job_id: str, form: str) -> Iterator[Any]:
+        start = 0
+        while start is not None:
+            page = self._leader.send("GET", f"{_route(job_id)}/{form}?from={start}")
+            yield page
+            start = page.get("next")
+
     def compare(
         self,
         job_id: str,
@@ -94,9 +130,10 @@ class Client:
         after: Sequence[str] = (),
         mode: WriteMode | None = None,
         partition_by: Sequence[str] = (),
+        dialect: Dialect | None = None,
     ) -> list[str]:
         """Return what keeps a job from standing in for this submission: "request", "input", "output", or nothing."""
-        request = _request(sql, output, tables, parameters, after, mode, partition_by)
+        request = _request(sql, output, tables, parameters, after, mode, partition_by, dialect)
         comparison = self._leader.send("POST", f"{_route(job_id)}/compare", request)
         return [part for part in ("request", "input", "output") if comparison[f"{part}_changed"]]
 
@@ -154,15 +191,18 @@ def _request(
     after: Sequence[str],
     mode: WriteMode | None,
     partition_by: Sequence[str],
+    dialect: Dialect | None,
 ) -> dict[str, Any]:
     """The parts of a submission that decide what it publishes."""
     request: dict[str, Any] = {
         "sql": sql,
-        "output": output if _names_table(output) else _absolute(output),
+        "output": output if output in (ROWS, PARQUET_ROWS) or _names_table(output) else _absolute(output),
         "tables": {table: _definition(source) for table, source in (tables or {}).items()},
         "parameters": {parameter: _text(parameter, value) for parameter, value in (parameters or {}).items()},
         "after": [after] if isinstance(after, str) else list(after),
     }
+    if dialect:
+        request["dialect"] = dialect
     if mode or partition_by:
         columns = [partition_by] if isinstance(partition_by, str) else list(partition_by)
         request["write"] = {"mode": mode, "partition_by": columns}

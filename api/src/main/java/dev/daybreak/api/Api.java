@@ -29,6 +29,12 @@ public final class Api {
   /** GET gives {@link JobDetail}. */
   public static final String JOB_DETAIL = "/v1/jobs/{id}/detail";
 
+  /** GET gives {@link Rows}; with {@code ?from=N}, a later page. */
+  public static final String JOB_ROWS = "/v1/jobs/{id}/rows";
+
+  /** GET gives {@link Rows.Piece}; with {@code ?from=N}, a later one. */
+  public static final String JOB_FILE = "/v1/jobs/{id}/file";
+
   /** POST gives {@link JobStatus}, which says whether the job ended some other way first. */
   public static final String JOB_CANCEL = "/v1/jobs/{id}/cancel";
 

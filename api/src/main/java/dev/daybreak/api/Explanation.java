@@ -1,5 +1,6 @@
 package dev.daybreak.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,5 +11,15 @@ public record Explanation(String plan) {
       String sql,
       Map<String, TableDefinition> tables,
       Map<String, String> parameters,
-      @Nullable String team) {}
+      @Nullable String team,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dialect) {
+    /** In the default dialect. */
+    public Request(
+        String sql,
+        Map<String, TableDefinition> tables,
+        Map<String, String> parameters,
+        @Nullable String team) {
+      this(sql, tables, parameters, team, null);
+    }
+  }
 }

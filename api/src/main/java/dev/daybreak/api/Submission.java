@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param tables by the names that the SQL uses; these hide the team's named tables
  * @param parameters the value of each {@code $name}, typed as a string literal would be
  * @param output an object, whose extension gives the format, or a table: {@code iceberg:FOLDER} or
- *     {@code NAMESPACE.TABLE}
+ *     {@code NAMESPACE.TABLE}; or {@link Rows#OUTPUT}, for a result that is fetched from the pool
  * @param team by default the token's, or {@code default} for an operator
  * @param name a label for people
  * @param key the same key from the same team gives the same job, so always send one when retrying
  * @param after the ids of jobs that must succeed before this one's inputs are pinned
  * @param write how to write an output that is a table
+ * @param dialect {@code duckdb}, which is the default, or {@code spark}
  */
 public record Submission(
     String sql,
@@ -31,7 +32,8 @@ public record Submission(
     @Nullable String key,
     @Nullable Instant deadline,
     List<String> after,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableWrite write) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TableWrite write,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dialect) {
   /** A job that says nothing of how to write a table. */
   public Submission(
       String sql,
@@ -44,7 +46,7 @@ public record Submission(
       @Nullable String key,
       @Nullable Instant deadline,
       List<String> after) {
-    this(sql, tables, parameters, output, overwrite, team, name, key, deadline, after, null);
+    this(sql, tables, parameters, output, overwrite, team, name, key, deadline, after, null, null);
   }
 
   /** A job with no options. */
@@ -54,11 +56,27 @@ public record Submission(
 
   public Submission withKey(String newKey) {
     return new Submission(
-        sql, tables, parameters, output, overwrite, team, name, newKey, deadline, after, write);
+        sql,
+        tables,
+        parameters,
+        output,
+        overwrite,
+        team,
+        name,
+        newKey,
+        deadline,
+        after,
+        write,
+        dialect);
   }
 
   public Submission writing(@Nullable TableWrite how) {
     return new Submission(
-        sql, tables, parameters, output, overwrite, team, name, key, deadline, after, how);
+        sql, tables, parameters, output, overwrite, team, name, key, deadline, after, how, dialect);
+  }
+
+  /** The parts that decide its plan. */
+  public Explanation.Request toExplain() {
+    return new Explanation.Request(sql, tables, parameters, team, dialect);
   }
 }

@@ -11,6 +11,7 @@ import dev.daybreak.cli.command.JobsCommand;
 import dev.daybreak.cli.command.NightCommand;
 import dev.daybreak.cli.command.NodesCommand;
 import dev.daybreak.cli.command.ReferenceCommand;
+import dev.daybreak.cli.command.SqlCommand;
 import dev.daybreak.cli.command.StatusCommand;
 import dev.daybreak.cli.command.SubmitCommand;
 import dev.daybreak.cli.command.TableCommand;
@@ -38,6 +39,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           SubmitCommand.class,
+          SqlCommand.class,
           NightCommand.class,
           StatusCommand.class,
           WaitCommand.class,

@@ -7,6 +7,7 @@ import dev.daybreak.coordinator.disks.SharedDisks;
 import dev.daybreak.coordinator.disks.StateFolder;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.Peers;
+import dev.daybreak.coordinator.host.ResultSweeper;
 import dev.daybreak.coordinator.host.Supervisor;
 import dev.daybreak.coordinator.host.WorkerLinks;
 import dev.daybreak.coordinator.http.ApiServer;
@@ -14,6 +15,7 @@ import dev.daybreak.coordinator.http.Authentication;
 import dev.daybreak.coordinator.leader.BlockingCalls;
 import dev.daybreak.coordinator.leader.Planning;
 import dev.daybreak.coordinator.raft.RaftDisk;
+import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.coordinator.submit.LoggedAttempts;
 import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.submit.PlanningBudget;
@@ -149,9 +151,16 @@ public final class Coordinator implements AutoCloseable {
     } catch (StoreException _) {
       // It is run again before the first upload, as it is when the state is in a local folder.
     }
-    Consumer<String> outputCheck = guard::recheck;
     var witness = new Witness(store, config.state());
     var state = new StateFolder(config.state(), witness::requireMounted);
+    var results = new Results(store, state);
+    Consumer<String> outputCheck =
+        url -> {
+          // No submission can name a place in the state, so only the pool has chosen this one.
+          if (!results.holds(url)) {
+            guard.recheck(url);
+          }
+        };
     var disks = new SharedDisks(store, state, config.allowedFolders(guard));
     disks.warnOfUnmarked();
     var calls =
@@ -175,13 +184,16 @@ public final class Coordinator implements AutoCloseable {
             outage);
     started = supervisor;
     closers.push(supervisor::close);
-    var submitter = new Submitter(store, outage, guard, planning, calls);
+    var submitter = new Submitter(store, outage, guard, planning, calls, results);
     var authentication =
         new Authentication(
             supervisor, new Peers(credentials.tls()), config.operatorToken(), credentials::derive);
-    var api = new ApiServer(self, credentials.tls(), authentication, supervisor, submitter, guard);
+    var api =
+        new ApiServer(
+            self, credentials.tls(), authentication, supervisor, submitter, guard, results);
     closers.push(api::close);
     supervisor.start();
+    closers.push(Thread.startVirtualThread(new ResultSweeper(supervisor, results))::interrupt);
   }
 
   @Override

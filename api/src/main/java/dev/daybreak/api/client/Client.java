@@ -16,6 +16,7 @@ import dev.daybreak.api.NodeStatus;
 import dev.daybreak.api.OperatorToken;
 import dev.daybreak.api.Outlook;
 import dev.daybreak.api.PoolStatus;
+import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.TeamSettings;
@@ -33,6 +34,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A cluster's API, for any number of threads. Each call finds the leader by itself, and throws
@@ -84,6 +86,19 @@ public final class Client {
 
   public JobDetail detail(String id) {
     return call("GET", route(Api.JOB_DETAIL, id), null, JobDetail.class);
+  }
+
+  /** A page of a job's result: the first from 0, and each later one from the last one's next. */
+  public Rows rows(String id, long from) {
+    String path = route(Api.JOB_ROWS, id) + "?from=" + from;
+    JsonNode page = leader.send("GET", path, null, Duration.ZERO, answer -> answer.has("rows"));
+    // The API's own mapper takes no null in a list.
+    return JsonMapper.shared().treeToValue(page, Rows.class);
+  }
+
+  /** The same for the bytes of the result's file. */
+  public Rows.Piece file(String id, long from) {
+    return call("GET", route(Api.JOB_FILE, id) + "?from=" + from, null, Rows.Piece.class);
   }
 
   public JobStatus cancel(String id) {

@@ -139,7 +139,8 @@ final class TableJobs {
         key,
         null,
         List.of(),
-        new TableWrite(mode, List.of("part", "slice")));
+        new TableWrite(mode, List.of("part", "slice")),
+        null);
   }
 
   List<String> strays() {

@@ -35,7 +35,8 @@ public final class ExplainCommand implements Runnable {
       return;
     }
     String sql = UserFiles.readText(file);
-    var request = new Explanation.Request(sql, query.tables(), query.parameters(), team);
+    var request =
+        new Explanation.Request(sql, query.tables(), query.parameters(), team, query.dialect());
     Explanation explanation =
         cluster.isGiven() ? cluster.connect().explain(request) : InProcess.explain(request);
     json.print(explanation, () -> Terminal.print(explanation.plan().stripTrailing()));

@@ -6,6 +6,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.reference.Reference;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.store.ObjectStores;
 import java.time.Instant;
@@ -35,7 +36,8 @@ final class InProcess {
   }
 
   private static Environment environment(Explanation.Request request) {
-    return new Environment(Instant.now(), ZoneOffset.UTC, request.parameters());
+    return new Environment(
+        Instant.now(), ZoneOffset.UTC, request.parameters(), Language.named(request.dialect()));
   }
 
   private static Map<String, TableSpec> tables(Explanation.Request request) {

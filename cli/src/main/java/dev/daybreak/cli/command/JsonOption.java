@@ -16,4 +16,8 @@ final class JsonOption {
       forPeople.run();
     }
   }
+
+  boolean isSet() {
+    return json;
+  }
 }

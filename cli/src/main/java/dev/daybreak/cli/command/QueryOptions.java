@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that give a query its tables and parameters. */
@@ -32,6 +33,13 @@ final class QueryOptions {
       paramLabel = "NAME=VALUE",
       description = "The value of the SQL's $$NAME, such as day=2026-01-31.")
   private Map<String, String> parameters = new LinkedHashMap<>();
+
+  @Option(names = "--dialect", paramLabel = "NAME", description = "duckdb, the default, or spark.")
+  private @Nullable String dialect;
+
+  @Nullable String dialect() {
+    return dialect;
+  }
 
   Map<String, TableDefinition> tables() {
     Map<String, TableDefinition> definitions = new LinkedHashMap<>();

@@ -22,7 +22,9 @@ public final class ReferenceCommand implements Runnable {
 
   @Override
   public void run() {
-    var request = new Explanation.Request(job.sql(), query.tables(), query.parameters(), null);
+    var request =
+        new Explanation.Request(
+            job.sql(), query.tables(), query.parameters(), null, query.dialect());
     TableWrite table = TableWrite.of(job.output(), write.overwrite, write.table());
     if (table == null && write.overwrite) {
       throw UserFiles.invalid("reference overwrites only tables. Delete the object first.");

@@ -65,7 +65,8 @@ public final class SubmitCommand implements Callable<Integer> {
             key,
             deadline == null ? null : deadline(deadline, ZonedDateTime.now(ZoneId.systemDefault())),
             after,
-            write.table());
+            write.table(),
+            query.dialect());
     Client client = cluster.connect();
     Instant sent = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     JobStatus status = client.submit(submission);

@@ -1,5 +1,6 @@
 package dev.daybreak.cli.io;
 
+import java.io.Console;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -42,6 +43,11 @@ public final class Terminal {
       }
       print(line.toString().stripTrailing().replace('\n', ' '));
     }
+  }
+
+  /** Whether standard output is a terminal, as far as Java can tell. */
+  public static boolean showsResults() {
+    return System.console() instanceof Console console && console.isTerminal();
   }
 
   /** Whether any result could not be written, as to a full disk. */

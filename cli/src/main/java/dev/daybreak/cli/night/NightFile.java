@@ -45,7 +45,9 @@ public record NightFile(Map<String, JsonNode> tables, List<Job> jobs) {
       @JsonProperty("submit_at_s") double submitAtS,
       @JsonProperty("deadline_s") @Nullable Double deadlineS,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> after,
-      @Nullable TableWrite write) {
+      @Nullable TableWrite write,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dialect,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> params) {
     public Job(
         String name,
         @Nullable String team,
@@ -53,7 +55,7 @@ public record NightFile(Map<String, JsonNode> tables, List<Job> jobs) {
         double submitAtS,
         @Nullable Double deadlineS,
         List<String> after) {
-      this(name, team, sql, submitAtS, deadlineS, after, null);
+      this(name, team, sql, submitAtS, deadlineS, after, null, null, Map.of());
     }
   }
 

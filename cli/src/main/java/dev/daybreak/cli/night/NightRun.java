@@ -18,6 +18,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.sql.syntax.Language;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -73,6 +74,7 @@ public final class NightRun {
     this.tables = night.tablesBelow(places.dataUrl());
     for (NightFile.Job job : night.jobs()) {
       var _ = TableWrite.of(outputOf(job), overwrites(job), job.write());
+      var _ = Language.named(job.dialect());
       ids.put(job.name(), new CompletableFuture<>());
       sqlByFile.computeIfAbsent(
           job.sql(), file -> UserFiles.readText(places.nightFile().resolveSibling(file)));
@@ -161,7 +163,7 @@ public final class NightRun {
           new Submission(
               Objects.requireNonNull(sqlByFile.get(job.sql())),
               tables,
-              Map.of(),
+              job.params(),
               outputOf(job),
               overwrites(job),
               job.team(),
@@ -169,7 +171,8 @@ public final class NightRun {
               null,
               job.deadlineS() == null ? null : began.plusNanos(nanos(job.deadlineS())),
               job.after().stream().distinct().map(this::acknowledgedId).toList(),
-              job.write());
+              job.write(),
+              job.dialect());
       JobStatus status = client.submit(submission);
       update(new Live(job, submittedS, status));
       idOf(job.name()).complete(Optional.of(status.id()));

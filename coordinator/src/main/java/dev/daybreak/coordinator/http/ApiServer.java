@@ -13,6 +13,7 @@ import dev.daybreak.api.ApiError;
 import dev.daybreak.coordinator.host.Leadership;
 import dev.daybreak.coordinator.host.NotLeading;
 import dev.daybreak.coordinator.host.Supervisor;
+import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.coordinator.submit.PathGuard;
 import dev.daybreak.coordinator.submit.Submitter;
 import dev.daybreak.coordinator.witness.Member;
@@ -65,11 +66,14 @@ public final class ApiServer implements AutoCloseable {
       Authentication authentication,
       Supervisor supervisor,
       Submitter submitter,
-      PathGuard guard)
+      PathGuard guard,
+      Results results)
       throws IOException {
     this.authentication = authentication;
     directory = new Directory(self, tls != null, supervisor);
-    routes.addAll(new JobRoutes(supervisor, submitter).routes());
+    var jobs = new JobRoutes(supervisor, submitter);
+    routes.addAll(jobs.routes());
+    routes.addAll(new ResultRoutes(jobs, results).routes());
     routes.addAll(new PoolRoutes(supervisor, directory).routes());
     routes.addAll(new TeamRoutes(supervisor, submitter, authentication).routes());
     routes.addAll(new GrantRoutes(supervisor, guard).routes());

@@ -232,7 +232,7 @@ final class JobRoutes {
     return request.actsFor(status.team()) ? status : status.forOtherTeams();
   }
 
-  private <T> T read(Function<Reports, T> question) {
+  <T> T read(Function<Reports, T> question) {
     Leadership leader = supervisor.leadership();
     try {
       return leader.ask(question);
@@ -246,7 +246,7 @@ final class JobRoutes {
     }
   }
 
-  private static LoggedJob job(Reports reports, String id) {
+  static LoggedJob job(Reports reports, String id) {
     LoggedJob job = reports.log().find(id);
     if (job == null) {
       throw new JobException(

@@ -155,7 +155,7 @@ public final class BlockingCalls {
     // Each write or delete rests on earlier calls, none of which may have met a bare mount point.
     Consumer<String> unmoved = _ -> held.requireUnmoved();
     return switch (Action.of(url)) {
-      case Action.WriteObject _ -> objects;
+      case Action.WriteObject _, Action.ReturnRows _ -> objects;
       case Action.WriteTable _ ->
           new TablePublisher(store, planning.catalog(), plans, unmoved.andThen(outputCheck));
     };

@@ -10,6 +10,7 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.scheduler.Event;
+import dev.daybreak.storage.store.ObjectStore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,9 @@ final class Execution {
 
   /** Tells the scheduler what is new, and asks for the next step if one can be made. */
   void drive(LoggedJob logged, boolean uploadIsWitnessed) {
+    if (job.failsWithResultOf((plan.parts() - 1L) * ObjectStore.MIN_PART_BYTES)) {
+      return;
+    }
     leader.exchanges().began(id, plan).forEach(leader::drive);
 
     if (uploadIsWitnessed) {

@@ -7,6 +7,7 @@ import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
+import dev.daybreak.api.Rows;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.log.Action;
@@ -197,6 +198,7 @@ final class JobRun implements Commit.Context {
 
   private boolean lostGrantToWrite(LoggedJob job) {
     return grantsOf(job) instanceof Grants grants
+        && !(job.action() instanceof Action.ReturnRows)
         && !job.upload().committing()
         && !Grants.anyHolds(grants.write(), IcebergUrl.place(job.output()));
   }
@@ -433,7 +435,9 @@ final class JobRun implements Commit.Context {
     plan.completed(stage, summary);
     Upload upload = logged().upload();
     if (plan.uploadsTo(stage, upload)) {
-      usage.uploaded(summary.results().stream().mapToLong(StageSummary.Result::bytes).sum());
+      long bytes = summary.results().stream().mapToLong(StageSummary.Result::bytes).sum();
+      usage.uploaded(bytes);
+      var _ = failsWithResultOf(bytes);
       var _ = enforceLimits();
     }
     if (plan.uploadsTo(stage, upload) && failure == null) {
@@ -444,6 +448,19 @@ final class JobRun implements Commit.Context {
         commit.uploaded(upload, parts);
       }
     }
+  }
+
+  /** Fails the job if it returns a result, and that would be too large. It says whether it did. */
+  boolean failsWithResultOf(long bytes) {
+    boolean tooLarge = bytes > Rows.MAX_BYTES && logged().action() instanceof Action.ReturnRows;
+    if (tooLarge) {
+      fail(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The result is over %d MiB. Add a LIMIT, or write it to a file or a table."
+              .formatted(Rows.MAX_BYTES >> 20));
+      leader.drive(id);
+    }
+    return tooLarge;
   }
 
   /** Fails the job if it has used more than its team may, and says whether it did. */

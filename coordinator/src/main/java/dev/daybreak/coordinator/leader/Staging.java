@@ -166,6 +166,11 @@ final class Staging {
     }
   }
 
+  /** How many parts the output has; 0 until it is laid out. */
+  int parts() {
+    return layout == null ? 0 : layout.splits().size();
+  }
+
   /** Whether another version planned the stage, and the job has started over since. */
   boolean isOutdated(int stage) {
     return stage < firstCurrent && firstCurrent <= outlines.getLast().id();

@@ -1,9 +1,12 @@
 package dev.daybreak.coordinator.log;
 
+import dev.daybreak.api.Rows;
 import dev.daybreak.plan.table.IcebergUrl;
+import java.util.List;
 
-/** The one effect that a job has. The log holds it as the URL of the job's output. */
+/** The one effect that a job has. */
 public sealed interface Action {
+  /** What a store sees of it, to which a result is one more object. */
   static Action of(String output) {
     return IcebergUrl.is(output) ? new WriteTable(output) : new WriteObject(output);
   }
@@ -20,4 +23,7 @@ public sealed interface Action {
           : IcebergUrl.place(url);
     }
   }
+
+  /** Publishes one object in the state store, which the job's team can fetch for a while. */
+  record ReturnRows(String url, List<Rows.Column> columns) implements Action {}
 }

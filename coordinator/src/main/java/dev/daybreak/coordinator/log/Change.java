@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobLimits;
+import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.Token;
@@ -45,6 +46,7 @@ public sealed interface Change {
    * @param confined whether a team's token sent it, so that it reaches only what the team is
    *     granted
    * @param table how far the table that it writes had got, if the job waits for others
+   * @param result the columns of its result, if it returns one
    */
   record Submitted(
       String job,
@@ -53,7 +55,8 @@ public sealed interface Change {
       @Nullable String replaces,
       Instant at,
       @JsonSetter(nulls = Nulls.AS_EMPTY) boolean confined,
-      @JsonInclude(JsonInclude.Include.NON_NULL) TargetTable.@Nullable Version table)
+      @JsonInclude(JsonInclude.Include.NON_NULL) TargetTable.@Nullable Version table,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Rows.Column> result)
       implements Change {
     /** For a job that is pinned as it is submitted, or that writes no table. */
     public Submitted(
@@ -63,7 +66,7 @@ public sealed interface Change {
         @Nullable String replaces,
         Instant at,
         boolean confined) {
-      this(job, submission, fingerprint, replaces, at, confined, null);
+      this(job, submission, fingerprint, replaces, at, confined, null, null);
     }
 
     /** An operator's job. */

@@ -206,7 +206,7 @@ public final class JobLog {
    * One job writes an object. Any number write to a table, whose commits are put in order there.
    */
   private static String claimOf(LoggedJob job) {
-    return job.action() instanceof Action.WriteObject(String url) ? url : job.id();
+    return job.action() instanceof Action.WriteTable ? job.id() : job.output();
   }
 
   private void remove(String id) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.api.JobState;
+import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.plan.ErrorCode;
 import java.time.Instant;
@@ -53,7 +54,9 @@ public record LoggedJob(
   }
 
   public Action action() {
-    return Action.of(output());
+    return submitted.result() instanceof List<Rows.Column> columns
+        ? new Action.ReturnRows(output(), columns)
+        : Action.of(output());
   }
 
   public JobState state() {
@@ -93,7 +96,9 @@ public record LoggedJob(
             submitted.fingerprint(),
             submitted.replaces(),
             submitted.at(),
-            submitted.confined());
+            submitted.confined(),
+            null,
+            submitted.result());
     Ending end = requireNonNull(ending).withoutProfile();
     return new LoggedJob(number, now, kept, query, input, steps, startedAt, upload, end, cleaned);
   }

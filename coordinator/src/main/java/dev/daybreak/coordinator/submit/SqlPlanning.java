@@ -26,6 +26,7 @@ import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.OrderedShapes;
 import dev.daybreak.sql.PartialStars;
 import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
@@ -77,7 +78,8 @@ public final class SqlPlanning implements Planning {
     Map<String, PinnedTable> pinned = pinning.pin(team, job.tables(), grants);
     var target =
         new QueryTarget(OutputFormat.of(job.output()), write, Async.join(table).orElse(null));
-    var environment = new Environment(at, ZoneOffset.UTC, job.parameters());
+    var environment =
+        new Environment(at, ZoneOffset.UTC, job.parameters(), Language.named(job.dialect()));
     return withinBudget(
         team,
         Stored.digest(team + " " + job.sql() + new TreeMap<>(job.parameters())),

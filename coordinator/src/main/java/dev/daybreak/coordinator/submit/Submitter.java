@@ -5,6 +5,7 @@ import dev.daybreak.api.Comparison;
 import dev.daybreak.api.Explanation;
 import dev.daybreak.api.Grants;
 import dev.daybreak.api.JobState;
+import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.coordinator.host.Leadership;
@@ -17,6 +18,7 @@ import dev.daybreak.coordinator.log.InputDigest;
 import dev.daybreak.coordinator.log.LoggedJob;
 import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.coordinator.log.Verdict;
+import dev.daybreak.coordinator.results.Results;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.NameCase;
@@ -27,6 +29,7 @@ import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.CommittedRows;
 import dev.daybreak.storage.iceberg.Targets;
@@ -73,6 +76,7 @@ public final class Submitter {
   private final PathGuard guard;
   private final Planning planning;
   private final BlockingCalls calls;
+  private final Results results;
   private final Turnstile turnstile = new Turnstile(PREPARED_AT_ONCE, LONGEST_TURN);
   private final SecureRandom random = new SecureRandom();
   private final Map<Try, CompletableFuture<?>> underWay = new ConcurrentHashMap<>();
@@ -80,7 +84,13 @@ public final class Submitter {
   private record Try(Leadership leader, Object sender, Object request) {}
 
   public Submitter(
-      ObjectStore store, Outage outage, PathGuard guard, Planning planning, BlockingCalls calls) {
+      ObjectStore store,
+      Outage outage,
+      PathGuard guard,
+      Planning planning,
+      BlockingCalls calls,
+      Results results) {
+    this.results = results;
     this.store = store;
     this.outage = outage;
     this.guard = guard;
@@ -191,17 +201,14 @@ public final class Submitter {
       Submission request,
       String fingerprint,
       Instant now) {
-    String name = IcebergUrl.catalogName(request.output());
-    String located =
-        planning.catalog().locate(name == null ? request.output() : IcebergUrl.inCatalog(name));
-    String output =
-        Catalog.checkFolder(located, "write", () -> checkWrite(located, sender.grants()));
-    // A folder after a table's name is refused, but never stands in for the one that is judged.
-    var _ = IcebergUrl.bareName(request.output());
+    String result = results.urlFor(job, request.output());
+    require(
+        result == null || request.after().isEmpty(),
+        "A job that returns rows cannot come after others. Wait for them, and then submit it.");
+    String output = result == null ? locate(request, sender) : result;
     var _ = OutputFormat.of(output);
     boolean table = TableWrite.of(output, request.overwrite(), request.write()) != null;
-    Map<String, TableDefinition> tables =
-        tablesUsed(leader, sender, request.sql(), request.tables(), request.parameters());
+    Map<String, TableDefinition> tables = tablesUsed(leader, sender, request.toExplain());
     Submission submission = settled(request, sender.team(), tables, output);
     require(
         Api.JSON.writeValueAsBytes(submission).length <= 2 * Api.MAX_REQUEST_BYTES,
@@ -230,15 +237,32 @@ public final class Submitter {
             ? Targets.versionAt(
                 store, planning.catalog(), output, url -> guard.checkWrite(url, sender.grants()))
             : null;
+    Query query = planned == null ? null : Async.join(planned);
+    List<Rows.Column> columns =
+        query == null || result == null
+            ? null
+            : query.select().fields().stream()
+                .map(field -> new Rows.Column(field.name(), field.type().toString()))
+                .toList();
     var submitted =
         new Change.Submitted(
-            job, submission, fingerprint, replaces, now, sender.grants() != null, version);
-    if (planned == null) {
+            job, submission, fingerprint, replaces, now, sender.grants() != null, version, columns);
+    if (query == null) {
       return new Change[] {submitted};
     }
-    Query query = Async.join(planned);
     InputDigest input = InputDigest.of(submission, output, query);
     return new Change[] {submitted, new Change.Pinned(job, calls.plans().keep(job, query), input)};
+  }
+
+  private String locate(Submission request, Sender sender) {
+    String name = IcebergUrl.catalogName(request.output());
+    String located =
+        planning.catalog().locate(name == null ? request.output() : IcebergUrl.inCatalog(name));
+    String output =
+        Catalog.checkFolder(located, "write", () -> checkWrite(located, sender.grants()));
+    // A folder after a table's name is refused, but never stands in for the one that is judged.
+    var _ = IcebergUrl.bareName(request.output());
+    return output;
   }
 
   /** The plan that a submission would get now. */
@@ -253,8 +277,7 @@ public final class Submitter {
             request,
             String.class,
             sender -> {
-              Submission job =
-                  unwritten(leader, sender, request.sql(), request.tables(), request.parameters());
+              Submission job = unwritten(leader, sender, request);
               Query query = calls.compile(job, Instant.now(), sender.grants());
               return planning.aside(() -> planning.explain(query));
             }));
@@ -277,8 +300,7 @@ public final class Submitter {
   }
 
   private Comparison compare(Leadership leader, Sender sender, LoggedJob job, Submission request) {
-    Submission again =
-        unwritten(leader, sender, request.sql(), request.tables(), request.parameters());
+    Submission again = unwritten(leader, sender, request.toExplain());
     if (job.ending() == null && job.query() == null) {
       // It has pinned nothing yet, and will do so when the jobs before it have ended.
       Submission first = job.submission();
@@ -354,24 +376,20 @@ public final class Submitter {
   }
 
   /** A job that is only planned. */
-  private Submission unwritten(
-      Leadership leader,
-      Sender sender,
-      String sql,
-      Map<String, TableDefinition> given,
-      Map<String, String> parameters) {
-    Map<String, TableDefinition> tables = tablesUsed(leader, sender, sql, given, parameters);
+  private Submission unwritten(Leadership leader, Sender sender, Explanation.Request request) {
     return new Submission(
-        sql,
-        tables,
-        parameters,
+        request.sql(),
+        tablesUsed(leader, sender, request),
+        request.parameters(),
         "unwritten.parquet",
         false,
         sender.team(),
         null,
         null,
         null,
-        List.of());
+        List.of(),
+        null,
+        request.dialect());
   }
 
   /** Refuses a table that the sender could not use. */
@@ -395,17 +413,17 @@ public final class Submitter {
   }
 
   private Map<String, TableDefinition> tablesUsed(
-      Leadership leader,
-      Sender sender,
-      String sql,
-      Map<String, TableDefinition> given,
-      Map<String, String> parameters) {
+      Leadership leader, Sender sender, Explanation.Request request) {
+    String sql = request.sql();
+    Map<String, TableDefinition> given = request.tables();
     Map<String, TableDefinition> known = new TreeMap<>(NameCase.ORDER);
     known.putAll(leader.ask(reports -> reports.log().settings().tablesOf(sender.team())));
     given.keySet().forEach(known::remove);
     Map<String, TableDefinition> used = new TreeMap<>(given);
     known.forEach(used::putIfAbsent);
-    var environment = new Environment(Instant.EPOCH, ZoneOffset.UTC, parameters);
+    var environment =
+        new Environment(
+            Instant.EPOCH, ZoneOffset.UTC, request.parameters(), Language.named(request.dialect()));
     Set<String> names = new TreeSet<>(used.keySet());
     boolean hasCatalog = planning.catalog().exists();
     Set<String> read =
@@ -433,7 +451,8 @@ public final class Submitter {
         request.key(),
         request.deadline(),
         request.after(),
-        request.write());
+        request.write(),
+        request.dialect());
   }
 
   private static void validate(Submission request) {
@@ -470,6 +489,9 @@ public final class Submitter {
                 request.output()));
     if (request.write() != null) {
       parts.add(request.write());
+    }
+    if (Language.named(request.dialect()) != Language.DUCKDB) {
+      parts.add(Language.named(request.dialect()));
     }
     return Stored.digest(Api.JSON.writeValueAsBytes(parts));
   }

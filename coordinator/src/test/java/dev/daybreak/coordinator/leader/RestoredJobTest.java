@@ -303,7 +303,7 @@ class RestoredJobTest {
     var world = new World(store, store, root.resolve("state"));
     world.workerIsUp(false);
     world.submit("first", job("first", false), null);
-    world.propose(new Change.Submitted(JOB, job, "", null, Instant.EPOCH, false, version));
+    world.propose(new Change.Submitted(JOB, job, "", null, Instant.EPOCH, false, version, null));
     Snapshot backup = world.backUp();
     world.workerIsUp(true);
     world.settle();

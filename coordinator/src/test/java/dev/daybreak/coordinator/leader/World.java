@@ -112,7 +112,7 @@ final class World {
         IcebergUrl.is(submission.output())
             ? Targets.versionAt(workerStore, Catalog.NONE, submission.output(), _ -> {})
             : null;
-    return propose(new Change.Submitted(id, submission, "", replaces, START, false, table));
+    return propose(new Change.Submitted(id, submission, "", replaces, START, false, table, null));
   }
 
   Verdict propose(Change change) {

@@ -10,22 +10,28 @@ import dev.daybreak.api.JobLimits;
 import dev.daybreak.api.JobProfile;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.PoolEvent;
+import dev.daybreak.api.Rows;
 import dev.daybreak.api.SlotSeconds;
 import dev.daybreak.api.StageProfile;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.TableDefinition;
 import dev.daybreak.api.Token;
+import dev.daybreak.coordinator.witness.Generation;
 import dev.daybreak.coordinator.witness.Mark;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.coordinator.witness.Testimony;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.table.Doubt;
 import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableOutput;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.LeaderHandoff;
+import dev.daybreak.storage.iceberg.WrittenFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -34,6 +40,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** What an earlier version stored must still be read, or be refused in plain words. */
@@ -347,5 +354,39 @@ class StoredTest {
         .isEqualTo(batch);
     byte[] saved = Files.readAllBytes(samples.resolve("snapshot-receipts"));
     assertThat(JobLog.of(Stored.decode(saved, Snapshot.class)).since(0)).isEqualTo(log.since(0));
+  }
+
+  @Test
+  void whatWasSavedAgainstRestoresAndOfResultsStillMeansTheSame() throws IOException {
+    var job =
+        new Submission(
+            "", Map.of(), Map.of(), "/o.csv", false, "a", null, null, null, List.of(), null,
+            "spark");
+    var table = new TargetTable.Version("uuid", 1L, 2, "receipt");
+    var submitted =
+        new Change.Submitted(
+            "j", job, "", null, AT, false, table, List.of(new Rows.Column("n", "DATE")));
+    var id = new UUID(1, 2);
+    var output = new TableOutput(TableWrite.Mode.APPEND, table, List.of(), List.of(), List.of());
+    Map<String, Record> samples =
+        Map.of(
+            "batch-result", new Batch(7, List.of(submitted)),
+            "files-keyed", new WrittenFiles(output, List.of(), id, "request"),
+            "testimony-cold-start",
+                new Testimony(
+                    1,
+                    new Generation(1, id, 1, List.of()),
+                    id,
+                    2,
+                    Map.of(),
+                    new Position(2, 9),
+                    1,
+                    null,
+                    8L));
+    for (var sample : samples.entrySet()) {
+      Path saved = SAMPLES.resolveSibling("stored-v3").resolve(sample.getKey());
+      assertThat(Stored.decode(Files.readAllBytes(saved), sample.getValue().getClass()))
+          .isEqualTo(sample.getValue());
+    }
   }
 }

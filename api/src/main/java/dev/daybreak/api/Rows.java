@@ -1,0 +1,37 @@
+package dev.daybreak.api;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a job's result.
+ *
+ * @param rows each value as the text that a CSV output has for it, so that no digit is lost
+ * @param next the {@code from} of the next page; null on the last
+ */
+public record Rows(List<Column> columns, List<List<@Nullable String>> rows, @Nullable Long next) {
+  /** The output of a job whose result is fetched as rows, or as a CSV file. */
+  public static final String OUTPUT = "rows:";
+
+  /** The output of a job whose result is fetched as a Parquet file. */
+  public static final String PARQUET_OUTPUT = "rows:parquet";
+
+  public static final long MAX_BYTES = 256 << 20;
+
+  /** Beyond this, a team's oldest results expire early. */
+  public static final long MAX_BYTES_OF_TEAM = 1 << 30;
+
+  public static final Duration KEPT_FOR = Duration.ofHours(1);
+
+  /** A column's name, and its SQL type. */
+  public record Column(String name, String type) {}
+
+  /**
+   * One piece of the result's file.
+   *
+   * @param data in Base64
+   * @param next the {@code from} of the next piece; null on the last
+   */
+  public record Piece(String data, @Nullable Long next) {}
+}
