@@ -6,6 +6,8 @@ import dev.daybreak.plan.Node;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
 import dev.daybreak.plan.Select;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
@@ -36,7 +38,13 @@ public abstract class StandInPlanning implements Stager {
   }
 
   public Query compile(Submission submission, Instant at, @Nullable Grants grants) {
-    var select = new Select(NOTHING, List.of(), List.of(submission.sql()), List.of(), 0);
+    var select =
+        new Select(
+            NOTHING,
+            List.of(new Symbol(0, "text", Type.VARCHAR)),
+            List.of(submission.sql()),
+            List.of(),
+            0);
     return new Query(select, Map.of(), OutputFormat.CSV);
   }
 

@@ -66,6 +66,8 @@ class ReceiptsInTablesTest {
       snapshots.remove(0);
     }
     version.remove("snapshot-log");
+    assertThat(version.get("properties").get("daybreak.receipts").asString())
+        .matches("rewriter,other,(job,)?old");
     if (!keepReceipts) {
       version.withObjectProperty("properties").put("daybreak.receipts", "rewriter");
     }

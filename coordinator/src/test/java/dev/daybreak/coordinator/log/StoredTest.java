@@ -389,4 +389,35 @@ class StoredTest {
           .isEqualTo(sample.getValue());
     }
   }
+
+  @Test
+  void savedDigestsOfInputsConditionsAndCountsOfRequestsStillMeanTheSame() throws IOException {
+    var job =
+        new Submission(
+            "", Map.of(), Map.of(), "/o.csv", false, "a", null, null, null, List.of(), null,
+            "spark");
+    var blob = new Blob("digest", null, 9);
+    var conditions = new Ending.Conditions(8, 1.5, Map.of("t", 7L));
+    var ending =
+        new Ending(JobState.SUCCEEDED, null, null, AT, 2, 2, SlotSeconds.NONE, blob, conditions);
+    var account = new Account(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12);
+    var batch =
+        new Batch(
+            7,
+            List.of(
+                new Change.Submitted(
+                    "j", job, "", null, AT, false, null, List.of(new Rows.Column("n", "DATE"))),
+                new Change.Pinned("j", blob, new InputDigest("own", "rest")),
+                new Change.Ended("j", ending, true),
+                new Change.Tallied(
+                    new Tally(SlotSeconds.NONE, List.of(), null, 0, account, Map.of()))));
+    var log = new JobLog();
+    assertThat(log.apply(batch)).containsOnly(Verdict.ACCEPTED);
+    Path samples = SAMPLES.resolveSibling("stored-v3");
+    assertThat(Stored.decode(Files.readAllBytes(samples.resolve("batch")), Batch.class))
+        .isEqualTo(batch);
+    byte[] saved = Files.readAllBytes(samples.resolve("snapshot"));
+    assertThat(Stored.decode(saved, Snapshot.class)).isEqualTo(log.since(0));
+    assertThat(Stored.encode(batch)[0]).isEqualTo(saved[0]);
+  }
 }
