@@ -60,6 +60,18 @@ class CancelAfterRestartTest {
     world.settle();
   }
 
+  @Test
+  void afterAChangeOfLeaderItLeavesNoDoubtEither() {
+    world.crash(false);
+    world.hangs = _ -> true;
+    long cancel = world.askToCancel(JOB);
+    waitAWhile();
+    assertThat(world.answers).containsKey(cancel);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
+    world.hangs = _ -> false;
+    world.settle();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aJobDoesNotPublishWhileItsCancelWaits(boolean restored) {
