@@ -110,3 +110,13 @@ def test_both_read_and_write_nested_columns(cluster: Cluster, engine: PyIceberg 
     copy = engine.copy(kind, name)
     cluster.client.wait(cluster.client.submit("FROM t", tables={"t": copy}, output=back).id).check()
     assert pyarrow.parquet.read_table(back).to_pylist() == rows.to_pylist()
+
+
+def test_it_finds_rows_by_their_partitions_transforms(cluster: Cluster, engine: PyIceberg | Spark, kind: Kind) -> None:
+    name = f"transformed_{engine.folder.name}"
+    table = f"iceberg:{engine.folder}/lake/{name}" if kind == "path" else f"lake.{name}"
+    sql = "SELECT i, (i * 7)::VARCHAR AS s, TIMESTAMP '1969-12-31' + INTERVAL (i) HOUR AS ts FROM range(50) t(i)"
+    by = ["day(ts)", "bucket(5, i)", "bucket(3, s)", "truncate(2, s)"]
+    cluster.client.wait(cluster.client.submit(sql, output=table, partition_by=by).id).check()
+    assert engine.rows(kind, name, "i = 1 AND s = '7'") == ["1,7,1969-12-31 01:00:00"]
+    assert engine.rows(kind, name, "s = '161' AND ts < '1970-01-01T00:00:00'") == ["23,161,1969-12-31 23:00:00"]

@@ -50,7 +50,8 @@ public final class FakePlanning extends StandInPlanning implements Planning {
       var pinned = new PinnedFile(file, found.size(), found.etag());
       if (submission.parameters().containsKey("deletes")) {
         var entry =
-            new SnapshotEntry("", Map.of(), List.of(new SnapshotEntry.Deletes(pinned, null)));
+            new SnapshotEntry(
+                "", Map.of(), List.of(new SnapshotEntry.Deletes(pinned, null, List.of())));
         pinned = new PinnedFile("s3://b/data", 1, "", entry);
       }
       tables.put("t", new PinnedTable(new TableSchema(List.of(), 0), List.of(pinned), 1, Map.of()));

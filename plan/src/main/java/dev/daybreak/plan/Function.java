@@ -210,6 +210,9 @@ public enum Function {
   /** (VARCHAR, VARCHAR [, literal TRUE]) BIGINT, over bytes, or with the flag over code points. */
   LEVENSHTEIN,
 
+  /** (any, literal VARCHAR) INTEGER or the same: a partition's value, by an Iceberg transform. */
+  PARTITION_VALUE,
+
   /** (Int, Int base) VARCHAR: the digits of its 64 bits, without a sign. */
   TO_BASE,
   /**

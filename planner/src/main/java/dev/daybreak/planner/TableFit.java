@@ -17,9 +17,7 @@ import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,47 +26,32 @@ import org.jspecify.annotations.Nullable;
  * their types.
  */
 record TableFit(Select select, TableOutput output) {
-  private static final String NOT_A_COLUMN =
-      "Cannot partition by \"%s\": the query gives only %s. Name one of those, or compute it in the query.";
-  private static final String LEFT_OUT =
-      "The table needs a column \"%s\", and the query gives only %s. Add it to the query.";
-
   /** Takes a query that is not optimised, so that no plan can change which rows share a file. */
   static TableFit of(Select select, TableWrite write, @Nullable TargetTable table) {
-    requireDistinct(write.partitionBy());
+
     List<TableOutput.Column> columns = columnsFor(select, table);
     if (columns.stream().map(TableOutput.Column::id).distinct().count() < columns.size()) {
       throw invalid("Two of the query's columns %s name the same one.".formatted(select.names()));
     }
-    List<Integer> partition =
-        write.partitionBy().stream().map(name -> positionOf(name, select, NOT_A_COLUMN)).toList();
+    var partitioning = TablePartitioning.of(columns, write.partitionBy(), table);
     if (table != null) {
-      partition = partitionOf(table, partition, select);
       requireEveryColumn(table, select);
     }
-    partition.forEach(position -> requirePartitionable(columns.get(position)));
+    List<Integer> partition = partitioning.positions();
     TableWrite.Mode mode = requireNonNull(write.mode());
-    if (mode == TableWrite.Mode.OVERWRITE_PARTITIONS && partition.isEmpty()) {
+    if (mode == TableWrite.Mode.OVERWRITE_PARTITIONS && partitioning.inUse().isEmpty()) {
       throw invalid(
           "The table has no partitions to overwrite. Give a new one --partition-by, or use --overwrite.");
     }
     return new TableFit(
-        cast(select, columns),
+        partitioning.withDerived(cast(select, columns)),
         new TableOutput(
             mode,
             table == null ? null : table.version(),
             columns,
             partition,
-            TableKeys.of(select, partition)));
-  }
-
-  private static void requireDistinct(List<String> names) {
-    Set<String> seen = new HashSet<>();
-    for (String name : names) {
-      if (!seen.add(NameCase.fold(name))) {
-        throw invalid("\"%s\" is named twice as a partition column.".formatted(name));
-      }
-    }
+            TableKeys.of(select, partition),
+            partitioning.derived()));
   }
 
   /** A column that was left out by mistake would be null in every row, with no sign of it. */
@@ -151,40 +134,6 @@ record TableFit(Select select, TableOutput output) {
       }
     }
     return misfits;
-  }
-
-  private static int positionOf(String column, Select select, String ifMissing) {
-    return IntStream.range(0, select.names().size())
-        .filter(i -> NameCase.same(select.names().get(i), column))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new JobException(
-                    ErrorCode.UNKNOWN_NAME, ifMissing.formatted(column, select.names())));
-  }
-
-  private static List<Integer> partitionOf(TargetTable table, List<Integer> asked, Select select) {
-    List<String> names =
-        table.partition().stream()
-            .flatMap(id -> table.columns().stream().filter(column -> column.id() == id))
-            .map(TargetTable.Column::name)
-            .toList();
-    List<Integer> own = names.stream().map(name -> positionOf(name, select, LEFT_OUT)).toList();
-    if (!asked.isEmpty() && !asked.equals(own)) {
-      throw invalid(
-          "The table is partitioned by %s. Leave --partition-by out, or write to a new table."
-              .formatted(names));
-    }
-    return own;
-  }
-
-  private static void requirePartitionable(TableOutput.Column column) {
-    if (column.type().floating() || column.type().nested() || column.type().equals(Type.BINARY)) {
-      throw new JobException(
-          ErrorCode.NOT_SUPPORTED,
-          "Cannot partition by \"%s\", which is %s. Use a column of exact numbers, times or text."
-              .formatted(column.name(), column.type()));
-    }
   }
 
   private static Select cast(Select select, List<TableOutput.Column> columns) {

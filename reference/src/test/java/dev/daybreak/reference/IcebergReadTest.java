@@ -176,7 +176,7 @@ class IcebergReadTest {
         .commit();
     assertThat(tables.query("SELECT count(id) FROM t")).containsExactly("30000");
     assertRefused("SELECT tags FROM t", ErrorCode.NOT_SUPPORTED, "list<variant>");
-    assertRefused("SELECT id FROM t WHERE five = 5", ErrorCode.NOT_SUPPORTED, "default");
+    assertThat(tables.query("SELECT sum(five) FROM t WHERE five = 5")).containsExactly("150000");
 
     long readable = table.currentSnapshot().snapshotId();
     table
@@ -192,7 +192,35 @@ class IcebergReadTest {
     table.manageSnapshots().rollbackTo(readable).commit();
     Path keys = tables.parquet("SELECT 1::BIGINT AS id", "id: 1");
     table.newRowDelta().addDeletes(deletes(table, keys).ofEqualityDeletes(1).build()).commit();
-    assertRefused("SELECT id FROM t", ErrorCode.NOT_SUPPORTED, "equality deletes");
+    table.updateSchema().deleteColumn("id").commit();
+    assertRefused("SELECT count(*) FROM t", ErrorCode.NOT_SUPPORTED, "equality deletes");
+  }
+
+  @Test
+  void equalityDeletesTakeOnlyEarlierRowsAndMatchNulls() {
+    String rows = "SELECT range AS id, nullif('k' || range % 5, 'k0') AS s FROM range(10000)";
+    tables.write(rows, TableWrite.Mode.CREATE);
+    Table table = tables.table();
+    Path pairs =
+        tables.parquet(
+            "FROM (VALUES (NULL, 5::BIGINT), ('k1', 6), ('k1', 7)) v(s, id)", "s: 2, id: 1");
+    Path ids = tables.parquet("SELECT range * 3 AS id FROM range(3000)", "id: 1");
+    Path upsert = tables.parquet("SELECT 3::BIGINT AS id, 'new' AS s", "id: 1, s: 2");
+    table
+        .newRowDelta()
+        .addDeletes(deletes(table, pairs).ofEqualityDeletes(2, 1).build())
+        .addDeletes(deletes(table, ids).ofEqualityDeletes(1).build())
+        .addRows(tables.dataFile(table, upsert).build())
+        .commit();
+    String left =
+        "WITH t AS (FROM (%s) WHERE id <> 5 AND (id %% 3 > 0 OR id >= 9000) UNION ALL SELECT 3, 'new') "
+            .formatted(rows);
+    for (String sql :
+        List.of(
+            "SELECT count(*) FROM t",
+            "SELECT s, sum(id) FROM t WHERE id <> 8 GROUP BY s ORDER BY s")) {
+      assertThat(tables.query(sql)).isEqualTo(tables.expected(left + sql));
+    }
   }
 
   @Test

@@ -24,7 +24,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
@@ -174,8 +173,6 @@ class IcebergWriteTest {
     table.updateSpec().addField("n").commit();
     assertRefused(select + "1 AS id", Mode.APPEND, "needs a column \"n\"");
     assertRefused(whole, Mode.OVERWRITE_PARTITIONS, "older way");
-    table.updateSpec().addField(Expressions.day("ts")).commit();
-    assertRefused(whole, Mode.APPEND, "day(ts)");
   }
 
   @Test

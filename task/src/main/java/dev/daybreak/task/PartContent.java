@@ -36,6 +36,10 @@ final class PartContent implements Iterable<ByteBuffer>, AutoCloseable {
     return bytes;
   }
 
+  boolean hasSpilled() {
+    return spilledBlocks > 0;
+  }
+
   /** Takes over the array, which may come back in several buffers. */
   void add(byte[] block) {
     add(block, SPILLED_BLOCK_BYTES);

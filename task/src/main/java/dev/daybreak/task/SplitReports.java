@@ -35,10 +35,6 @@ final class SplitReports implements AutoCloseable {
     memory = context.newReservation();
   }
 
-  int count() {
-    return files.size();
-  }
-
   void add(FileReport file) {
     columns = Math.min(columns, file.columns().size());
     files.add(file.narrowed(columns));

@@ -26,16 +26,10 @@ import dev.daybreak.storage.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.zip.CRC32C;
 
 /**
  * Writes one split's sorted rows as data files of a table: one for each partition, or several if it
  * is large. No reader sees them until the leader commits them.
- *
- * <p>Invariant: every attempt at a split writes the same bytes under the same names. Only a job
- * that a restored pool runs again can find other bytes there, and then names its file by its
- * content.
  */
 final class TableFiles {
   /** A file ends with the row group that takes it to this size. */
@@ -43,7 +37,6 @@ final class TableFiles {
 
   private static final int MAX_PARTITION_CHARS = 1024;
   private static final Literal END_OF_DAY = Literal.of(Type.TIME, TimeUnit.DAYS.toMicros(1));
-  private static final long LEASE_CHECK_NANOS = 20_000_000;
 
   private final Task task;
   private final TaskContext context;
@@ -51,7 +44,7 @@ final class TableFiles {
   private final TableOutput table;
   private final int mostFiles;
   private final KeyBucket bucket;
-  private final DataFolder folder;
+  private final FileUploads uploads;
   private final int firstFile;
   private final OutputEncoder encoder;
   private final SplitReports written;
@@ -61,6 +54,7 @@ final class TableFiles {
 
   private PartContent content;
   private long chunkBytes;
+  private int files;
   private List<Literal> partition = List.of();
 
   TableFiles(Task task, Sink.Upload sink, TaskContext context, ObjectStore store) {
@@ -71,13 +65,16 @@ final class TableFiles {
     mostFiles = layout.files().mostPerSplit();
     bucket = layout.files().bucketOf(task.firstSplit());
     Sink.Target target = requireNonNull(sink.target(), "The upload is not open");
-    folder =
+    var folder =
         new DataFolder(
             store, TableOutput.dataFolder(target.url(), target.uploadId()), target.mayPinAgain());
     firstFile = target.firstFile();
     encoder = OutputEncoder.of(table, requireNonNull(layout.version()));
     List<KeyBucket> buckets = layout.files().buckets();
     written = new SplitReports(buckets == null ? 1 : buckets.size(), context);
+    uploads =
+        new FileUploads(
+            folder, context, number -> bucket.fileName(task.firstSplit(), number), written::add);
     content = new PartContent(context);
   }
 
@@ -86,6 +83,7 @@ final class TableFiles {
     BatchGatherer gatherer = new BatchGatherer(positions.length);
     ChunkWriter writer = encoder.writer(this::add);
     try (written;
+        uploads;
         Reservation buffers = context.newReservation()) {
       for (Batch batch; (batch = rows.next()) != null; ) {
         Column[] columns = Columns.pick(batch.columns(), positions);
@@ -103,6 +101,7 @@ final class TableFiles {
       }
       writer.finish();
       finishFile();
+      uploads.finish();
       var result = written.result(task.firstSplit());
       return new StageSummary(
           new long[1], new long[1], List.of(), List.of(), List.of(), List.of(result));
@@ -113,7 +112,7 @@ final class TableFiles {
 
   private List<Literal> partitionAt(Column[] columns, int row) {
     return table.partition().stream()
-        .map(i -> Constants.valueAt(columns[i], row, table.columns().get(i).type()))
+        .map(i -> Constants.valueAt(columns[i], row, table.typeAt(i)))
         .toList();
   }
 
@@ -149,27 +148,18 @@ final class TableFiles {
     }
     byte[] footer = encoder.footer(metadata);
     content.add(footer);
-    String name = bucket.fileName(task.firstSplit(), firstFile + written.count());
+    String name = bucket.fileName(task.firstSplit(), firstFile + files);
     FileReport report = checked(FileReport.of(name, content.bytes(), footer, partition));
-    if (!put(name)) {
-      String spare = bucket.fileName(task.firstSplit(), numberOf(content));
-      if (!put(spare)) {
-        throw new JobException(
-            ErrorCode.OUTPUT_EXISTS,
-            "Another writer has put %s in %s. Submit the job again."
-                .formatted(spare, folder.url()));
-      }
-      report = FileReport.of(spare, content.bytes(), footer, partition);
-    }
-    written.add(report);
+    PartContent whole = content;
+    content = new PartContent(context);
     metadata.clear();
     chunkBytes = 0;
-    content.close();
-    content = new PartContent(context);
+    files++;
+    uploads.start(report, whole);
   }
 
   private FileReport checked(FileReport file) {
-    if (written.count() == mostFiles) {
+    if (files == mostFiles) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
           "One task can write at most %,d files. Write some of the rows in each of several jobs."
@@ -198,28 +188,5 @@ final class TableFiles {
       }
     }
     return file;
-  }
-
-  /** Far above any file's place among its split's. */
-  private static long numberOf(PartContent content) {
-    var checksum = new CRC32C();
-    content.forEach(piece -> checksum.update(piece.duplicate()));
-    return content.bytes() << Integer.SIZE | checksum.getValue();
-  }
-
-  private boolean put(String name) {
-    return context
-        .slot()
-        .lendDuring(
-            () -> {
-              // A worker that has lost its leader may not have heard that the job has ended, and
-              // was swept.
-              while (!context.slot().isCountedOn()) {
-                context.checkCancelled();
-                LockSupport.parkNanos(LEASE_CHECK_NANOS);
-              }
-              context.checkCancelled();
-              return folder.keep(name, content, content.bytes());
-            });
   }
 }

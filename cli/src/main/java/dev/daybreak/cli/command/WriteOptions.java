@@ -23,8 +23,10 @@ final class WriteOptions {
   @Option(
       names = "--partition-by",
       paramLabel = "COLUMN",
-      split = ",",
-      description = "The columns that a new table is partitioned by.")
+      split = ",(?![^(]*\\))",
+      splitSynopsisLabel = ",",
+      description =
+          "What a new table is partitioned by: columns, or such as day(ts) and bucket(16, id).")
   private List<String> partitionBy = new ArrayList<>();
 
   /** Null if nothing is said of a table. */

@@ -127,6 +127,7 @@ final class Kernels {
       case WRAPPING_ADD, WRAPPING_MULTIPLY -> WrappingArithmetic.kernel(call);
       case SPARK, TRY_SPARK -> SparkCalls.kernel(call);
       case JSON_TEXT -> JsonText.kernel(call);
+      case PARTITION_VALUE -> PartitionValues.kernel(call);
       case STEP -> step(Constants.textArgument(call, 1));
       case LIKE -> LikePattern.kernel(call);
       case REGEXP_MATCHES,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.daybreak.plan.Literal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +22,16 @@ import org.jspecify.annotations.Nullable;
  * @param holders by name, every id that has had it, the latest last. It leaves out the names of
  *     which the mapping says all
  * @param children by the id of a nested column, its fields
+ * @param defaults by a column's name, its value in the files that lack it, unless that is null
  */
 public record FieldIds(
     Map<Integer, String> columns,
     Map<String, Integer> mapping,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<Integer>> holders,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, FieldIds> children) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, FieldIds> children,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Literal> defaults) {
   public FieldIds(Map<Integer, String> columns, Map<String, Integer> mapping) {
-    this(columns, mapping, Map.of(), Map.of());
+    this(columns, mapping, Map.of(), Map.of(), Map.of());
   }
 
   /** 0.3.0 stored a name's first holder, and its later ones before the mapping's, in two maps. */
@@ -38,6 +41,7 @@ public record FieldIds(
       @JsonProperty("mapping") Map<String, Integer> mapping,
       @JsonProperty("holders") @Nullable Map<String, List<Integer>> holders,
       @JsonProperty("children") @Nullable Map<Integer, FieldIds> children,
+      @JsonProperty("defaults") @Nullable Map<String, Literal> defaults,
       @JsonProperty("formerIds") @Nullable Map<String, Integer> first,
       @JsonProperty("laterIds") @Nullable Map<String, List<Integer>> later) {
     Map<String, List<Integer>> all = new TreeMap<>(requireNonNullElse(holders, Map.of()));
@@ -50,7 +54,12 @@ public record FieldIds(
             all.put(name, ids);
           });
     }
-    return new FieldIds(columns, mapping, all, requireNonNullElse(children, Map.of()));
+    return new FieldIds(
+        columns,
+        mapping,
+        all,
+        requireNonNullElse(children, Map.of()),
+        requireNonNullElse(defaults, Map.of()));
   }
 
   /** Those of the nested column that now has this name, or null if there is none. */

@@ -1,8 +1,6 @@
 package dev.daybreak.plan.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.daybreak.plan.Literal;
-import dev.daybreak.plan.Symbol;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +16,6 @@ public record PinnedFile(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SnapshotEntry entry) {
   public PinnedFile(String url, long size, String etag) {
     this(url, size, etag, null);
-  }
-
-  /** The value in every row of a column that the file lacks. */
-  public Literal absentValue(Symbol column) {
-    Literal value = entry == null ? null : entry.partition().get(column.name());
-    return value == null ? new Literal.Null(column.type()) : value;
   }
 
   /** What tells the ids of its columns, if it has only their names. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Literal;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +42,19 @@ public record SnapshotEntry(
     }
   }
 
-  /** The positions of deleted rows: a Parquet file of them, or a vector inside the file. */
-  public record Deletes(PinnedFile file, @Nullable Vector vector) {}
+  /**
+   * A Parquet file of the positions or the keys of deleted rows, or a vector inside a file.
+   *
+   * @param keys the columns by whose values it deletes; empty if it has positions
+   */
+  public record Deletes(
+      PinnedFile file,
+      @Nullable Vector vector,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> keys) {
+    public Deletes {
+      keys = Objects.requireNonNullElse(keys, List.of());
+    }
+  }
 
   /** A bitmap of so many rows, in a range of a file's bytes. */
   public record Vector(long offset, int length, long rows) {}

@@ -2,11 +2,11 @@ package dev.daybreak.plan.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param base the table before the job's input was pinned; null if there was none
  * @param columns one for each of the query's, which has its type
  * @param partition the positions of the columns that the table is partitioned by
+ * @param derived the partition fields that are no plain column. The query gives their values after
+ *     its columns, and {@code partition} has those positions
  * @param keys the positions of the columns whose hash decides a row's file
  */
 public record TableOutput(
@@ -22,7 +24,32 @@ public record TableOutput(
     TargetTable.@Nullable Version base,
     List<Column> columns,
     List<Integer> partition,
-    List<Integer> keys) {
+    List<Integer> keys,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TargetTable.PartitionField> derived) {
+  public TableOutput(
+      TableWrite.Mode mode,
+      TargetTable.@Nullable Version base,
+      List<Column> columns,
+      List<Integer> partition,
+      List<Integer> keys,
+      @Nullable List<TargetTable.PartitionField> derived) {
+    this.mode = mode;
+    this.base = base;
+    this.columns = columns;
+    this.partition = partition;
+    this.keys = keys;
+    this.derived = Objects.requireNonNullElse(derived, List.of());
+  }
+
+  public TableOutput(
+      TableWrite.Mode mode,
+      TargetTable.@Nullable Version base,
+      List<Column> columns,
+      List<Integer> partition,
+      List<Integer> keys) {
+    this(mode, base, columns, partition, keys, List.of());
+  }
+
   /**
    * A column that is written, or a part of a nested one.
    *
@@ -48,20 +75,42 @@ public record TableOutput(
    * Iceberg does it: a level's fields first, and then what lies within each.
    */
   public static List<Column> numbered(List<Field> fields) {
-    return numbered(fields, false, new AtomicInteger(1));
+    return numbered(fields, false, new Ids(1));
   }
 
-  private static List<Column> numbered(List<Field> fields, boolean ofMap, AtomicInteger nextId) {
-    int first = nextId.getAndAdd(fields.size());
+  private static List<Column> numbered(List<Field> fields, boolean ofMap, Ids ids) {
+    List<Integer> own = fields.stream().map(_ -> ids.fresh()).toList();
     List<Column> columns = new ArrayList<>();
     for (Field field : fields) {
       Type type = field.type();
-      List<Column> children = numbered(type.children(), type.kind() == Type.Kind.MAP, nextId);
+      List<Column> children = numbered(type.children(), type.kind() == Type.Kind.MAP, ids);
       columns.add(
           new Column(
-              first + columns.size(), field.name(), type, ofMap && columns.isEmpty(), children));
+              own.get(columns.size()), field.name(), type, ofMap && columns.isEmpty(), children));
     }
     return columns;
+  }
+
+  /** What the table is partitioned by. */
+  public List<TargetTable.PartitionField> partitionFields() {
+    return partition.stream().map(this::fieldAt).toList();
+  }
+
+  /** The type of a column, or of a derived value after them. */
+  public Type typeAt(int position) {
+    if (position < columns.size()) {
+      return columns.get(position).type;
+    }
+    TargetTable.PartitionField field = fieldAt(position);
+    Column source =
+        columns.stream().filter(column -> column.id == field.source()).findFirst().orElseThrow();
+    return Objects.requireNonNull(field.transform().resultOf(source.type));
+  }
+
+  private TargetTable.PartitionField fieldAt(int position) {
+    return position < columns.size()
+        ? new TargetTable.PartitionField(columns.get(position).id, Transform.IDENTITY)
+        : derived.get(position - columns.size());
   }
 
   /** The folder of a job's data files. No other job ever uses it. */

@@ -5,12 +5,11 @@ import dev.daybreak.plan.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An Iceberg table that a job is about to write to.
- *
- * @param partition the ids of the columns that it is partitioned by
- */
-public record TargetTable(Version version, List<Column> columns, List<Integer> partition) {
+/** An Iceberg table that a job is about to write to. */
+public record TargetTable(Version version, List<Column> columns, List<PartitionField> partition) {
+  /** One of the values that it is partitioned by, which follows from the column of this id. */
+  public record PartitionField(int source, Transform transform) {}
+
   /**
    * Which table it is, and how far its history had got.
    *

@@ -56,7 +56,7 @@ public final class TableStages {
     List<Symbol> columns = query.select().columns();
     keys = table.keys().stream().map(columns::get).distinct().toList();
     partition = table.partition().stream().map(columns::get).toList();
-    wholeRow = columns.stream().distinct().toList();
+    wholeRow = columns.stream().limit(table.columns().size()).distinct().toList();
   }
 
   /** The next step, given what is left of the query. */

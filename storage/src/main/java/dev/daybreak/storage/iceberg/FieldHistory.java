@@ -1,5 +1,7 @@
 package dev.daybreak.storage.iceberg;
 
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FieldIds;
 import dev.daybreak.plan.table.SnapshotEntry.Import;
 import java.util.ArrayList;
@@ -94,9 +96,15 @@ final class FieldHistory {
   private static FieldIds idsOf(List<NestedType> versions, @Nullable MappedFields mapped) {
     Map<Integer, String> names = new TreeMap<>();
     Map<Integer, FieldIds> children = new TreeMap<>();
+    Map<String, Literal> defaults = new TreeMap<>();
     for (NestedField field : versions.getLast().fields()) {
       int id = field.fieldId();
       names.put(id, field.name());
+      if (field.initialDefaultLiteral() != null
+          && IcebergTypes.sqlType(field) instanceof Type type) {
+        defaults.put(
+            field.name(), IcebergTypes.literal(type, field.initialDefaultLiteral().value()));
+      }
       if (field.type().isNestedType()) {
         MappedField own = mapped == null ? null : mapped.field(id);
         List<NestedType> inner =
@@ -110,12 +118,12 @@ final class FieldHistory {
     }
     Map<String, Integer> mapping = new TreeMap<>();
     if (mapped == null) {
-      return new FieldIds(names, mapping, Map.of(), children);
+      return new FieldIds(names, mapping, Map.of(), children, defaults);
     }
     mapped.fields().stream()
         .filter(field -> field.id() != null)
         .forEach(field -> field.names().forEach(name -> mapping.put(name, field.id())));
-    return new FieldIds(names, mapping, holdersIn(versions, mapping), children);
+    return new FieldIds(names, mapping, holdersIn(versions, mapping), children, defaults);
   }
 
   private static Map<String, List<Integer>> holdersIn(

@@ -9,11 +9,13 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.plan.table.Transform;
 import dev.daybreak.storage.parquet.FileReport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -179,10 +181,7 @@ final class NextVersion {
     if (!unmatched.isEmpty()) {
       throw changed("its columns");
     }
-    if (!output.partition().stream()
-        .map(i -> output.columns().get(i).id())
-        .toList()
-        .equals(table.partition())) {
+    if (!output.partitionFields().equals(table.partition())) {
       throw changed("how it is partitioned");
     }
   }
@@ -204,18 +203,34 @@ final class NextVersion {
         Map.of(TableProperties.FORMAT_VERSION, FORMAT_VERSION, CREATOR_KEY, job));
   }
 
-  /** A partition's field has its column's name, unless manifests would spell an earlier one so. */
+  /**
+   * A field is named as {@code ts} or {@code ts_day}, unless a column has that name, or manifests
+   * would spell an earlier one so.
+   */
   private PartitionSpec specOf(Schema schema) {
     PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
     Set<String> spelled = new HashSet<>();
-    for (int position : output.partition()) {
-      String column = output.columns().get(position).name();
-      String name = column;
+    for (TargetTable.PartitionField field : output.partitionFields()) {
+      String column = schema.asStruct().field(field.source()).name();
+      Transform.Kind kind = field.transform().kind();
+      String name =
+          kind == Transform.Kind.IDENTITY
+              ? column
+              : column + "_" + kind.name().toLowerCase(Locale.ROOT);
       while ((!name.equals(column) && schema.caseInsensitiveFindField(name) != null)
           || !spelled.add(AvroSchemaUtil.makeCompatibleName(name))) {
         name += "_";
       }
-      spec.identity(column, name);
+      switch (kind) {
+        case IDENTITY -> spec.identity(column, name);
+        case YEAR -> spec.year(column, name);
+        case MONTH -> spec.month(column, name);
+        case DAY -> spec.day(column, name);
+        case HOUR -> spec.hour(column, name);
+        case BUCKET -> spec.bucket(column, field.transform().width(), name);
+        case TRUNCATE -> spec.truncate(column, field.transform().width(), name);
+        case VOID -> spec.alwaysNull(column, name);
+      }
     }
     return spec.build();
   }

@@ -11,12 +11,12 @@ import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.util.PartitionSet;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +31,17 @@ record ReplacedRows(StoreIo io, TableMetadata table, Predicate<ContentFile<?>> h
     return new ReplacedRows(io, table, _ -> true);
   }
 
-  /** A file that is partitioned in another way may have rows of any of them. */
+  /** It fails if some lie in files of an older partitioning, which the job would not replace. */
   static ReplacedRows inPartitionsOf(List<DataFile> written, StoreIo io, TableMetadata table) {
-    PartitionSet partitions = PartitionSet.create(table.specsById());
-    written.forEach(file -> partitions.add(file.specId(), file.partition()));
-    return new ReplacedRows(
-        io,
-        table,
-        file ->
-            file.specId() != table.defaultSpecId()
-                || partitions.contains(file.specId(), file.partition()));
+    var partitions = new WrittenPartitions(written, table);
+    for (ManifestFile manifest : Manifests.of(table, table.currentSnapshot(), io)) {
+      if (manifest.content() == ManifestContent.DATA
+          && manifest.partitionSpecId() != table.defaultSpecId()
+          && !Manifests.liveFiles(manifest, table, io, partitions).isEmpty()) {
+        throw Targets.olderPartitions(StoreIo.folderOf(table));
+      }
+    }
+    return new ReplacedRows(io, table, partitions);
   }
 
   /**

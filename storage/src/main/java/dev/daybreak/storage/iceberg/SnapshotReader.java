@@ -196,10 +196,9 @@ public final class SnapshotReader {
   }
 
   private void admit(ContentFile<?> file) {
-    if (file.content() == FileContent.EQUALITY_DELETES) {
-      throw unsupported("equality deletes", file);
-    }
-    boolean vector = file.content() != FileContent.DATA && file.format() == FileFormat.PUFFIN;
+
+    boolean vector =
+        file.content() == FileContent.POSITION_DELETES && file.format() == FileFormat.PUFFIN;
     if (file.format() != FileFormat.PARQUET && !vector) {
       throw unsupported(file.format() + " files", file);
     }
@@ -239,7 +238,9 @@ public final class SnapshotReader {
     List<SnapshotEntry.Deletes> deletes =
         listed.deletes.stream()
             .sorted(Comparator.comparing(DeleteFile::location))
-            .map(file -> new SnapshotEntry.Deletes(pinOf(file, pinned), vectorOf(file)))
+            .map(
+                file ->
+                    new SnapshotEntry.Deletes(pinOf(file, pinned), vectorOf(file), keysOf(file)))
             .toList();
     PinnedFile file = pinOf(data, pinned);
     var entry =
@@ -256,6 +257,24 @@ public final class SnapshotReader {
 
   private PinnedFile pinOf(ContentFile<?> file, Map<String, PinnedFile> pinned) {
     return requireNonNull(pinned.get(urls.get(file.location())));
+  }
+
+  private List<String> keysOf(DeleteFile file) {
+    if (file.content() != FileContent.EQUALITY_DELETES) {
+      return List.of();
+    }
+    List<Integer> ids = Objects.requireNonNullElse(file.equalityFieldIds(), List.of());
+    List<String> keys =
+        table.schema().columns().stream()
+            .filter(
+                column ->
+                    ids.contains(column.fieldId()) && !schema.unusable().containsKey(column.name()))
+            .map(Types.NestedField::name)
+            .toList();
+    if (keys.isEmpty() || keys.size() < ids.size()) {
+      throw unsupported("equality deletes by a dropped, nested or unreadable field", file);
+    }
+    return keys;
   }
 
   private static SnapshotEntry.@Nullable Vector vectorOf(DeleteFile file) {

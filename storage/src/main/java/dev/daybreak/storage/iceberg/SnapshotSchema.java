@@ -35,14 +35,13 @@ final class SnapshotSchema {
       Type type = IcebergTypes.sqlType(column);
       columns.add(new Field(column.name(), type == null ? Type.BINARY : type));
 
-      if (type == null || column.initialDefaultLiteral() != null) {
-        String what = type == null ? "is of type " + column.type() : "has a default for old rows";
+      if (type == null) {
         unusable.put(
             column.name(),
             new Unusable(
                 ErrorCode.NOT_SUPPORTED,
-                "Column \"%s\" of %s %s, which is not supported. Leave it out of the query."
-                    .formatted(column.name(), url, what)));
+                "Column \"%s\" of %s is of type %s, which is not supported, or has a field with a default for old rows. Leave it out of the query."
+                    .formatted(column.name(), url, column.type())));
       }
     }
     return TableSchema.byIds(columns, url, unusable, new FieldHistory(table).ids());

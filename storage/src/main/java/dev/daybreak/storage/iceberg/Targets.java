@@ -8,6 +8,7 @@ import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableOutput;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
+import dev.daybreak.plan.table.Transform;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -153,13 +154,12 @@ public final class Targets {
         && table.specs().size() > 1
         && snapshot.dataManifests(io).stream()
             .anyMatch(manifest -> hasOtherPartitions(manifest, table))) {
-      throw unsupported(
-          root, "some of its files are partitioned in an older way, and would not be replaced");
+      throw olderPartitions(root);
     }
     return new TargetTable(
         versionOf(table),
         table.schema().columns().stream().map(Targets::columnOf).toList(),
-        table.spec().fields().stream().map(field -> sourceOf(field, table, root)).toList());
+        table.spec().fields().stream().map(field -> fieldOf(field, table, root)).toList());
   }
 
   private static TargetTable.Version versionOf(TableMetadata table) {
@@ -190,6 +190,7 @@ public final class Targets {
 
   private static boolean hasOtherPartitions(ManifestFile manifest, TableMetadata table) {
     return manifest.partitionSpecId() != table.defaultSpecId()
+        && !WrittenPartitions.canRuleOut(table.spec(), table.spec(manifest.partitionSpecId()))
         && (manifest.hasAddedFiles() || manifest.hasExistingFiles());
   }
 
@@ -206,15 +207,22 @@ public final class Targets {
         written == null ? List.of() : written.children());
   }
 
-  private static int sourceOf(PartitionField field, TableMetadata table, String root) {
-    if (!field.transform().isIdentity()
-        || table.schema().asStruct().field(field.sourceId()) == null) {
+  private static TargetTable.PartitionField fieldOf(
+      PartitionField field, TableMetadata table, String root) {
+    Transform transform = Transform.parse(field.transform().toString());
+    if (transform == null || table.schema().asStruct().field(field.sourceId()) == null) {
       throw unsupported(
           root,
-          "it is partitioned by %s(%s), and only whole top-level columns are supported"
+          "it is partitioned by %s(%s), and only known transforms of top-level columns are supported"
               .formatted(field.transform(), table.schema().findColumnName(field.sourceId())));
     }
-    return field.sourceId();
+    return new TargetTable.PartitionField(field.sourceId(), transform);
+  }
+
+  static JobException olderPartitions(String root) {
+    return unsupported(
+        root,
+        "some of its files are partitioned in an older way, and would not be replaced. Rewrite them first");
   }
 
   private static JobException unsupported(String root, String why) {

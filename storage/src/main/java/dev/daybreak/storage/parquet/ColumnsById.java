@@ -2,6 +2,7 @@ package dev.daybreak.storage.parquet;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FieldIds;
@@ -49,8 +50,8 @@ final class ColumnsById {
     List<Field> used =
         columns.stream().map(column -> new Field(column.name(), column.type())).toList();
     // Files are skipped by their partition's value, so scans must see that value too.
-    Set<String> constants =
-        file.entry() instanceof SnapshotEntry entry ? entry.partition().keySet() : Set.of();
+    Map<String, Literal> partition =
+        file.entry() instanceof SnapshotEntry entry ? entry.partition() : Map.of();
     List<String> names =
         namesOf(
             footer.columns().stream()
@@ -58,7 +59,7 @@ final class ColumnsById {
                 .toList(),
             ids,
             used,
-            constants);
+            partition.keySet());
     List<FileColumn> renamed = new ArrayList<>();
     Map<Integer, FileField.Group> nested = new HashMap<>();
     for (int i = 0; i < names.size(); i++) {
@@ -68,7 +69,9 @@ final class ColumnsById {
         nested.put(i, (FileField.Group) renamed(group, names.get(i), ids, used));
       }
     }
-    return footer.withColumns(renamed, nested);
+    Map<String, Literal> absent = new HashMap<>(ids.defaults());
+    absent.putAll(partition);
+    return footer.withColumns(renamed, nested, absent);
   }
 
   /** Takes the ids and the used fields of the level that holds this field. */

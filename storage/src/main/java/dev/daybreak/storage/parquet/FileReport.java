@@ -75,6 +75,10 @@ public record FileReport(
     return new FileReport(name, bytes, footer.getNum_rows(), offsets, partition, columns);
   }
 
+  public FileReport named(String other) {
+    return new FileReport(other, bytes, rows, offsets, partition, columns);
+  }
+
   /** The same, of at most so many columns. */
   public FileReport narrowed(int most) {
     return new FileReport(
@@ -164,7 +168,7 @@ public record FileReport(
       file.offsets.add(in.readLong());
     }
     for (int position : table.partition()) {
-      file.partition.add(read(in, table.columns().get(position).type()));
+      file.partition.add(read(in, table.typeAt(position)));
     }
     int count = version == 1 ? table.columns().size() : in.readInt();
     for (TableOutput.Column column : table.columns().subList(0, count)) {

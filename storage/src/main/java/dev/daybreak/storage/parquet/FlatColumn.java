@@ -58,8 +58,7 @@ final class FlatColumn implements ScannedColumn {
     if (index != null) {
       startIndex(index, footer, plan.group());
     }
-    Literal value =
-        position < 0 ? plan.file().absentValue(symbol) : new Literal.Null(symbol.type());
+    Literal value = footer.absentValue(symbol);
     if (!value.equals(absent)) {
       absent = value;
       constant = null;

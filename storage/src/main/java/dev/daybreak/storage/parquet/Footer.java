@@ -1,6 +1,8 @@
 package dev.daybreak.storage.parquet;
 
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
+import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.FilePiece;
 import dev.daybreak.storage.parquet.page.Bytes;
@@ -116,6 +118,9 @@ public final class Footer {
   /** The nested columns, by position. */
   private final Map<Integer, FileField.Group> nested;
 
+  /** By name, the columns that have one value in every row, as their table says. */
+  private final Map<String, Literal> constants = new HashMap<>();
+
   private final List<Group> groups;
   private final List<Section> sections;
   private final @Nullable Bytes wholeFile;
@@ -222,8 +227,19 @@ public final class Footer {
   }
 
   /** The same file, with other names for its columns, and no index. */
-  Footer withColumns(List<FileColumn> renamed, Map<Integer, FileField.Group> renamedWithin) {
-    return new Footer(renamed, renamedWithin, groups, sections, wholeFile, null);
+  Footer withColumns(
+      List<FileColumn> renamed,
+      Map<Integer, FileField.Group> renamedWithin,
+      Map<String, Literal> absent) {
+    var footer = new Footer(renamed, renamedWithin, groups, sections, wholeFile, null);
+    footer.constants.putAll(absent);
+    return footer;
+  }
+
+  /** The value in every row of a column that the file lacks, or stores with no values. */
+  Literal absentValue(Symbol column) {
+    Literal none = new Literal.Null(column.type());
+    return positionOf(column.name()) < 0 ? constants.getOrDefault(column.name(), none) : none;
   }
 
   /** The position of the column with this name, or -1. Among twins, case decides if it can. */

@@ -132,7 +132,7 @@ record GroupPlan(
     }
     int position = storedPosition(footer, column);
     return position < 0
-        ? Bounds.of(file.absentValue(column))
+        ? Bounds.of(footer.absentValue(column))
         : Pruning.scanned(
             group.chunks().get(position).bounds(),
             footer.columns().get(position).type(),

@@ -67,7 +67,9 @@ final class PositionDeletes implements AutoCloseable {
       file = data;
       deleted = new BitSet();
       if (data.entry() instanceof SnapshotEntry entry) {
-        entry.deletes().forEach(deletes -> read(deletes, entry.path()));
+        entry.deletes().stream()
+            .filter(deletes -> deletes.keys().isEmpty())
+            .forEach(deletes -> read(deletes, entry.path()));
       }
       memory.resize(deleted.size() / Byte.SIZE);
     }
@@ -104,7 +106,8 @@ final class PositionDeletes implements AutoCloseable {
     return bytes;
   }
 
-  private void delete(long position, PinnedFile from) {
+  /** Marks a row of the current file. */
+  void delete(long position, PinnedFile from) {
     if (position < 0 || position >= Integer.MAX_VALUE) {
       throw new MalformedException(
               "it deletes row %d, and only 0 to 2,147,483,646 can be".formatted(position))

@@ -76,8 +76,23 @@ public final class Scanner {
       List<FilePiece> pieces,
       TaskContext task) {
     return pieces.stream().anyMatch(piece -> piece.file().hasDeletes())
-        ? new UndeletedRows(rows, new PositionDeletes(this, store, job, schema.url(), task))
+        ? new UndeletedRows(
+            rows,
+            new PositionDeletes(this, store, job, schema.url(), task),
+            new EqualityDeletes(
+                schema, (columns, some) -> columnsOf(job, schema, columns, some, task), task))
         : rows;
+  }
+
+  /** These columns of every row of Parquet pieces, be it deleted or not. */
+  private ParquetSource columnsOf(
+      String job,
+      TableSchema schema,
+      List<Symbol> columns,
+      List<FilePiece> pieces,
+      TaskContext task) {
+    var request = new ScanRequest(schema, columns, List.of(), List.of(), columns);
+    return new ParquetSource(request, readAhead(job, request, pieces), task);
   }
 
   /** Starts to fetch the beginning of a scan that is about to be opened, and returns at once. */

@@ -8,10 +8,11 @@ import dev.daybreak.storage.source.RowSource;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of Parquet files, less those that their table has deleted by position. */
+/** The rows of Parquet files, less those that their table has deleted. */
 final class UndeletedRows implements RowSource {
   private final ParquetSource source;
   private final PositionDeletes deletes;
+  private final EqualityDeletes byKeys;
   private final int[] kept = new int[Batch.MAX_ROWS];
   private final int[] picked = new int[Batch.MAX_ROWS];
   private BitSet deleted = new BitSet();
@@ -19,7 +20,8 @@ final class UndeletedRows implements RowSource {
   /** Whether any of the source's current rows is deleted. */
   private boolean thinned;
 
-  UndeletedRows(ParquetSource source, PositionDeletes deletes) {
+  UndeletedRows(ParquetSource source, PositionDeletes deletes, EqualityDeletes byKeys) {
+    this.byKeys = byKeys;
     this.source = source;
     this.deletes = deletes;
   }
@@ -27,6 +29,7 @@ final class UndeletedRows implements RowSource {
   @Override
   public void open(FilePiece piece) {
     deleted = deletes.of(piece.file());
+    byKeys.forEachIn(piece, position -> deletes.delete(position, piece.file()));
     source.open(piece);
   }
 
@@ -72,5 +75,6 @@ final class UndeletedRows implements RowSource {
   public void close() {
     source.close();
     deletes.close();
+    byKeys.close();
   }
 }
