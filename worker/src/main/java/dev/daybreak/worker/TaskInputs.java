@@ -29,13 +29,20 @@ final class TaskInputs implements Inputs, AutoCloseable {
   TaskInputs(
       FileStore store, List<Command.Input> inputs, long readAheadBytes, LongConsumer unreadable) {
     this.unreadable = unreadable;
-    ahead = new ReadWindows(Math.clamp(readAheadBytes / ReadWindows.WINDOW_BYTES, 4, 256));
     try {
       inputs.forEach(input -> covers.add(cover(store, input)));
     } catch (CorruptRunException e) {
-      close();
+      held.forEach(HeldRuns::close);
       throw e;
     }
+    long segments =
+        covers.stream()
+            .flatMap(cover -> cover.parts.stream())
+            .filter(part -> part.bytes().isOnDisk())
+            .mapToLong(part -> part.index().segments())
+            .sum();
+    ahead =
+        new ReadWindows(Math.clamp(readAheadBytes / ReadWindows.WINDOW_BYTES, 4, 256), segments);
   }
 
   private Cover cover(FileStore store, Command.Input input) {

@@ -43,8 +43,12 @@ public final class Worker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final int SLOTS_PER_SERVING_THREAD = 4;
   private static final int READING_THREADS = 4;
-  private static final int POOL_BYTES_PER_CONNECTION = 1 << 20;
+  private static final int POOL_BYTES_PER_CONNECTION = 512 << 10;
   private static final int LEAST_CONNECTIONS = 64;
+
+  /** A third of these are kept for each rank of urgent tasks, which should reach 1,000 peers. */
+  private static final int MOST_CONNECTIONS = 3072;
+
 
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -93,7 +97,8 @@ public final class Worker implements AutoCloseable {
     Peer self = new Peer(config.name(), config.advertisedHost(), address.getPort(), config.rack());
 
     int connections =
-        Math.clamp(config.poolBytes() / POOL_BYTES_PER_CONNECTION, LEAST_CONNECTIONS, 1024);
+        Math.clamp(
+            config.poolBytes() / POOL_BYTES_PER_CONNECTION, LEAST_CONNECTIONS, MOST_CONNECTIONS);
     peers = new PeerClient(self, config.credentials(), store, broadcasts, connections, host::post);
     closers.push(peers::close);
     slots = new Slots(config.slots(), memory, store, computation, lease, host::post, this::fail);

@@ -5,6 +5,9 @@ import static dev.daybreak.worker.Orders.PRODUCER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.engine.block.BlockSource;
+import dev.daybreak.engine.memory.Billing;
+import dev.daybreak.plan.Use;
+import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToWorker;
@@ -20,14 +23,17 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The heap that one consumer takes of a stage of 300,000 runs on 600 holders. */
+/** What a stage with very many runs or holders costs one consumer. */
 class WideStageTest {
   private static final int RUNS = 300_000;
   private static final int HOLDERS = 600;
@@ -61,6 +67,50 @@ class WideStageTest {
         }
         assertThat(blocks.next()).isNull();
       }
+    }
+  }
+
+  @Test
+  void aTaskWhoseEveryFetchWasSpilledReadsEachInFewPieces(@TempDir Path dir) throws IOException {
+    int buckets = 64;
+    byte[] block = new byte[750];
+    try (FileStore store = new FileStore(dir, "cluster", 0)) {
+      List<Command.Source> sources = new ArrayList<>();
+      for (int holder = 0; holder < HOLDERS; holder++) {
+        sources.add(new Command.Source(holder, new Range(holder, holder + 1)));
+        IncomingFile file = store.newFetch(holder, (long) buckets * block.length);
+        RunIndex.Builder index = new RunIndex.Builder();
+        for (int bucket = 0; bucket < buckets; bucket++) {
+          index.add(bucket, 1, block, 0, block.length);
+          file.append(ByteBuffer.wrap(block));
+        }
+        file.keep(
+            Kind.fetched(PRODUCER, 0, buckets),
+            List.of(sources.getLast().range()),
+            index.build().ofRun(holder));
+      }
+      var input = new Command.Input(0, 0, buckets, new Range(0, HOLDERS), sources);
+      LongAdder reads = new LongAdder();
+      try (TaskInputs inputs = new TaskInputs(store, List.of(input), 32 << 20, _ -> {});
+          BlockSource blocks = inputs.open(new Slice(0, 0, 0, buckets, 0, HOLDERS, false, 1))) {
+        Billing.run(
+            use -> reads.add(use.diskReads()),
+            () ->
+                assertThat(Stream.generate(blocks::next).takeWhile(Objects::nonNull).count())
+                    .isEqualTo(HOLDERS * buckets));
+      }
+      assertThat(reads.sum()).isEqualTo(HOLDERS);
+    }
+  }
+
+  /** Four tasks of four jobs each want a little of every holder. */
+  @Test
+  void smallInputsTakeAtMostOneMessageForEachTaskAndPeer(@TempDir Path dir)
+      throws InterruptedException {
+    try (var pool = new ExchangeCost(dir, 40, new ExchangeCost.Load(4, 2, 1, 4, 1 << 20))) {
+      Use used = pool.round();
+      assertThat(used.peerBlocks()).isEqualTo(4 * 40 * 2 * 4);
+      assertThat(used.peerRequests()).isBetween(40L, 4 * 40L);
     }
   }
 

@@ -19,6 +19,8 @@ public final class ReadWindows implements AutoCloseable {
   /** With blocks of up to 64 KiB, a full window is then 256 KiB or more. */
   public static final int WINDOW_BYTES = 320 << 10;
 
+  private static final int LEAST_WINDOW_BYTES = 16 << 10;
+
   // Clearing a new array would cost more than filling it.
   private static final BlockingQueue<byte[]> SPARE_BUFFERS = new ArrayBlockingQueue<>(16);
 
@@ -40,18 +42,29 @@ public final class ReadWindows implements AutoCloseable {
   }
 
   private final int mostWindows;
+  private final int windowBytes;
   private final IdentityHashMap<RunBytes, List<Window>> byFile = new IdentityHashMap<>();
   private final Deque<byte[]> free = new ArrayDeque<>();
   private int windows;
   private int sweptBucket = -1;
 
   public ReadWindows(int mostWindows) {
-    this.mostWindows = mostWindows;
+    this(mostWindows, 1);
+  }
+
+  /**
+   * Takes the memory of so many full windows. If more segments of files are read in turn, their
+   * windows are shorter, since a segment without one is read a block at a time.
+   */
+  public ReadWindows(int fullWindows, long segments) {
+    long bytes = (long) fullWindows * WINDOW_BYTES;
+    windowBytes = Math.clamp(bytes / Math.max(1, segments), LEAST_WINDOW_BYTES, WINDOW_BYTES);
+    mostWindows = (int) (bytes / windowBytes);
   }
 
   /** A window with the block, which the caller must release. Null if it should read it alone. */
   @Nullable Window acquire(RunBlocks.Part part, int block) throws IOException {
-    if (!part.bytes().isOnDisk() || part.index().length(block) > WINDOW_BYTES) {
+    if (!part.bytes().isOnDisk() || part.index().length(block) > windowBytes) {
       return null;
     }
     List<Window> own = byFile.computeIfAbsent(part.bytes(), _ -> new ArrayList<>());
@@ -84,7 +97,7 @@ public final class ReadWindows implements AutoCloseable {
     byFile.values().forEach(own -> own.forEach(window -> free.add(window.bytes)));
     byFile.clear();
     for (byte[] bytes; (bytes = free.poll()) != null; ) {
-      var _ = SPARE_BUFFERS.offer(bytes);
+      var _ = windowBytes == WINDOW_BYTES && SPARE_BUFFERS.offer(bytes);
     }
   }
 
@@ -114,12 +127,13 @@ public final class ReadWindows implements AutoCloseable {
             && index.rows(next) > 0
             && index.bucket(next) >= index.bucket(next - 1)
             && index.bucket(next) < part.toBucket()
-            && index.offset(next + 1) - start <= WINDOW_BYTES;
+            && index.offset(next + 1) - start <= windowBytes;
         next++) {
       last = part.runs().test(index.run(next)) ? next : last;
     }
-    byte[] bytes = free.isEmpty() ? SPARE_BUFFERS.poll() : free.pop();
-    Window window = new Window(bytes != null ? bytes : new byte[WINDOW_BYTES], own);
+    byte[] bytes =
+        free.isEmpty() && windowBytes == WINDOW_BYTES ? SPARE_BUFFERS.poll() : free.poll();
+    Window window = new Window(bytes != null ? bytes : new byte[windowBytes], own);
     int length = (int) (index.offset(last + 1) - start);
     part.bytes().read(start, ByteBuffer.wrap(window.bytes, 0, length));
     window.start = start;

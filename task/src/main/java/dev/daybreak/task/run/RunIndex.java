@@ -29,6 +29,7 @@ public final class RunIndex {
   private final int[] runs;
   private final long[] offsets;
   private final int[] byRank;
+  private final int segments;
 
   private RunIndex(int[] entries, int[] runs) {
     this.entries = entries;
@@ -36,15 +37,26 @@ public final class RunIndex {
     offsets = new long[runs.length + 1];
     byRank = new int[runs.length];
     boolean ranked = true;
+    int descents = 0;
     for (int block = 0; block < runs.length; block++) {
       offsets[block + 1] = offsets[block] + length(block);
       byRank[block] = block;
       ranked &= block == 0 || place(block - 1) <= place(block);
+      descents += block > 0 && bucket(block) < bucket(block - 1) ? 1 : 0;
     }
+    segments = 1 + descents;
     if (!ranked) {
       sortStably(this::run);
       sortStably(this::bucket);
     }
+  }
+
+  private RunIndex(RunIndex blocks, int[] runs) {
+    this.runs = runs;
+    entries = blocks.entries;
+    offsets = blocks.offsets;
+    byRank = blocks.byRank;
+    segments = blocks.segments;
   }
 
   /** Reads what {@link #encode} gave, as run zero. The caller has verified the bytes. */
@@ -67,11 +79,11 @@ public final class RunIndex {
     return bytesOf(runs);
   }
 
-  /** The same blocks, as those of this one run. */
+  /** The blocks of one run, under another name. */
   public RunIndex ofRun(int run) {
     int[] same = new int[runs.length];
     Arrays.fill(same, run);
-    return new RunIndex(entries, same);
+    return new RunIndex(this, same);
   }
 
   /** The size of all blocks. */
@@ -90,10 +102,6 @@ public final class RunIndex {
 
   /** How many stretches there are in which buckets ascend. Reading by rank takes them in turn. */
   public int segments() {
-    int segments = 1;
-    for (int block = 1; block < runs.length; block++) {
-      segments += bucket(block) < bucket(block - 1) ? 1 : 0;
-    }
     return segments;
   }
 
@@ -137,7 +145,7 @@ public final class RunIndex {
     return (long) bucket(block) << Integer.SIZE | runs[block];
   }
 
-  int bucket(int block) {
+  public int bucket(int block) {
     return entries[block * FIELDS + BUCKET];
   }
 

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
@@ -30,6 +31,10 @@ final class Outgoing {
   private static final int MOST_GAP_BYTES = 64 << 10;
 
   private static final int MOST_READ_BYTES = 512 << 10;
+
+  private static final Comparator<Block> BY_BUCKET = (a, b) -> Integer.compare(a.bucket, b.bucket);
+
+  private record Block(HeldRuns.Group group, RunIndex index, int number, int bucket) {}
 
   /** Neighbouring blocks. */
   private static final class Extent {
@@ -80,36 +85,53 @@ final class Outgoing {
   /** Finds the blocks. Call it once, before {@link #next}. */
   Reply.Blocks header(boolean withLabel) {
     RunIndex.Builder selected = new RunIndex.Builder();
+    List<Block> inMemory = new ArrayList<>();
     byte[] label = NO_LABEL;
     for (HeldRuns.Group group : runs.groups()) {
       try {
         label = withLabel ? group.label(wanted.ranges().getFirst()) : NO_LABEL;
-        select(group, selected);
+        select(group, selected, inMemory);
       } catch (CorruptRunException e) {
         group.files().forEach(unreadable);
         wanted.ranges().stream().filter(run -> group.has(run.start())).forEach(absent::add);
       }
+    }
+    // By bucket, as a merged file is. Should the reply be spilled, its task reads it straight
+    // through.
+    inMemory.sort(BY_BUCKET);
+    for (Block block : inMemory) {
+      add(block.group, block.index, block.number, selected);
     }
     RunIndex index = selected.build();
     bytesLeft = index.bytes();
     return new Reply.Blocks(absent, index.encode(), index.encodeRuns(), label, null);
   }
 
-  private void select(HeldRuns.Group group, RunIndex.Builder selected) {
+  private void select(HeldRuns.Group group, RunIndex.Builder selected, List<Block> inMemory) {
     RunIndex index = group.index();
     int[] blocks = index.select(wanted.fromBucket(), wanted.toBucket(), group::has);
     if (group.isOnDisk()) {
       Arrays.sort(blocks);
     }
-    Extent last = null;
     for (int block : blocks) {
-      selected.add(index, block);
-      if (last == null || last.offset + last.length != index.offset(block)) {
-        last = new Extent(group, index.run(block), index.offset(block));
-        extents.add(last);
+      if (group.isOnDisk()) {
+        add(group, index, block, selected);
+      } else {
+        inMemory.add(new Block(group, index, block, index.bucket(block)));
       }
-      last.length += index.length(block);
     }
+  }
+
+  private void add(HeldRuns.Group group, RunIndex index, int block, RunIndex.Builder selected) {
+    selected.add(index, block);
+    Extent last = extents.peekLast();
+    if (last == null
+        || !last.group.equals(group)
+        || last.offset + last.length != index.offset(block)) {
+      last = new Extent(group, index.run(block), index.offset(block));
+      extents.add(last);
+    }
+    last.length += index.length(block);
   }
 
   long bytesLeft() {
