@@ -49,7 +49,6 @@ public final class Worker implements AutoCloseable {
   /** A third of these are kept for each rank of urgent tasks, which should reach 1,000 peers. */
   private static final int MOST_CONNECTIONS = 3072;
 
-
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
   private final Lease lease = new Lease(System::nanoTime);

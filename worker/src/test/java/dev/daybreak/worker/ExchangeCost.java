@@ -42,17 +42,17 @@ import java.util.function.Consumer;
  * what one worker does to serve a whole pool. {@code scripts/exchange-cost} runs it.
  */
 final class ExchangeCost implements Computation, AutoCloseable {
-  private static final int JOBS_AT_ONCE = 4;
   private static final StageSummary EMPTY = StageSummary.of(new long[1], new long[1]);
 
   /** One worker's part of some jobs, each of one exchange. It is the same in a pool of any size. */
-  record Load(int jobs, int runs, int tasks, int buckets, long bytes) {
+  record Load(int jobs, int atOnce, int runs, int tasks, int buckets, long bytes) {
     static Load named(String name, int peers) {
       return switch (name) {
-        case "small" -> new Load(48, 1, 1, 2, 2 << 20);
-        case "night" -> new Load(12, 8, 4, 16, 48 << 20);
-        case "totals" -> new Load(1, 52, 8, 8 * Math.ceilDiv(2048, peers), 640 << 20);
-        default -> throw new IllegalArgumentException("Choose small, night or totals");
+        case "single" -> new Load(48, 1, 1, 1, 2, 2 << 20);
+        case "small" -> new Load(48, 4, 1, 1, 2, 2 << 20);
+        case "night" -> new Load(12, 4, 8, 4, 16, 48 << 20);
+        case "totals" -> new Load(1, 1, 52, 8, 8 * Math.ceilDiv(2048, peers), 640 << 20);
+        default -> throw new IllegalArgumentException("Choose single, small, night or totals");
       };
     }
   }
@@ -154,9 +154,9 @@ final class ExchangeCost implements Computation, AutoCloseable {
   /** Runs the load once, and returns what the worker was charged. */
   Use round() throws InterruptedException {
     used = Use.NONE;
-    for (int left = load.jobs; left > 0; left -= JOBS_AT_ONCE) {
+    for (int left = load.jobs; left > 0; left -= load.atOnce) {
       List<StageId> stages = new ArrayList<>();
-      while (stages.size() < Math.min(left, JOBS_AT_ONCE)) {
+      while (stages.size() < Math.min(left, load.atOnce)) {
         stages.add(produce());
       }
       stages.forEach(this::consume);

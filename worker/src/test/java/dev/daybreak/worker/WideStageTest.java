@@ -103,11 +103,39 @@ class WideStageTest {
     }
   }
 
+  @Test
+  void shortFetchesShareTheirPagesAndGiveThemBack(@TempDir Path dir) throws IOException {
+    try (FileStore store = new FileStore(dir, "cluster", 1 << 20)) {
+      for (int round = 0; round < 3; round++) {
+        List<Command.Source> sources = new ArrayList<>();
+        for (int holder = 0; holder < HOLDERS; holder++) {
+          sources.add(new Command.Source(holder, new Range(holder, holder + 1)));
+          byte[] block = ByteBuffer.allocate(1000).putInt(holder).array();
+          IncomingFile file = store.newFetch(holder, block.length);
+          assertThat(file.mayBlock()).as("whether fetch %d found no room", holder).isFalse();
+          RunIndex.Builder index = new RunIndex.Builder();
+          index.add(0, 1, block, 0, block.length);
+          file.append(ByteBuffer.wrap(block));
+          file.keep(
+              Kind.fetched(PRODUCER, 0, 1),
+              List.of(sources.getLast().range()),
+              index.build().ofRun(holder));
+        }
+        var input = new Command.Input(0, 0, 1, new Range(0, HOLDERS), sources);
+        try (TaskInputs inputs = new TaskInputs(store, List.of(input), 0, _ -> {});
+            BlockSource blocks = inputs.open(new Slice(0, 0, 0, 1, 0, HOLDERS, false, 1))) {
+          sources.forEach(source -> assertThat(blocks.next().getInt()).isEqualTo(source.file()));
+        }
+        sources.forEach(source -> store.delete(source.file()));
+      }
+    }
+  }
+
   /** Four tasks of four jobs each want a little of every holder. */
   @Test
   void smallInputsTakeAtMostOneMessageForEachTaskAndPeer(@TempDir Path dir)
       throws InterruptedException {
-    try (var pool = new ExchangeCost(dir, 40, new ExchangeCost.Load(4, 2, 1, 4, 1 << 20))) {
+    try (var pool = new ExchangeCost(dir, 40, new ExchangeCost.Load(4, 4, 2, 1, 4, 1 << 20))) {
       Use used = pool.round();
       assertThat(used.peerBlocks()).isEqualTo(4 * 40 * 2 * 4);
       assertThat(used.peerRequests()).isBetween(40L, 4 * 40L);

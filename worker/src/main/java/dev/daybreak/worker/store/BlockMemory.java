@@ -77,21 +77,19 @@ final class BlockMemory {
     }
     boolean modest = pages.size() + bytes <= limitBytes / 16;
     return (modest || pages.size() + 2 * bytes <= pool.freeBytes() + runBytes())
-        && (reserve(pages, bytes, 0) || makeRoom(() -> reserve(pages, bytes, 0), modest));
+        && (reserve(pages, bytes) || makeRoom(() -> reserve(pages, bytes), modest));
   }
 
   /** Room for a fetch, if that takes no writing. */
   @Nullable Pages tryForFetch(long bytes) {
     Pages pages = newPages();
-    return fitsFetch(bytes) && reserve(pages, bytes, limitBytes / 8) ? pages : null;
+    return fitsFetch(bytes) && reserveForFetch(pages, bytes) ? pages : null;
   }
 
   /** The same, waiting for other files to be written. */
   @Nullable Pages forFetch(long bytes) {
     Pages pages = newPages();
-    return fitsFetch(bytes) && makeRoom(() -> reserve(pages, bytes, limitBytes / 8), true)
-        ? pages
-        : null;
+    return fitsFetch(bytes) && makeRoom(() -> reserveForFetch(pages, bytes), true) ? pages : null;
   }
 
   synchronized void added(long file, StoredFile stored) {
@@ -145,8 +143,19 @@ final class BlockMemory {
     return bytes <= limitBytes / 4;
   }
 
-  private boolean reserve(Pages pages, long bytes, long spareBytes) {
-    boolean granted = pages.reserve(bytes, spareBytes);
+  private boolean reserve(Pages pages, long bytes) {
+    boolean granted = pages.reserve(bytes, 0);
+    writeIfShort();
+    return granted;
+  }
+
+  private boolean reserveForFetch(Pages pages, long bytes) {
+    boolean granted = pages.reserveWhole(bytes, limitBytes / 8);
+    writeIfShort();
+    return granted;
+  }
+
+  private void writeIfShort() {
     if (isShort() && due.compareAndSet(false, true)) {
       background.execute(
           () -> {
@@ -159,7 +168,6 @@ final class BlockMemory {
             }
           });
     }
-    return granted;
   }
 
   /** Below this, runs are written in the background, so that nobody need wait for it. */

@@ -4,8 +4,10 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Direct memory in equal pages. It grows up to a limit and never shrinks: memory that is new to the
@@ -15,9 +17,24 @@ final class PagePool {
   static final int PAGE_BYTES = 16 << 10;
   private static final int PAGES_PER_SLAB = 64;
 
+  /** A page that holds several short files. It is free once they all are. */
+  static final class SharedPage {
+    private final ByteBuffer page;
+    private int usedBytes;
+    private int files;
+
+    private SharedPage(ByteBuffer page) {
+      this.page = page;
+    }
+  }
+
+  /** One file's part of a shared page. */
+  record Part(SharedPage of, ByteBuffer bytes) {}
+
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private final long limitBytes;
   private long slabsLeft;
+  private @Nullable SharedPage filling;
 
   PagePool(long limitBytes) {
     slabsLeft = limitBytes / (PAGE_BYTES * PAGES_PER_SLAB);
@@ -50,6 +67,28 @@ final class PagePool {
       pages.add(free.removeFirst());
     }
     return true;
+  }
+
+  /** Room for a file of at most a page, on the same terms. */
+  synchronized @Nullable Part share(int bytes, long spareBytes) {
+    if (filling == null || filling.usedBytes + bytes > PAGE_BYTES) {
+      List<ByteBuffer> taken = new ArrayList<>(1);
+      if (!grow(taken, 1, spareBytes)) {
+        return null;
+      }
+      filling = new SharedPage(taken.getFirst());
+    }
+    Part part = new Part(filling, filling.page.slice(filling.usedBytes, bytes));
+    filling.usedBytes += bytes;
+    filling.files++;
+    return part;
+  }
+
+  synchronized void giveBack(Part part) {
+    if (--part.of.files == 0) {
+      free.addFirst(part.of.page);
+      filling = part.of.equals(filling) ? null : filling;
+    }
   }
 
   private void addSlab() {

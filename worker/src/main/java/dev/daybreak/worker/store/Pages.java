@@ -6,12 +6,14 @@ import dev.daybreak.task.run.RunBytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A file in memory. One thread writes it, and afterwards any may read. */
 final class Pages implements RunBytes {
   private final PagePool pool;
   private final List<ByteBuffer> pages = new ArrayList<>();
   private long size;
+  private PagePool.@Nullable Part part;
 
   Pages(PagePool pool) {
     this.pool = pool;
@@ -29,6 +31,18 @@ final class Pages implements RunBytes {
   boolean reserve(long bytes, long spareBytes) {
     return hasRoomFor(bytes)
         || pool.grow(pages, Math.ceilDiv(size + bytes, PAGE_BYTES) - pages.size(), spareBytes);
+  }
+
+  /**
+   * As {@link #reserve}, for all that an empty file will ever hold. A task may fetch a few bytes
+   * from each of a thousand peers, so short files share pages.
+   */
+  boolean reserveWhole(long bytes, long spareBytes) {
+    if (bytes == 0 || bytes > PAGE_BYTES / 2) {
+      return reserve(bytes, spareBytes);
+    }
+    part = pool.share((int) bytes, spareBytes);
+    return part != null && pages.add(part.bytes());
   }
 
   void append(ByteBuffer bytes) {
@@ -54,7 +68,12 @@ final class Pages implements RunBytes {
 
   /** Gives the memory back, and leaves this empty. */
   void free() {
-    pool.giveBack(pages);
+    if (part == null) {
+      pool.giveBack(pages);
+    } else {
+      pool.giveBack(part);
+      part = null;
+    }
     pages.clear();
     size = 0;
   }
