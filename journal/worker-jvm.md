@@ -56,3 +56,10 @@ would take over half of the machine's memory, so that an idle test cluster stays
 
 On the whole night the compilers fell from 85 to 21 core-seconds and the collector from 25 to 2, with the
 slots unchanged at 155.
+
+## The cipher of HTTPS
+
+The JDK's AES-GCM uses the processor's instructions only in optimised code, and the high thresholds kept it from being
+optimised for a gigabyte. Decrypting 512 MiB in records of 16 KiB, in a new JVM with a worker's compiler options, took 14.0, 13.7 and
+12.9 s of CPU on a busy machine. With a hundredth of the thresholds for `com.sun.crypto.provider` it took 0.50, 0.45 and 0.47 s,
+so nodes now have that option. Peers use BoringSSL, and were not affected.

@@ -44,6 +44,8 @@ public final class NodeJvm {
           "-XX:CompileCommand=inline,jdk.internal.misc.Unsafe::convEndian",
           "-XX:CompileCommand=inline,dev.daybreak.engine.column.Bytes::*Long",
           "-XX:CompileCommand=inline,dev.daybreak.engine.block.Cells::*Each",
+          // The JDK's cipher, which reads a store over HTTPS, is 30 times slower until optimised.
+          "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.01",
           "-XX:Tier3InvocationThreshold=1000",
           "-XX:Tier3MinInvocationThreshold=10",
           "-XX:Tier3CompileThreshold=5000",
