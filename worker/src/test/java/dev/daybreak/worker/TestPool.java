@@ -67,12 +67,17 @@ final class TestPool implements AutoCloseable, Link.Listener<ToLeader, ToWorker>
       Stream.of(messages).forEach(link::send);
     }
 
-    /** The next message, but for those that say that a task has started or is still writing. */
+    /**
+     * The next message, but for those that say that a task has started, or that a write or a
+     * message is under way.
+     */
     <T> T next(Class<T> type) throws InterruptedException {
       ToLeader message;
       do {
         message = inboxes.get(link).take();
-      } while ((message instanceof ToLeader.TaskStarted || message instanceof ToLeader.Writing)
+      } while ((message instanceof ToLeader.TaskStarted
+              || message instanceof ToLeader.Writing
+              || message instanceof ToLeader.Crossing)
           && !type.isInstance(message));
       assertThat(message).isInstanceOf(type);
       return type.cast(message);
