@@ -1,5 +1,7 @@
 # How much of Calcite to use
 
+Calcite's parser has since given way to [a grammar of our own](own-grammar.md).
+
 ## The problem
 
 Answers must be DuckDB's, type for type, and the leader plans 80 jobs in the night's first four

@@ -3,6 +3,7 @@ package dev.daybreak.reference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,7 +34,10 @@ class SparkScriptsTest {
   private static final Dialect SPARK = new SparkDialect(true, ZoneOffset.UTC);
   private static final Environment ENVIRONMENT =
       new Environment(
-          Instant.parse("2026-03-01T23:30:00Z"), ZoneOffset.UTC, Map.of(), Language.SPARK);
+          Instant.parse("2026-03-01T23:30:00Z"),
+          ZoneOffset.UTC,
+          Map.of("least", "2"),
+          Language.SPARK);
 
   @TempDir Path folder;
 
@@ -52,6 +57,19 @@ class SparkScriptsTest {
                     pair.getFirst(), () -> check(given, pair.getFirst(), pair.getLast().strip())));
   }
 
+  @Test
+  void theManualsExampleGivesWhatItShows() throws IOException {
+    List<String> blocks =
+        Splitter.onPattern("```\\w*\n").splitToList(Files.readString(Path.of("../docs/spark.md")));
+    assertThat(run(blocks.get(1))).hasContent(blocks.get(5));
+  }
+
+  @Test
+  void qualifyFiltersByAWindow() throws IOException {
+    assertThat(answer("SELECT id, rank() OVER (ORDER BY id DESC) r FROM range(3) QUALIFY r = 1"))
+        .isEqualTo("id,r | bigint,int | [2,1]");
+  }
+
   private void check(String given, String script, String expected) throws IOException {
     String sql = script.replaceFirst("^(SET .*? ; )*", "$0" + given);
     if (expected.equals("fails") || script.endsWith("-- refused")) {
@@ -63,14 +81,7 @@ class SparkScriptsTest {
 
   private String answer(String sql) throws IOException {
     Select select = SqlCompiler.compile(sql, Map.of(), ENVIRONMENT);
-    Path output = folder.resolve("out.csv");
-    Files.deleteIfExists(output);
-    Reference.run(
-        sql,
-        Map.of(),
-        output.toString(),
-        ObjectStores.fromEnvironment(),
-        TestTable.options().withEnvironment(ENVIRONMENT));
+    Path output = run(sql);
     Stream<String> rows =
         Files.readAllLines(output).stream().skip(1).map(row -> row.replace("\"", ""));
     return String.join(
@@ -81,5 +92,17 @@ class SparkScriptsTest {
             .collect(Collectors.joining(",")),
         (sql.endsWith("-- in order") ? rows : rows.sorted())
             .collect(Collectors.joining(";", "[", "]")));
+  }
+
+  private Path run(String sql) throws IOException {
+    Path output = folder.resolve("out.csv");
+    Files.deleteIfExists(output);
+    Reference.run(
+        sql,
+        Map.of(),
+        output.toString(),
+        ObjectStores.fromEnvironment(),
+        TestTable.options().withEnvironment(ENVIRONMENT));
+    return output;
   }
 }

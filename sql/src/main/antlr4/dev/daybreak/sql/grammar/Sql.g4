@@ -61,7 +61,7 @@ command
   : CREATE (OR REPLACE)? (TEMP | TEMPORARY | EXTERNAL)? TABLE ifNotExists? target
     (LIKE path | '(' columnDefinitions ')')? tableOption* (AS? query)?                    # createTable
   | CREATE (OR REPLACE)? GLOBAL? (TEMP | TEMPORARY)? VIEW ifNotExists? target
-    ('(' name comment? (',' name comment?)* ')')? tableOption* (AS query)?                # createView
+    ('(' name type? comment? (',' name type? comment?)* ')')? tableOption* (AS query)?    # createView
   | CREATE (OR REPLACE)? (TEMP | TEMPORARY)? FUNCTION ifNotExists? path
     ( AS string (USING word string (',' word string)*)?
     | '(' parameters=columnDefinitions? ')' (RETURNS (TABLE ('(' columns=columnDefinitions ')')? | type))?
@@ -337,7 +337,7 @@ STRING : '\'' {!spark}? (~'\'' | '\'\'')* '\'' | '\'' {spark}? ESCAPED | '"' {sp
 PREFIXED_STRING : [eE] '\'' {!spark}? ESCAPED | [rR] ('\'' {spark}? ~'\''* '\'' | '"' {spark}? ~'"'* '"') ;
 QUOTED_NAME : '"' {!spark}? (~'"' | '""')* '"' | '`' (~'`' | '``')* '`' ;
 ARRAY_BRACKET : [aA] [rR] [rR] [aA] [yY] [ \t\r\n]* '[' {!spark}? ;
-WORD : LETTER (LETTER | [0-9$])* ;
+WORD : LETTER (LETTER | [0-9] | '$' {!spark}?)* ;
 PARAMETER : '$' (LETTER | [0-9])+ ;
 REFERENCE : '${' [A-Za-z0-9_.:-]+ '}' {spark}? ;
 // These two are only the openings. Lexer finds their ends.

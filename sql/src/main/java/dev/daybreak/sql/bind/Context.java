@@ -59,6 +59,10 @@ final class Context {
 
   Session session = Session.EMPTY;
   int definitionDepth;
+
+  /** Of the expression that is being bound, through any functions that the script defines. */
+  int expressionDepth;
+
   int expressionsBound;
   private final ZonedDateTime now;
   private long size;

@@ -89,22 +89,23 @@ final class ExprBinder {
   /** Where each column was first named outside an aggregate. */
   private final Map<Expr, Name> mentions = new HashMap<>();
 
-  /** What a name means that is both an output's alias and a column. Only Spark has the last two. */
+  /** What a name means that is both an output's alias and a column. DuckDB has only the first. */
   enum Aliases {
     AFTER_COLUMNS,
     BEFORE_COLUMNS,
-    HIDDEN
+    HIDDEN,
+    /** Under grouping sets, which of the two Spark's HAVING takes depends on its other terms. */
+    REFUSED_BESIDE_KEYS
   }
 
   private Aliases aliasRule = Aliases.AFTER_COLUMNS;
-  private boolean underNot;
+
   private boolean mayUnnest;
   private @Nullable Table unnested;
   private boolean afterGrouping;
   private int columnsNamed;
   private int ownColumnsNamed;
   private int aggregateDepth;
-  private int depth;
 
   ExprBinder(Context context, Scope scope) {
     this(context, scope, List.of(), new Shapes(context, scope));
@@ -258,7 +259,7 @@ final class ExprBinder {
         return key.get();
       }
     }
-    if (++depth > Limits.EXPRESSION_DEPTH) {
+    if (++context.expressionDepth > Limits.EXPRESSION_DEPTH) {
       throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_DEEP);
     }
     Expr expr =
@@ -269,7 +270,7 @@ final class ExprBinder {
               context.charge(bound);
               return bound;
             });
-    depth--;
+    context.expressionDepth--;
     context.expressionsBound++;
     return expr;
   }
@@ -319,6 +320,17 @@ final class ExprBinder {
     }
     context.resolving(name, scope);
     Optional<Column> own = scope.findLocal(name, text);
+    if (aliasRule == Aliases.REFUSED_BESIDE_KEYS
+        && aggregateDepth == 0
+        && alias.isPresent()
+        && own.isPresent()
+        && !alias.equals(own.map(this::valueOf))) {
+      throw text.error(
+          ErrorCode.UNKNOWN_NAME,
+          name,
+          "\"%s\" is both a key and an alias, and Spark may take either. Filter in an outer query."
+              .formatted(name));
+    }
     ownColumnsNamed += own.isPresent() ? 1 : 0;
     Expr value =
         own.map(this::valueOf)
@@ -381,7 +393,7 @@ final class ExprBinder {
                   .toList());
       case Subquery value -> context.subqueries.scalar(subquery(value.query()));
       case Exists test -> context.subqueries.exists(subquery(test.query()).node());
-      case In test -> tests.in(test, underNot);
+      case In test -> tests.in(test);
       case Quantified test -> tests.quantified(test);
       case LikeAny test -> tests.like(test);
       case Row row ->
@@ -424,14 +436,11 @@ final class ExprBinder {
 
   private Expr call(Invocation call) {
     List<Expression> args = call.args();
-    if (context.spark && call.isOperator() && call.name().equals("not")) {
-      if (args.getFirst() instanceof In in && in.among() instanceof Subquery) {
-        return tests.in(new In(in.at(), in.value(), in.among(), !in.negated()), underNot);
-      }
-      underNot = !underNot;
-      Expr negation = invoke(call);
-      underNot = !underNot;
-      return negation;
+    if (context.spark
+        && call.isOperator()
+        && call.name().equals("not")
+        && SyntaxTrees.find(call, In.class).anyMatch(in -> in.among() instanceof Subquery)) {
+      return bindCondition(Memberships.negated(args.getFirst()));
     }
     if (call.isConnective()) {
       // In DuckDB a part of the chain is no key of GROUP BY, even in parentheses.

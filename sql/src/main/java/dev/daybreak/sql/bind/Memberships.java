@@ -53,16 +53,26 @@ final class Memberships {
     this.exprs = exprs;
   }
 
-  /**
-   * Spark plans an IN of a subquery as a join, which says false where the standard says null.
-   *
-   * @param underNot whether a NOT further out must still tell the two apart
-   */
-  Expr in(In test, boolean underNot) {
+  /** Spark plans an IN of a subquery as a join, which says false where the standard says null. */
+  Expr in(In test) {
     Expr result = test.negated() ? Build.not(isAmong(test)) : isAmong(test);
-    return context.spark && !underNot && test.among() instanceof Subquery
+    return context.spark && test.among() instanceof Subquery
         ? Exprs.connect(Function.AND, context.subqueries.conjuncts(result))
         : result;
+  }
+
+  /** The negation as Spark has it when it plans that join: with each NOT moved inwards. */
+  static Expression negated(Expression test) {
+    return switch (test) {
+      case In in -> new In(in.at(), in.value(), in.among(), !in.negated());
+      case Invocation call when call.isConnective() ->
+          call.with(
+              call.name().equals("and") ? "or" : "and",
+              call.args().stream().map(Memberships::negated).toList());
+      case Invocation call when call.isOperator() && call.name().equals("not") ->
+          call.args().getFirst();
+      default -> Invocation.function(test.at(), "not", List.of(test));
+    };
   }
 
   private Expr isAmong(In test) {

@@ -17,6 +17,7 @@ import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.Case;
 import dev.daybreak.sql.syntax.Expression.Cast;
+import dev.daybreak.sql.syntax.Expression.Constant;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Null;
 import dev.daybreak.sql.syntax.Expression.Row;
@@ -87,16 +88,13 @@ final class Pivots {
       Expression matches =
           tests.size() == 1 ? tests.getFirst() : Invocation.operator(at, "and", tests);
       for (Expression aggregate : pivot.aggregates()) {
-        if (!(unnamed(aggregate) instanceof Invocation call) || call.isOperator()) {
-          throw context.text.error(
-              ErrorCode.SYNTAX_ERROR, aggregate, "PIVOT takes calls of aggregates only.");
-        }
+
         String name = nameOf(entry);
         if ((aggregate instanceof Aliased && !context.spark) || pivot.aggregates().size() > 1) {
           name += "_" + nameOf(aggregate);
         }
         context.count(1);
-        Expression value = call.filteredBy(matches);
+        Expression value = filtered(unnamed(aggregate), matches);
         if (nullIfAbsent) {
           value =
               new Case(
@@ -122,6 +120,32 @@ final class Pivots {
             List.of(),
             null);
     return new SelectBinder(context, source, scope).bind(select, null);
+  }
+
+  /** The value with the condition on each of its aggregates, as in {@code round(sum(x) / 2)}. */
+  private Expression filtered(Expression value, Expression matches) {
+    return switch (value) {
+      case Invocation call when context.dialect.aggregates().contains(call.name()) ->
+          call.filteredBy(matches);
+      case Invocation call when context.spark -> {
+        List<Expression> args = new ArrayList<>();
+        for (Expression arg : call.args()) {
+          args.add(filtered(arg, matches));
+        }
+        yield call.with(call.name(), args);
+      }
+      case Cast cast when context.spark ->
+          new Cast(
+              cast.at(),
+              filtered(cast.value(), matches),
+              cast.type(),
+              cast.lenient(),
+              cast.literal());
+      case Constant _ when context.spark -> value;
+      default ->
+          throw context.text.error(
+              ErrorCode.SYNTAX_ERROR, value, "PIVOT takes a call of an aggregate here.");
+    };
   }
 
   /** Spark casts each value to its column's type. */

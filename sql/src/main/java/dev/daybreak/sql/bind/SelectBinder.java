@@ -116,7 +116,14 @@ final class SelectBinder {
     Expr groupFilter =
         having == null
             ? null
-            : exprs.requireNoWindow(exprs.bindCondition(having), having, "HAVING");
+            : exprs.requireNoWindow(
+                exprs.inSparkWith(
+                    groupBy != null && groupBy.needsRows()
+                        ? ExprBinder.Aliases.REFUSED_BESIDE_KEYS
+                        : ExprBinder.Aliases.AFTER_COLUMNS,
+                    () -> exprs.bindCondition(having)),
+                having,
+                "HAVING");
     if (groupBy != null && groupBy.needsRows()) {
       Expr count =
           exprs.aggregation.accumulator(false).aggregate(AggregateFunction.COUNT, List.of());
@@ -199,6 +206,13 @@ final class SelectBinder {
                 item -> {
                   Key key = outputs.key(item);
                   exprs.requirePerRow(key.value(), item, "GROUP BY");
+                  if (context.spark
+                      && groupBy.needsRows()
+                      && Exprs.symbols(key.value()).stream()
+                          .anyMatch(context.subqueries::isResult)) {
+                    throw context.text.unsupported(
+                        item, "In Spark's dialect, a subquery in a key of grouping sets");
+                  }
                   written.add(key);
                   return key;
                 })

@@ -64,7 +64,10 @@ final class Subqueries {
     Map<Symbol, Node> outerTested = tested;
     results = new HashMap<>();
     tested = new HashMap<>();
+    int outerDepth = context.expressionDepth;
+    context.expressionDepth = 0;
     Table table = query.get();
+    context.expressionDepth = outerDepth;
     results = outerResults;
     tested = outerTested;
     return table;

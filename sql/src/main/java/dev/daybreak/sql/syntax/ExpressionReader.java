@@ -76,6 +76,9 @@ final class ExpressionReader {
                   Set.of("+", "-", "||"),
                   Set.of("*", "/", "%", "div")));
 
+  /** How many tests are being read, one within another. */
+  int openTests;
+
   final CallReader calls;
   private final Terminals terminals;
   private final QueryReader queries;

@@ -6,6 +6,8 @@ import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.grammar.SqlParser;
 import dev.daybreak.sql.grammar.SqlParser.ScriptContext;
 import dev.daybreak.sql.grammar.SqlParser.StatementContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,7 +89,7 @@ public final class Parser {
       DuckDbForms.refuse(rule, terminals);
     }
     Statement statement = new StatementReader(terminals).statement(rule);
-    checkDepth(statement, 0, terminals.text());
+    checkDepth(statement, terminals.text());
     return statement;
   }
 
@@ -128,12 +130,20 @@ public final class Parser {
     }
   }
 
-  private static void checkDepth(Syntax node, int depth, SqlText text) {
-    if (depth > Limits.SYNTAX_DEPTH) {
-      throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_LONG);
-    }
-    for (Syntax child : SyntaxTrees.children(node)) {
-      checkDepth(child, depth + 1, text);
+  /** The binder judges an expression's exact depth. This keeps it from recursing before it does. */
+  private static void checkDepth(Statement root, SqlText text) {
+    record Part(Syntax node, int depth, int inExpression) {}
+    Deque<Part> left = new ArrayDeque<>(List.of(new Part(root, 0, 0)));
+    while (left.poll() instanceof Part(var node, var depth, var inExpression)) {
+      if (depth > Limits.SYNTAX_DEPTH) {
+        throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_LONG);
+      }
+      if (inExpression > Limits.EXPRESSION_DEPTH + Limits.NESTING) {
+        throw text.error(ErrorCode.LIMIT_EXCEEDED, node, Limits.TOO_DEEP);
+      }
+      for (Syntax child : SyntaxTrees.children(node)) {
+        left.add(new Part(child, depth + 1, child instanceof Expression ? inExpression + 1 : 0));
+      }
     }
   }
 

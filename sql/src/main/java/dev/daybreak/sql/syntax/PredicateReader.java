@@ -1,5 +1,6 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.sql.grammar.SqlParser;
 import dev.daybreak.sql.grammar.SqlParser.BetweenContext;
 import dev.daybreak.sql.grammar.SqlParser.ComparisonContext;
@@ -50,7 +51,11 @@ final class PredicateReader {
     Expression value = exprs.value(rule);
     while (!tests.isEmpty() && (!negations.isEmpty() || precedence(tests.element()) > bound)) {
       TestContext test = tests.remove();
+      if (++exprs.openTests > Limits.EXPRESSION_DEPTH) {
+        throw terminals.text().error(ErrorCode.LIMIT_EXCEEDED, value, Limits.TOO_DEEP);
+      }
       value = apply(Position.of(rule), value, test);
+      exprs.openTests--;
       if (test.children.getLast() instanceof ValueRestContext rest) {
         value = exprs.rest(value, rest);
       }

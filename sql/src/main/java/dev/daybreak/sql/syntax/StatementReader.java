@@ -54,6 +54,7 @@ final class StatementReader {
       case CreateViewContext view
           when (view.TEMP() != null || view.TEMPORARY() != null)
               && view.GLOBAL() == null
+              && view.type().isEmpty()
               && view.query() != null ->
           new Statement.View(
               at,

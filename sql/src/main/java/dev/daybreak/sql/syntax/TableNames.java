@@ -1,6 +1,7 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.Expression.Name;
@@ -47,22 +48,24 @@ public final class TableNames {
         .orElseThrow(() -> text.unknown(name, "table", wanted, Sets.union(known, withNames)));
   }
 
-  private void visit(Syntax node, Set<String> withNames) {
-    switch (node) {
-      case Query.With with -> {
-        Set<String> visible = new HashSet<>(withNames);
-        for (Query.Definition item : items(with, text)) {
-          visit(item.query(), visible);
-          visible.add(Names.fold(item.name()));
+  /** It recurses only for a WITH, since a chain is as deep as it is long. */
+  private void visit(Syntax root, Set<String> withNames) {
+    for (Syntax node :
+        Traverser.<Syntax>forTree(
+                each -> each instanceof Query.With ? List.of() : SyntaxTrees.children(each))
+            .depthFirstPreOrder(root)) {
+      switch (node) {
+        case Query.With with -> {
+          Set<String> visible = new HashSet<>(withNames);
+          for (Query.Definition item : items(with, text)) {
+            visit(item.query(), visible);
+            visible.add(Names.fold(item.name()));
+          }
+          visit(with.body(), visible);
         }
-        visit(with.body(), visible);
-      }
-      case Source.Named(var _, var name) when !withNames.contains(Names.fold(name.toString())) ->
-          used.add(tableOf(name, withNames));
-      default -> {
-        for (Syntax child : SyntaxTrees.children(node)) {
-          visit(child, withNames);
-        }
+        case Source.Named(var _, var name) when !withNames.contains(Names.fold(name.toString())) ->
+            used.add(tableOf(name, withNames));
+        default -> {}
       }
     }
   }
