@@ -137,16 +137,9 @@ class SparkAnswersTest {
     var environment = new Environment(Instant.EPOCH, session.zone(), Map.of(), Language.SPARK);
     try {
       if (SparkRecord.isQuery(text)) {
-        return warehouse
-            .run(sql, Warehouse.PLAIN.withEnvironment(environment))
-            .answer()
-            .rows()
-            .stream()
-            .map(List::getFirst)
-            .sorted()
-            .collect(Collectors.joining(";"));
-      }
-      // The kernels of a job compute constants too, and spare this test tens of thousands of jobs.
+        return rows(sql, environment);
+}
+// The kernels of a job compute constants too, and spare this test tens of thousands of jobs.
       var row = (Node.Project) SqlCompiler.compile(sql, Map.of(), environment).root();
       return ((Literal.Text) Constants.evaluate(row.exprs().getFirst()))
           .value()
@@ -160,4 +153,9 @@ class SparkAnswersTest {
       return "breaks: " + e;
     }
   }
+
+/** One at a time, since the output is read on one connection to DuckDB. */
+private static synchronized String rows(String sql, Environment environment) throws IOException {
+return warehouse.run(sql, Warehouse.PLAIN.withEnvironment(environment)).answer().rows().stream().map(List::getFirst).sorted().collect(Collectors.joining(";"));
+}
 }

@@ -2,9 +2,9 @@ package dev.daybreak.engine.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,32 +18,43 @@ final class Urls {
     kernels.define("url_decode", args -> URLDecoder.decode(args.text(0), UTF_8));
     kernels.define(
         "parse_url",
-        args -> args.size() == 2 ? part(URI.create(args.text(0)), args.text(1)) : parameter(args));
+        args -> args.size() == 2 ? part(UrlParts.of(args.text(0)), args.text(1)) : parameter(args));
   }
 
-  private static @Nullable String part(URI url, String name) {
+  private static @Nullable String part(UrlParts url, String name) {
     return switch (name) {
-      case "HOST" -> url.getHost();
-      case "PATH" -> url.getRawPath();
-      case "QUERY" -> url.getRawQuery();
-      case "REF" -> url.getRawFragment();
-      case "PROTOCOL" -> url.getScheme();
-      case "FILE" ->
-          url.getRawQuery() == null ? url.getRawPath() : url.getRawPath() + "?" + url.getRawQuery();
-      case "AUTHORITY" -> url.getRawAuthority();
-      case "USERINFO" -> url.getRawUserInfo();
+      case "HOST" -> url.host();
+      case "PATH" -> url.path();
+      case "QUERY" -> url.query();
+      case "REF" -> url.fragment();
+      case "PROTOCOL" -> url.scheme();
+      case "FILE" -> url.query() == null ? url.path() : url.path() + "?" + url.query();
+      case "AUTHORITY" -> url.authority();
+      case "USERINFO" -> url.user();
       default -> null;
     };
   }
 
   /** Spark takes the key for a pattern, so a dot in it matches any character. */
   private static @Nullable String parameter(Args args) {
-    String query = args.text(1).equals("QUERY") ? URI.create(args.text(0)).getRawQuery() : null;
+    String query = args.text(1).equals("QUERY") ? UrlParts.of(args.text(0)).query() : null;
     if (query == null) {
       return null;
     }
+    Optional<String> word =
+        args.compiled(2, key -> Optional.of(key + "=").filter(_ -> key.matches("\\w+")));
+    if (word.isPresent()) {
+      int at = query.indexOf(word.get());
+      while (at > 0 && query.charAt(at - 1) != '&') {
+        at = query.indexOf(word.get(), at + 1);
+      }
+      int end = query.indexOf('&', at);
+      return at < 0
+          ? null
+          : query.substring(at + word.get().length(), end < 0 ? query.length() : end);
+    }
     Matcher found =
-        args.compiled(2, key -> Pattern.compile("(&|^)" + key + "=([^&]*)"))
+        Pattern.compile("(&|^)" + args.text(2) + "=([^&]*)")
             .matcher(PatternKernels.interruptible(query));
     return found.find() ? found.group(2) : null;
   }

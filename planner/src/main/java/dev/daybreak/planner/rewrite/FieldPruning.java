@@ -104,6 +104,11 @@ public final class FieldPruning {
       case TRANSFORM -> needElements(first, ofParameter(args.getLast(), element(part)));
       case FILTER ->
           needElements(first, both(element(part), ofParameter(args.getLast(), Type.BOOLEAN)));
+      case MAKE_NESTED -> {
+        for (int i = 0; i < args.size(); i++) {
+          need(args.get(i), part.kind() == Type.Kind.STRUCT ? part.child(i) : element(part));
+        }
+      }
       case CASE, COALESCE ->
           args.forEach(
               arg ->

@@ -3,10 +3,12 @@ package dev.daybreak.planner.rewrite;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.plan.WindowFunction;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +54,8 @@ public final class RankFilters {
 
   private static long limit(Expr conjunct, Symbol number) {
     if (conjunct instanceof Call(var function, var args, _)
-        && args.getFirst().equals(number)
+        // Spark's row numbers are cast to INTEGER.
+        && List.of(number, Call.of(Function.CAST, Type.INTEGER, number)).contains(args.getFirst())
         && args.getLast() instanceof Literal.Exact(_, var value)
         && value.bitLength() < Integer.SIZE) {
       return switch (function) {

@@ -47,6 +47,10 @@ final class Simplifier {
       case CASE -> call.args().getFirst().equals(Exprs.TRUE) ? call.args().get(1) : call;
       case CAST ->
           call.args().getFirst().type().equals(call.type()) ? call.args().getFirst() : call;
+      case IS_NOT_NULL ->
+          call.args().getFirst() instanceof Call made && made.function() == Function.MAKE_NESTED
+              ? Exprs.TRUE
+              : call;
       case FIELD ->
           call.args().getFirst() instanceof Call struct && struct.function() == Function.MAKE_NESTED
               ? struct.args().get(NestedExprs.fieldPosition(call))

@@ -6,9 +6,11 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Names;
@@ -98,7 +100,10 @@ public final class QueryBinder {
               }
               case Query.Ordered ordered -> bind(ordered.query(), ordered, scope);
               case Query.SetOperation operation -> setOperation(operation, scope);
-              case Query.Values values -> values(values.rows(), scope);
+              case Query.Values values ->
+                  context.dialect.equals(Dialect.DUCKDB)
+                      ? values(values.rows(), scope)
+                      : orderedValues(values.rows(), scope);
             });
   }
 
@@ -208,6 +213,29 @@ public final class QueryBinder {
                             ? Literals.NULL
                             : columns.get(i)))
             .toList());
+  }
+
+  /** As {@link #values}, in the order in which the rows are written. */
+  Table orderedValues(List<List<Expression>> rows, Scope scope) {
+    if (rows.stream().map(List::size).distinct().count() > 1 || rows.size() == 1) {
+      return values(rows, scope);
+    }
+    Table numbered =
+        values(
+            IntStream.range(0, rows.size())
+                .mapToObj(
+                    i ->
+                        Nodes.concat(
+                            rows.get(i),
+                            List.of(
+                                new Expression.Numeral(
+                                    rows.get(i).getFirst().at(), Integer.toString(i)))))
+                .toList(),
+            scope);
+    return new Table(
+        numbered.node(),
+        numbered.columns().subList(0, rows.getFirst().size()),
+        List.of(SortKey.ascending(numbered.node().outputs().getLast())));
   }
 
   private Node computedRow(List<Expr> typed) {

@@ -306,7 +306,9 @@ final class SelectBinder {
                 i ->
                     Column.of(
                         outputs.columns().get(i).name(),
-                        Literals.isUntypedNull(values.get(i)) ? Literals.NULL : symbols.get(i)))
+                        values.get(i) instanceof Literal && Literals.isUntypedNull(values.get(i))
+                            ? Literals.NULL
+                            : symbols.get(i)))
             .toList();
     return new Table(node, columns, sortKeys).beside(Column.tablesBeside(outputs.columns()));
   }

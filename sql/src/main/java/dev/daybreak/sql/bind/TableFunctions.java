@@ -100,7 +100,17 @@ final class TableFunctions {
                   call.name().equals("explode") ? "col" : "unnest", items.values().getFirst())),
           items.order());
     }
-    List<Expr> args = call.args().stream().map(arg -> exprs.bindPerRow(arg, "UNNEST")).toList();
+    List<Expr> args =
+        call.args().stream()
+            .map(
+                arg ->
+                    exprs.bindPerRow(
+                        arg instanceof Expression.NamedArgument named
+                                && named.name().matches("(?i)collection|input")
+                            ? named.value()
+                            : arg,
+                        "UNNEST"))
+            .toList();
     return new Generators(context, new Arguments(call.name(), args)).bind();
   }
 

@@ -174,7 +174,7 @@ final class DateFunctions {
   private static Expr extract(SparkCall c) {
     Expr time = c.get(1);
     if (time.type().interval()) {
-      throw c.unsupported("for intervals");
+      return TimeArithmetic.part(c, DatePart.named(c.args().constantText(0)), time);
     }
     String field = c.args().constantText(0).toUpperCase(Locale.ROOT);
     return switch (field) {

@@ -8,11 +8,13 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NestedExprs;
+import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Type;
 import dev.daybreak.sql.scalar.Accumulator;
 import dev.daybreak.sql.scalar.Aggregates;
 import dev.daybreak.sql.scalar.Arguments;
 import dev.daybreak.sql.scalar.Build;
+import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import java.util.Collections;
@@ -93,7 +95,17 @@ final class SparkAggregates {
         "boolean",
         (c, rows) -> rows.shared("count", Build.onlyIf(c.get(0), Exprs.TRUE)));
     define("approx_count_distinct", "any double?", (c, rows) -> rows.shared("count", c.get(0)));
-    define("mode", "any", shared);
+    define(
+        "mode",
+        "any? boolean?",
+        (c, rows) -> {
+          if (c.size() == 0) {
+            return shared.apply(c, rows);
+          }
+          // Spark takes the least of tied values if it is asked to choose, and otherwise any.
+          return new Rows(List.of(new Ordering(c.get(0), false, false)), rows.filter, rows.group)
+              .shared("mode", c.get(0));
+        });
     define("sum,try_sum", "number", SparkAggregates::sum);
     define("avg,mean,try_avg", "number", SparkAggregates::mean);
     define("min", "any", (c, rows) -> extreme(AggregateFunction.MIN, c, rows));
@@ -129,6 +141,23 @@ final class SparkAggregates {
   }
 
   static Expr call(SparkDialect session, String name, List<Expr> args, Rows rows) {
+    if (!args.isEmpty()
+        && args.getFirst().type().interval()
+        && name.matches("(try_)?(sum|avg)|mean")) {
+      Expr micros = session.to(Type.decimal(20, 0), TimeArithmetic.micros(args.getFirst()));
+      Expr result =
+          session.call(
+              "round",
+              call(
+                  session,
+                  name,
+                  Nodes.concat(List.of(micros), args.subList(1, args.size())),
+                  rows));
+      return Call.of(
+          Function.REINTERPRET,
+          name.endsWith("sum") ? args.getFirst().type() : Type.DAY_AND_TIME_INTERVAL,
+          Coercion.to(Type.BIGINT, result));
+    }
     Entry entry = Objects.requireNonNull(ENTRIES.get(name), name);
     return entry.definition.apply(entry.signature.bind(session, new Arguments(name, args)), rows);
   }
@@ -206,7 +235,10 @@ final class SparkAggregates {
                 .map(key -> new Ordering(key.value(), !key.descending(), !key.nullsFirst()))
                 .toList()
             : rows.order;
-    Expr chosen = new Rows(order, rows.filter, rows.group).shared("any_value", value);
+    Expr chosen =
+        order.isEmpty()
+            ? rows.shared(c.name().startsWith("last") ? "max_by" : "min_by", value, Exprs.TRUE)
+            : new Rows(order, rows.filter, rows.group).shared("any_value", value);
     return skipsNulls ? chosen : NestedExprs.field(chosen, 0);
   }
 

@@ -167,6 +167,19 @@ record SparkCasts(Mode mode, SparkDialect session) {
 
   private Expr betweenNumbers(Expr value, Type to) {
     Type from = value.type();
+    if (to.integral()
+        && from.heldAsDecimal()
+        && (mode != Mode.LEGACY || from.wholeDigits() < to.wholeDigits())) {
+      return plain(
+          from.scale() == 0
+              ? value
+              : Call.of(
+                  Function.TRUNCATE,
+                  Type.decimal(Math.max(1, from.wholeDigits()), 0),
+                  value,
+                  Build.bigint(0)),
+          to);
+    }
     if (to.integral() && (from.floating() || from.heldAsDecimal())) {
       return mode != Mode.LEGACY
           ? checked("cast to whole", to, value)
@@ -202,7 +215,7 @@ record SparkCasts(Mode mode, SparkDialect session) {
     boolean mayFail =
         to.exact()
             && value.type().wholeDigits()
-                    + (value.type().scale() > to.scale() || !value.type().exact() ? 1 : 0)
+                    + (value.type().scale() > to.scale() || !value.type().integral() ? 1 : 0)
                 > to.wholeDigits();
     return mode == Mode.ANSI || !mayFail ? cast : Call.of(Function.TRY_CAST, to, value);
   }

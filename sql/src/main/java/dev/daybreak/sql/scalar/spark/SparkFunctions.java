@@ -15,7 +15,8 @@ import java.util.Set;
 
 /** Spark's scalar functions and operators, by name. */
 final class SparkFunctions {
-  private static final Set<String> TAKE_MONTHS = Set.of("+", "-", "*", "sequence");
+  private static final Set<String> TAKE_MONTHS =
+      Set.of("+", "-", "*", "try_add", "try_subtract", "sequence", "date_part", "datepart");
   private static final SparkFunctions ALL = new SparkFunctions();
 
   private final Map<String, Entry> entries = new HashMap<>();

@@ -6,6 +6,7 @@ import static dev.daybreak.sql.scalar.spark.SparkCall.kernel;
 import com.google.common.base.Splitter;
 import dev.daybreak.engine.text.Civil;
 import dev.daybreak.plan.Call;
+import dev.daybreak.plan.DatePart;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Spark's intervals, and its sums and differences of times. A day is one of the session's calendar,
@@ -93,6 +95,25 @@ final class TimeArithmetic {
                   c.session().local(c.get(1)),
                   c.session().local(c.get(2)));
           return quarters ? c.call("div", count, Build.bigint(3)) : count;
+        });
+    functions.define(
+        "make_ym_interval",
+        "int? int?",
+        c -> Arithmetic.add(amount(c, 0, "year"), amount(c, 1, "month")));
+    functions.define(
+        "make_interval",
+        "int? int? int? int? any*",
+        c -> {
+          if (c.size() > 4 && !c.from(4).stream().allMatch(ZERO::equals)) {
+            throw c.unsupported("with hours, minutes or seconds. Add a make_dt_interval");
+          }
+          return Stream.of(
+                  amount(c, 0, "year"),
+                  amount(c, 1, "month"),
+                  amount(c, 2, "week"),
+                  amount(c, 3, "day"))
+              .reduce(Arithmetic::add)
+              .orElseThrow();
         });
     functions.define("make_dt_interval", "int? int? int? number?", TimeArithmetic::makeInterval);
   }
@@ -197,6 +218,34 @@ final class TimeArithmetic {
                     days(rest),
                     session.zoneName()),
                 Call.of(Function.MODULO, Type.INTERVAL, micros(rest), DAY)));
+  }
+
+  /** A field of an interval, which is what the larger fields leave. */
+  static Expr part(SparkCall c, DatePart field, Expr interval) {
+    Expr months = Intervals.monthsOf(interval);
+    Expr micros = micros(Intervals.withoutMonths(interval));
+    return switch (field) {
+      case YEAR -> c.to(Type.INTEGER, c.call("div", months, Build.bigint(12)));
+      case MONTH -> rest(c, months, 12, 1);
+      case DAY -> c.to(Type.INTEGER, c.call("div", micros, DAY));
+      case HOUR -> rest(c, micros, Civil.MICROS_PER_DAY, Civil.MICROS_PER_HOUR);
+      case MINUTE -> rest(c, micros, Civil.MICROS_PER_HOUR, Civil.MICROS_PER_MINUTE);
+      case SECOND ->
+          Call.of(
+              Function.MODULO, Type.decimal(8, 6), micros, Build.bigint(Civil.MICROS_PER_MINUTE));
+      default ->
+          throw new JobException(
+              ErrorCode.INVALID_ARGUMENT, "An interval has no field " + field + ".");
+    };
+  }
+
+  private static Expr rest(SparkCall c, Expr amount, long larger, long unit) {
+    return c.to(
+        Type.TINYINT, c.call("div", c.call("%", amount, Build.bigint(larger)), Build.bigint(unit)));
+  }
+
+  private static Expr amount(SparkCall c, int index, String unit) {
+    return Functions.call("$interval", List.of(c.or(index, ZERO), Literal.of(unit)));
   }
 
   static Expr days(Expr interval) {
