@@ -138,8 +138,8 @@ class SparkAnswersTest {
     try {
       if (SparkRecord.isQuery(text)) {
         return rows(sql, environment);
-}
-// The kernels of a job compute constants too, and spare this test tens of thousands of jobs.
+      }
+      // The kernels of a job compute constants too, and spare this test tens of thousands of jobs.
       var row = (Node.Project) SqlCompiler.compile(sql, Map.of(), environment).root();
       return ((Literal.Text) Constants.evaluate(row.exprs().getFirst()))
           .value()
@@ -154,8 +154,11 @@ class SparkAnswersTest {
     }
   }
 
-/** One at a time, since the output is read on one connection to DuckDB. */
-private static synchronized String rows(String sql, Environment environment) throws IOException {
-return warehouse.run(sql, Warehouse.PLAIN.withEnvironment(environment)).answer().rows().stream().map(List::getFirst).sorted().collect(Collectors.joining(";"));
-}
+  /** One at a time, since the output is read on one connection to DuckDB. */
+  private static synchronized String rows(String sql, Environment environment) throws IOException {
+    return warehouse.run(sql, Warehouse.PLAIN.withEnvironment(environment)).answer().rows().stream()
+        .map(List::getFirst)
+        .sorted()
+        .collect(Collectors.joining(";"));
+  }
 }

@@ -15,7 +15,7 @@ import org.w3c.dom.Node;
 final class PlainXmlPath {
   private static final String NAME = "[A-Za-z_][\\w.-]*+";
   private static final Pattern PREFIX = Pattern.compile("<[^<>:]*+:");
-private static final Pattern PLAIN =
+  private static final Pattern PLAIN =
       Pattern.compile("/{0,2}%1$s(//?%1$s){0,30}(/text\\(\\)|/@%1$s)?".formatted(NAME));
 
   private final List<String> names = new ArrayList<>();
@@ -44,7 +44,9 @@ private static final Pattern PLAIN =
 
   /** Whether a text has no namespaces, and none of what cuts a run of text into several nodes. */
   static boolean suits(String xml) {
-    return !xml.contains("xmlns") && !xml.contains("<!") && !(xml.contains(":") && PREFIX.matcher(xml).find());
+    return !xml.contains("xmlns")
+        && !xml.contains("<!")
+        && !(xml.contains(":") && PREFIX.matcher(xml).find());
   }
 
   /** In the document's order. */

@@ -48,6 +48,7 @@ import dev.daybreak.sql.syntax.SqlText;
 import dev.daybreak.sql.syntax.Syntax;
 import dev.daybreak.sql.syntax.SyntaxTrees;
 import dev.daybreak.sql.syntax.TypeName;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +76,7 @@ final class ExprBinder {
   final WindowBinder windowBinder;
   final List<Ordering> rowOrder;
   final Shapes shapes;
+  final List<LateGenerator> lateGenerators = new ArrayList<>();
 
   final Context context;
   private final SqlText text;
@@ -544,6 +546,14 @@ final class ExprBinder {
           call.name() + " of one list may stand in FROM, or once among a SELECT's columns.");
     }
     mayUnnest = false;
+    if (context.spark && !call.name().equals("unnest")) {
+      lateGenerators.add(
+          text.at(
+              call,
+              () -> LateGenerator.of(context, call.name(), bindAll(Generators.arguments(call)))));
+      mayUnnest = true;
+      return lateGenerators.getLast().items().columns();
+    }
     Table items = text.at(call, () -> new TableFunctions(context).bind(call, scope));
     unnested = items;
     return items.columns();

@@ -78,6 +78,18 @@ final class Generators {
     return join;
   }
 
+  /** A call's arguments, of which the only one may be given by its name. */
+  static List<Expression> arguments(Invocation call) {
+    return call.requirePlain().args().stream()
+        .map(
+            arg ->
+                arg instanceof Expression.NamedArgument named
+                        && named.name().matches("(?i)collection|input")
+                    ? named.value()
+                    : arg)
+        .toList();
+  }
+
   Table bind() {
     return switch (args.function().replace(OUTER, "")) {
       case "stack" -> inline(stacked());

@@ -149,15 +149,7 @@ final class SelectBinder {
             select,
             "UNNEST beside a grouping, a window or a filter on its items (put it in a subquery)");
       }
-      // Rows that have equal lists may differ in what else they give.
-      Exprs.symbols(outputs.columns().stream().map(Column::value).toList()).stream()
-          .filter(rows.node().outputs()::contains)
-          .forEach(symbol -> fromOrder.add(new Ordering(symbol, false, false)));
-      unnested
-          .orderBeside(rows.node())
-          .forEach(
-              key -> fromOrder.add(new Ordering(key.symbol(), key.descending(), key.nullsFirst())));
-      rows.join(JoinKind.INNER, unnested.node(), List.of());
+      joinItems(unnested);
     }
     UnaryOperator<Expr> perGroup =
         exprs.aggregation.isNeeded() ? group(select) : UnaryOperator.identity();
@@ -167,6 +159,16 @@ final class SelectBinder {
     exprs.windows.addTo(rows, List.of(), perGroup);
     if (qualify != null) {
       rows.filter(perGroup.apply(qualify));
+    }
+    for (LateGenerator generator : exprs.lateGenerators) {
+      if (!Collections.disjoint(
+          Trees.freeSymbols(rows.node()), generator.items().node().outputs())) {
+        throw context.text.unsupported(
+            select,
+            "A generator's column in a grouping, a window or a filter (put it in a subquery)");
+      }
+      generator.computeInputs(rows, perGroup);
+      joinItems(generator.items());
     }
     if (!distinctKeys.isEmpty()) {
       Windows first = new Windows(context);
@@ -328,5 +330,17 @@ final class SelectBinder {
           ErrorCode.INVALID_ARGUMENT, node, "A number of rows must be 0 or more.");
     }
     return count;
+  }
+
+  private void joinItems(Table unnested) {
+    // Rows that have equal lists may differ in what else they give.
+    Exprs.symbols(outputs.columns().stream().map(Column::value).toList()).stream()
+        .filter(rows.node().outputs()::contains)
+        .forEach(symbol -> fromOrder.add(new Ordering(symbol, false, false)));
+    unnested
+        .orderBeside(rows.node())
+        .forEach(
+            key -> fromOrder.add(new Ordering(key.symbol(), key.descending(), key.nullsFirst())));
+    rows.join(JoinKind.INNER, unnested.node(), List.of());
   }
 }

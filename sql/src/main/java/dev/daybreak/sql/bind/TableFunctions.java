@@ -101,16 +101,7 @@ final class TableFunctions {
           items.order());
     }
     List<Expr> args =
-        call.args().stream()
-            .map(
-                arg ->
-                    exprs.bindPerRow(
-                        arg instanceof Expression.NamedArgument named
-                                && named.name().matches("(?i)collection|input")
-                            ? named.value()
-                            : arg,
-                        "UNNEST"))
-            .toList();
+        Generators.arguments(call).stream().map(arg -> exprs.bindPerRow(arg, "UNNEST")).toList();
     return new Generators(context, new Arguments(call.name(), args)).bind();
   }
 
