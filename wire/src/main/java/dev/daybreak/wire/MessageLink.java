@@ -32,6 +32,7 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
   private final Channel channel;
   private final Class<I> incoming;
   private final Listener<I, O> listener;
+  private final Traffic traffic;
   private final Queue<Supplier<ByteBuf>> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushIsDue = new AtomicBoolean();
   private volatile @Nullable String peer;
@@ -43,7 +44,9 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
   private int missedPings;
   private long toldArrivingNanos = System.nanoTime();
 
-  private MessageLink(Channel channel, Class<I> incoming, Listener<I, O> listener) {
+  private MessageLink(
+      Channel channel, Class<I> incoming, Listener<I, O> listener, Traffic traffic) {
+    this.traffic = traffic;
     this.channel = channel;
     this.incoming = incoming;
     this.listener = listener;
@@ -51,8 +54,8 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
 
   /** Each end's first frame is its name, and the link opens when the other's has come. */
   static <I, O> void attach(
-      Channel channel, String name, Class<I> incoming, Listener<I, O> listener) {
-    MessageLink<I, O> link = new MessageLink<>(channel, incoming, listener);
+      Channel channel, String name, Class<I> incoming, Listener<I, O> listener, Traffic traffic) {
+    MessageLink<I, O> link = new MessageLink<>(channel, incoming, listener, traffic);
     channel.pipeline().addLast(new IdleStateHandler(PING_SECONDS, PING_SECONDS, 0), link);
     var _ = channel.writeAndFlush(Frames.encode(channel.alloc(), name), channel.voidPromise());
   }
@@ -109,6 +112,7 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
                 ? frame.readRetainedSlice(PIECE_BYTES)
                 : unsent.remove();
         unsentBytes -= piece.readableBytes();
+        traffic.sent.add(piece.readableBytes());
         var _ = channel.write(piece, channel.voidPromise());
       }
       channel.flush();
@@ -144,6 +148,7 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
     // Invariant: nothing is delivered after a message that failed, or there would be a gap.
     boolean intact = false;
     missedPings = 0;
+    int start = in.readerIndex();
     try {
       if (peer == null) {
         peer = Frames.decode(in, String.class);
@@ -161,6 +166,7 @@ final class MessageLink<I, O> extends ByteToMessageDecoder implements Link<O> {
         toldArrivingNanos = System.nanoTime();
         listener.arriving(this);
       }
+      traffic.received.add(in.readerIndex() - start);
       intact = true;
     } finally {
       if (!intact) {

@@ -62,6 +62,7 @@ public final class Transport implements AutoCloseable {
   private final NodeCredentials credentials;
   private final String name;
   private final EventLoopGroup threads;
+  private final Traffic traffic = new Traffic();
   private final ExecutorService connectors = Executors.newVirtualThreadPerTaskExecutor();
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
@@ -80,7 +81,7 @@ public final class Transport implements AutoCloseable {
   /** Accepts links until this transport closes, and returns the address that it listens on. */
   public <I, O> InetSocketAddress serve(
       InetSocketAddress bind, Class<I> incoming, Link.Listener<I, O> listener) {
-    return listen(bind, channel -> MessageLink.attach(channel, name, incoming, listener));
+    return listen(bind, channel -> MessageLink.attach(channel, name, incoming, listener, traffic));
   }
 
   /** Keeps a link to the address, and opens another whenever it closes. */
@@ -93,7 +94,7 @@ public final class Transport implements AutoCloseable {
   public <I, O> void keepConnected(
       String as, InetSocketAddress address, Class<I> incoming, Link.Listener<I, O> listener) {
     credentials.requireTlsOffLoopback(address);
-    reconnect(address, channel -> MessageLink.attach(channel, as, incoming, listener), 0);
+    reconnect(address, channel -> MessageLink.attach(channel, as, incoming, listener, traffic), 0);
   }
 
   /** Hands over each accepted channel, on its own thread, once the other end is trusted. */
@@ -174,6 +175,10 @@ public final class Transport implements AutoCloseable {
           });
     }
     done.run();
+  }
+
+  public Traffic traffic() {
+    return traffic;
   }
 
   /** The network threads, for timers and work that never blocks. */

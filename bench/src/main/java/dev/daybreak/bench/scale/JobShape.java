@@ -7,20 +7,22 @@ import java.util.Arrays;
  *
  * @param splits of the scan
  * @param reducers the splits of each redistribution
+ * @param buckets of the runs that a redistribution reads
  * @param maxRange the most splits in one task
  * @param splitMicros what the leader is told that a split costs
  */
-record JobShape(int splits, int redistributions, int reducers, int maxRange, int splitMicros) {
+record JobShape(
+    int splits, int redistributions, int reducers, int buckets, int maxRange, int splitMicros) {
   /** Reads the text that is submitted, which has only to look like SQL. */
   static JobShape parse(String text) {
     int[] numbers =
         Arrays.stream(text.split("\\D+", -1)).skip(1).mapToInt(Integer::parseInt).toArray();
-    return new JobShape(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4]);
+    return new JobShape(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], numbers[5]);
   }
 
   String text() {
-    return "SELECT %d, %d, %d, %d, %d"
-        .formatted(splits, redistributions, reducers, maxRange, splitMicros);
+    return "SELECT %d, %d, %d, %d, %d, %d"
+        .formatted(splits, redistributions, reducers, buckets, maxRange, splitMicros);
   }
 
   int splitsOf(int stage) {
@@ -28,6 +30,6 @@ record JobShape(int splits, int redistributions, int reducers, int maxRange, int
   }
 
   int bucketsOf(int stage) {
-    return stage < redistributions ? reducers : 1;
+    return stage < redistributions ? buckets : 1;
   }
 }

@@ -9,10 +9,12 @@ import dev.daybreak.api.client.Client;
 import dev.daybreak.cli.io.Terminal;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,11 +43,17 @@ public final class LeaderLoad implements Callable<Integer> {
   @Option(names = "--splits", description = "In each job's scan.")
   int splits = 50_000;
 
+  @Option(names = "--largest", description = "The splits in the first job's scan, if it has more.")
+  int largest;
+
   @Option(names = "--redistributions", description = "Stages after the scan.")
   int redistributions;
 
   @Option(names = "--reducers", description = "The splits of each of those, a power of two.")
   int reducers = 1024;
+
+  @Option(names = "--buckets", description = "That those read, a power of two.")
+  int buckets = 16_384;
 
   @Option(names = "--range", description = "The most splits in one task, a power of two.")
   int range = 8;
@@ -56,7 +64,10 @@ public final class LeaderLoad implements Callable<Integer> {
   @Option(names = "--kill-leader", description = "Kill the leader half-way through.")
   boolean killLeader;
 
-  @Option(names = "--sizes", description = "Also measure traffic and live heap, which slows it.")
+  @Option(names = "--lose", description = "The workers that fall silent for good half-way through.")
+  int lose;
+
+  @Option(names = "--sizes", description = "Also measure the live heap, which slows it.")
   boolean sizes;
 
   @Override
@@ -66,7 +77,7 @@ public final class LeaderLoad implements Callable<Integer> {
       Client client = pool.client();
       client.pool();
       long began = System.nanoTime();
-      pool.addWorkers(workers, slots, splitMillis > 0, sizes);
+      pool.addWorkers(workers, slots, splitMillis > 0);
       await(() -> client.pool().workers() == workers);
       report.put("register_s", secondsSince(began));
       run(pool, report);
@@ -80,19 +91,26 @@ public final class LeaderLoad implements Callable<Integer> {
       throws IOException, InterruptedException {
     ShapeCoordinator leader = pool.leader();
     ShapeCoordinator.Usage before = leader.usage(sizes);
-    long total = (long) jobs * splits;
+    long total = (jobs - 1L) * splits + splitsOf(0);
     long planned = total + jobs * (redistributions * (long) reducers + 1);
     long began = System.nanoTime();
+    List<Map<String, Long>> busy = new ArrayList<>();
+    var threads = new BusyThreads(leader);
     List<String> ids = IntStream.range(0, jobs).parallel().mapToObj(i -> submit(pool, i)).toList();
 
     Progress early = progressAt(pool, leader, total / 10);
     Progress middle = progressAt(pool, leader, total / 2);
+    pool.loseWorkers(lose);
     if (killLeader) {
+      busy.add(threads.stop());
       long term = pool.totals.termOfLastOrder;
       long killed = System.nanoTime();
       leader.close();
+      // It is watched from when it answers, while work may flow again sooner.
+      var next = CompletableFuture.supplyAsync(() -> new BusyThreads(pool.leader()));
       await(() -> pool.totals.termOfLastOrder > term);
       report.put("work_flows_again_s", secondsSince(killed));
+      threads = next.join();
       middle.putRatesSince(early, report);
     } else if (sizes) {
       long mostBytes = 0;
@@ -110,9 +128,16 @@ public final class LeaderLoad implements Callable<Integer> {
     report.put("splits_run_twice", pool.totals.splits.sum() - planned);
     report.put("sessions", pool.totals.sessions.sum());
     report.put("messages", pool.totals.messages.sum());
-    if (sizes) {
-      report.put("message_mb", pool.totals.messageBytes.sum() / 1e6);
-    }
+    report.put("summaries", pool.totals.summaries.sum());
+    report.put("false_silences", pool.totals.falseSilences.sum());
+    report.put("to_leader_mb", pool.traffic().sentBytes() / 1e6);
+    report.put("from_leader_mb", pool.traffic().receivedBytes() / 1e6);
+    busy.add(threads.stop());
+    report.put("busy_percent_by_leader", busy);
+  }
+
+  private int splitsOf(int job) {
+    return job == 0 ? Math.max(splits, largest) : splits;
   }
 
   private record Progress(long nanos, long splits, long tasks, ShapeCoordinator.Usage usage) {
@@ -137,7 +162,15 @@ public final class LeaderLoad implements Callable<Integer> {
 
   private String submit(LightPool pool, int job) {
     int splitMicros = Math.max(1, splitMillis) * 1000;
-    String shape = new JobShape(splits, redistributions, reducers, range, splitMicros).text();
+    String shape =
+        new JobShape(
+                splitsOf(job),
+                redistributions,
+                reducers,
+                Math.max(buckets, reducers),
+                range,
+                splitMicros)
+            .text();
     String output = pool.outputs().resolve(job + ".csv").toString();
     return pool.client()
         .submit(

@@ -9,21 +9,28 @@ import dev.daybreak.coordinator.disks.DiskMarking;
 import dev.daybreak.coordinator.witness.Member;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.wire.NodeCredentials;
+import dev.daybreak.wire.Traffic;
 import dev.daybreak.wire.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Three coordinator processes on loopback, and light workers in this one. */
 final class LightPool implements AutoCloseable {
   private static final int COORDINATORS = 3;
   private static final int NETWORK_THREADS = 6;
+  private static final int CHORE_THREADS = 4;
 
   final LightWorker.Totals totals = new LightWorker.Totals();
 
@@ -33,7 +40,8 @@ final class LightPool implements AutoCloseable {
   private final Client client;
   private final Transport transport;
   private final Map<String, ShapeCoordinator> coordinators = new HashMap<>();
-  private final List<LightWorker> workers = new ArrayList<>();
+  private final Map<String, LightWorker> workers = new ConcurrentHashMap<>();
+  private final ExecutorService chores = Executors.newFixedThreadPool(CHORE_THREADS);
 
   LightPool(Path folder) throws IOException {
     Path dir = folder.toAbsolutePath();
@@ -69,13 +77,27 @@ final class LightPool implements AutoCloseable {
   }
 
   /** They all connect at once. */
-  void addWorkers(int count, int slots, boolean sleeps, boolean weighs) {
+  void addWorkers(int count, int slots, boolean sleeps) {
     var world =
-        new LightWorker.World(transport, ObjectStores.fromEnvironment(), slots, sleeps, weighs);
+        new LightWorker.World(
+            transport, ObjectStores.fromEnvironment(), slots, sleeps, chores, workers);
     for (int i = 0; i < count; i++) {
-      workers.add(new LightWorker("light-%04d".formatted(workers.size()), world, totals));
-      workers.getLast().connect(config.coordinatorsForWorkers());
+      String name = "light-%04d".formatted(workers.size());
+      var worker = new LightWorker(name, world, totals);
+      workers.put(name, worker);
+      worker.connect(config.coordinatorsForWorkers());
     }
+  }
+
+  void loseWorkers(int count) {
+    List<LightWorker> all = new ArrayList<>(workers.values());
+    Collections.shuffle(all, new Random(1));
+    all.subList(0, count).forEach(LightWorker::lose);
+  }
+
+  /** What the workers have sent to the coordinators, and received from them. */
+  Traffic traffic() {
+    return transport.traffic();
   }
 
   Client client() {
@@ -92,13 +114,14 @@ final class LightPool implements AutoCloseable {
 
   /** Whether no worker keeps anything of any job. */
   boolean isEmpty() {
-    return workers.stream().allMatch(LightWorker::isEmpty);
+    return workers.values().stream().allMatch(LightWorker::isEmpty);
   }
 
   @Override
   public void close() throws IOException {
     coordinators.values().forEach(ShapeCoordinator::close);
     transport.close();
+    chores.shutdownNow();
     free.close();
   }
 }

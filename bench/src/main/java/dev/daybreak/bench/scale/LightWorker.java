@@ -1,13 +1,16 @@
 package dev.daybreak.bench.scale;
 
-import dev.daybreak.plan.stage.PackedSummary;
+import dev.daybreak.bench.scale.MadeUpSummaries.Run;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.protocol.Peer;
+import dev.daybreak.protocol.Range;
+import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.storage.store.ObjectStore;
-import dev.daybreak.wire.Codec;
 import dev.daybreak.wire.Transport;
 import dev.daybreak.worker.LeaderLinks;
 import dev.daybreak.worker.control.Command;
@@ -21,12 +24,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /**
  * The real control logic on real links, with no engine and no blocks. A task takes its time on a
- * timer, and reports one row for each of its splits.
+ * timer, and its summary is made up. Workers ask each other for summaries within this process.
  */
 final class LightWorker {
   private static final long MEMORY_BYTES = 16L << 30;
@@ -35,21 +40,27 @@ final class LightWorker {
    * What all light workers share.
    *
    * @param sleeps whether a task takes as long as its splits are said to cost, or no time
-   * @param weighs whether to add up the sizes of messages, which costs a second encoding
+   * @param chores makes and merges summaries
+   * @param workers by name
    */
-  record World(Transport transport, ObjectStore store, int slots, boolean sleeps, boolean weighs) {}
+  record World(
+      Transport transport,
+      ObjectStore store,
+      int slots,
+      boolean sleeps,
+      Executor chores,
+      Map<String, LightWorker> workers) {}
 
   /** What all light workers have done. */
   static final class Totals {
     final LongAdder tasks = new LongAdder();
     final LongAdder splits = new LongAdder();
     final LongAdder messages = new LongAdder();
-    final LongAdder messageBytes = new LongAdder();
+    final LongAdder summaries = new LongAdder();
+    final LongAdder falseSilences = new LongAdder();
     final LongAdder sessions = new LongAdder();
     volatile long termOfLastOrder;
   }
-
-  private record Run(int buckets, int firstSplit, int splits, List<StageSummary.Result> results) {}
 
   private final String name;
   private final World world;
@@ -59,6 +70,7 @@ final class LightWorker {
   private final Deque<Event> events = new ArrayDeque<>();
   private final Map<Long, Run> files = new HashMap<>();
   private long term;
+  private boolean lost;
 
   LightWorker(String name, World world, Totals totals) {
     this.name = name;
@@ -75,22 +87,34 @@ final class LightWorker {
   }
 
   synchronized boolean isEmpty() {
-    return control.isEmpty() && files.isEmpty();
+    return lost || (control.isEmpty() && files.isEmpty());
+  }
+
+  /** It falls silent for good, as a machine does that has lost its power. */
+  synchronized void lose() {
+    lost = true;
   }
 
   private synchronized void post(Event event) {
+    if (lost) {
+      return;
+    }
     events.add(event instanceof Event.Received received ? observe(received) : event);
     while (!events.isEmpty()) {
       control.step(events.remove()).forEach(this::execute);
     }
   }
 
-  /** Counts a message, and takes the slices out of a task so that it gathers nothing. */
+  /** Counts a message, and takes out slices and holders, so that no task gathers anything. */
   private Event observe(Event.Received received) {
-    count(received.message());
+    totals.messages.increment();
     if (received.message() instanceof ToWorker.Lead lead) {
+      totals.falseSilences.add(lead.term() == term ? 1 : 0);
       term = lead.term();
       totals.sessions.increment();
+    }
+    if (received.message() instanceof ToWorker.Holders holders) {
+      return new Event.Received(received.link(), new ToWorker.Holders(holders.stage(), List.of()));
     }
     if (!(received.message() instanceof ToWorker.RunTask task)) {
       return received;
@@ -111,14 +135,17 @@ final class LightWorker {
   private void execute(Command command) {
     switch (command) {
       case Command.Send send -> {
-        count(send.message());
+        totals.messages.increment();
+        totals.summaries.add(send.message() instanceof ToLeader.Summarized ? 1 : 0);
         links.send(send);
       }
       case Command.Start start -> start(start);
-      case Command.Summarize(long request, List<Long> runs, int samples) ->
-          events.add(new Event.Summarized(request, PackedSummary.of(summary(runs), samples)));
-      case Command.AskSummary ask -> events.add(new Event.SummaryRefused(ask.request()));
-      case Command.MergeSummaries merge -> events.add(merge.answer());
+      case Command.Summarize(long request, List<Long> ids, int samples) -> {
+        List<Run> runs = ids.stream().map(id -> Objects.requireNonNull(files.get(id))).toList();
+        chore(() -> new Event.Summarized(request, MadeUpSummaries.of(runs, samples)));
+      }
+      case Command.AskSummary ask -> chore(() -> askPeer(ask));
+      case Command.MergeSummaries merge -> chore(merge::answer);
       case Command.Delete(long file) -> files.remove(file);
       case Command.ListRuns list -> events.add(new Event.Listed(list.request(), List.of()));
       case Command.Fetch fetch -> events.add(new Event.FetchFailed(fetch.file()));
@@ -157,7 +184,7 @@ final class LightWorker {
     Command.Work work = start.work();
     int splits = work.splits().size();
     int buckets = work.program().sink().buckets();
-    files.put(start.file(), new Run(buckets, work.run().range().start(), splits, results));
+    files.put(start.file(), new Run(buckets, work.run().range(), results));
     totals.tasks.increment();
     totals.splits.add(splits);
     // The leader learns what splits cost, and would cut tasks that take no time differently.
@@ -165,18 +192,24 @@ final class LightWorker {
     return new Event.TaskSealed(work.task(), splits, reported, 0);
   }
 
-  private StageSummary summary(List<Long> ids) {
-    List<Run> runs = ids.stream().map(id -> Objects.requireNonNull(files.get(id))).toList();
-    long[] rows = new long[runs.getFirst().buckets];
-    runs.forEach(run -> rows[run.firstSplit % rows.length] += run.splits);
-    List<StageSummary.Result> results = runs.stream().flatMap(r -> r.results.stream()).toList();
-    return new StageSummary(rows, rows, List.of(), List.of(), List.of(), results);
+  private void chore(Supplier<Event> work) {
+    world.chores.execute(() -> post(work.get()));
   }
 
-  private void count(Object message) {
-    totals.messages.increment();
-    if (world.weighs) {
-      totals.messageBytes.add(Codec.encode(message).length);
-    }
+  private Event askPeer(Command.AskSummary ask) {
+    LightWorker peer = Objects.requireNonNull(world.workers.get(ask.share().holder().name()));
+    List<Run> runs = peer.offered(ask.stage(), ask.share().ranges());
+    return runs.size() < ask.share().ranges().size()
+        ? new Event.SummaryRefused(ask.request())
+        : new Event.Summarized(ask.request(), MadeUpSummaries.of(runs, ask.share().samples()));
+  }
+
+  private synchronized List<Run> offered(StageId stage, List<Range> ranges) {
+    return lost
+        ? List.of()
+        : ranges.stream()
+            .flatMapToLong(range -> control.fileOf(new RunId(stage, range)).stream())
+            .mapToObj(file -> Objects.requireNonNull(files.get(file)))
+            .toList();
   }
 }

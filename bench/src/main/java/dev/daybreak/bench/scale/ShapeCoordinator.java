@@ -22,9 +22,10 @@ final class ShapeCoordinator implements AutoCloseable {
 
   /**
    * @param loopCpuNanos of the thread that runs the scheduler
+   * @param networkCpuNanos of the busiest thread that serves the links to workers
    * @param heapBytes in use, which is what is live only after a collection
    */
-  record Usage(long loopCpuNanos, long heapBytes) {}
+  record Usage(long loopCpuNanos, long networkCpuNanos, long heapBytes) {}
 
   private final Process process;
 
@@ -51,17 +52,20 @@ final class ShapeCoordinator implements AutoCloseable {
         System.gc();
       }
       long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-      System.out.println("usage " + loopCpuNanos() + " " + heapBytes);
+      System.out.println(
+          "usage %d %d %d"
+              .formatted(cpuNanos(LOOP_THREAD), cpuNanos(args[2] + "-\\d+-\\d+"), heapBytes));
     }
     Runtime.getRuntime().halt(0);
   }
 
-  Usage usage(boolean collectFirst) throws IOException {
+  synchronized Usage usage(boolean collectFirst) throws IOException {
     process.outputWriter(UTF_8).append(collectFirst + "\n").flush();
     for (String line; (line = process.inputReader(UTF_8).readLine()) != null; ) {
       String[] words = line.split(" ", -1);
       if (words[0].equals("usage")) {
-        return new Usage(Long.parseLong(words[1]), Long.parseLong(words[2]));
+        return new Usage(
+            Long.parseLong(words[1]), Long.parseLong(words[2]), Long.parseLong(words[3]));
       }
     }
     throw new IOException("A coordinator has stopped: see its log");
@@ -73,11 +77,13 @@ final class ShapeCoordinator implements AutoCloseable {
     process.destroyForcibly().onExit().join();
   }
 
-  private static long loopCpuNanos() {
+  /** Of the busiest thread whose name matches. */
+  private static long cpuNanos(String pattern) {
     return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().equals(LOOP_THREAD))
+        .filter(thread -> thread.getName().matches(pattern))
         .mapToLong(
             thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
-        .sum();
+        .max()
+        .orElse(0);
   }
 }

@@ -31,11 +31,7 @@ final class ShapePlanning extends StandInPlanning implements Planning {
       if (input == null) {
         return new Step(List.of(), remainder);
       }
-      // Light workers report one row for each split, so this checks the leader's lineage.
-      if (input.rows() != shape.splitsOf(id - 1)) {
-        throw new IllegalStateException(
-            "Stage %d counts %d splits".formatted(id - 1, input.rows()));
-      }
+      MadeUpSummaries.check(input, shape.splitsOf(id - 1));
     }
     if (id > shape.redistributions()) {
       return new Step(List.of(stage(shape, id, 1, UPLOAD)), null);
@@ -62,8 +58,17 @@ final class ShapePlanning extends StandInPlanning implements Planning {
       var part = new Split.TablePart(0, List.of(piece(number)));
       return new Split(List.of(part), List.of(), 1, shape.splitMicros(), null);
     }
+    int width = Math.max(1, shape.bucketsOf(stage - 1) / shape.reducers());
     Slice slice =
-        new Slice(0, stage - 1, number, number + 1, 0, shape.splitsOf(stage - 1), false, 1);
+        new Slice(
+            0,
+            stage - 1,
+            number * width,
+            (number + 1) * width,
+            0,
+            shape.splitsOf(stage - 1),
+            false,
+            1);
     return new Split(List.of(), List.of(slice), 1, shape.splitMicros(), null);
   }
 

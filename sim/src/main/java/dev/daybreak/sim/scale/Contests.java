@@ -33,11 +33,12 @@ public final class Contests {
       case "sharing" -> sharing(seeds);
       case "night" ->
           fullNight(seeds, arguments.length > 2 ? Integer.parseInt(arguments[2]) : WORKERS);
+      case "load" -> LoadContest.run(seeds);
       case "rate" -> rate(seeds);
       case "predict" -> Predictions.run(seeds);
       default ->
           throw new IllegalArgumentException(
-              "The contests are losses, deep, crews, small, sharing, night, rate and predict.");
+              "The contests are losses, deep, crews, small, sharing, night, load, rate and predict.");
     }
   }
 

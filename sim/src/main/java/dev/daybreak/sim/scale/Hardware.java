@@ -68,10 +68,21 @@ record Hardware(
    * @param admitMicros from a submission to its first stage
    * @param stepMicros from a stage's end to the next one's start
    * @param commitMicros from the last stage's end to the job's
+   * @param messageMicros of its network threads, for each message. With 0, messages cost nothing
+   * @param summaryByteMicros of those threads, for each byte of a summary
    */
-  record Leader(long admitMicros, long stepMicros, long commitMicros) {
-    static final Leader LOOPBACK = new Leader(40 * MILLI, 8 * MILLI, 32 * MILLI);
-    static final Leader REMOTE = new Leader(700 * MILLI, 40 * MILLI, 60 * MILLI);
+  record Leader(
+      long admitMicros,
+      long stepMicros,
+      long commitMicros,
+      double messageMicros,
+      double summaryByteMicros) {
+    static final Leader LOOPBACK = new Leader(40 * MILLI, 8 * MILLI, 32 * MILLI, 0, 0);
+    static final Leader REMOTE = new Leader(700 * MILLI, 40 * MILLI, 60 * MILLI, 10, 0.002);
+
+    Leader readingSummariesAt(double byteMicros) {
+      return new Leader(admitMicros, stepMicros, commitMicros, messageMicros, byteMicros);
+    }
   }
 
   /** The reference pool: two virtual cores, which also run the tunnels that are its links. */
@@ -112,6 +123,10 @@ record Hardware(
 
   Hardware with(Cpu other) {
     return new Hardware(other, linkRate, disk, store, leader, memoryBytes, cacheBytes);
+  }
+
+  Hardware with(Leader other) {
+    return new Hardware(cpu, linkRate, disk, store, other, memoryBytes, cacheBytes);
   }
 
   Hardware with(Disk other) {

@@ -3,6 +3,7 @@ package dev.daybreak.sim.scale;
 import static dev.daybreak.sim.Timeline.MILLI;
 import static dev.daybreak.sim.Timeline.SECOND;
 
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.scheduler.Command;
 import dev.daybreak.scheduler.Event;
@@ -31,6 +32,7 @@ final class ModelLeader {
   private final Timeline time;
   private final Tally tally;
   private final Hardware.Leader delays;
+  private final ModelLinks links;
 
   /** The log's live jobs. */
   private final Map<String, ModelJob> logged = new LinkedHashMap<>();
@@ -46,6 +48,7 @@ final class ModelLeader {
     time = pool.time;
     tally = pool.tally;
     delays = pool.scenario.hardware().leader();
+    links = new ModelLinks(time, delays);
   }
 
   void start() {
@@ -122,6 +125,20 @@ final class ModelLeader {
     hear(new Event.JobEnded(job));
   }
 
+  void receive(String worker, ToLeader message, long summaryBytes) {
+    tally.summaryBytes += summaryBytes;
+    links.read(message, summaryBytes, inThisTerm(() -> hear(new Event.Received(worker, message))));
+  }
+
+  private Runnable inThisTerm(Runnable action) {
+    long began = term;
+    return () -> {
+      if (term == began) {
+        action.run();
+      }
+    };
+  }
+
   void hear(Event event) {
     if (scheduler != null) {
       events.add(event);
@@ -146,10 +163,11 @@ final class ModelLeader {
     tally.schedulerNanos += nanos;
     tally.longestStepNanos = Math.max(tally.longestStepNanos, nanos);
     List<Command.Send> sends = new ArrayList<>();
+    boolean polls = false;
     for (Command command : commands) {
       switch (command) {
         case Command.Send send -> sends.add(send);
-        case Command.PollLinks() -> events.add(new Event.LinksPolled());
+        case Command.PollLinks() -> polls = true;
         case Command.StageComplete(String id, int stage, _) -> {
           if (logged.get(id) instanceof ModelJob job) {
             time.after(delays.stepMicros(), () -> advance(job, stage));
@@ -162,7 +180,10 @@ final class ModelLeader {
       }
     }
     if (!sends.isEmpty()) {
-      time.after(ModelPool.LATENCY, () -> sends.forEach(this::deliver));
+      links.write(sends, () -> time.after(ModelPool.LATENCY, () -> sends.forEach(this::deliver)));
+    }
+    if (polls) {
+      links.poll(inThisTerm(() -> events.add(new Event.LinksPolled())));
     }
   }
 

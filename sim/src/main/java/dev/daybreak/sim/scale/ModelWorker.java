@@ -11,7 +11,6 @@ import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
-import dev.daybreak.scheduler.Event;
 import dev.daybreak.sim.Timeline;
 import dev.daybreak.sim.scale.JobSpec.Input;
 import java.util.ArrayList;
@@ -30,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ModelWorker {
   private static final long TASK_OVERHEAD = MILLI;
+  private static final long BUCKET_BYTES = 3;
+  private static final long SAMPLE_BYTES = 20;
+  private static final long SAMPLES_PER_RUN = 256;
 
   private static final class Task {
     final ToWorker.RunTask order;
@@ -112,8 +114,7 @@ final class ModelWorker {
       }
       case ToWorker.TakeBack(long id) -> giveBack(id, false);
       case ToWorker.CancelTask(long id) -> giveBack(id, true);
-      case ToWorker.Summarize order ->
-          tell(new ToLeader.Summarized(order.request(), StageSummary.of(new long[0], new long[0])));
+      case ToWorker.Summarize order -> summarize(order);
       case ToWorker.CopyRuns order -> copy(order);
       case ToWorker.DropRuns(List<RunId> dropped) -> dropped.forEach(this::drop);
       case ToWorker.DropJob(String job) -> dropJob(job);
@@ -122,7 +123,24 @@ final class ModelWorker {
   }
 
   private void tell(ToLeader message) {
-    pool.leader.hear(new Event.Received(peer.name(), message));
+    pool.leader.receive(peer.name(), message, 0);
+  }
+
+  /** The answer is empty, and is charged as a real one of a sampled stage. */
+  private void summarize(ToWorker.Summarize order) {
+    long samples =
+        samples(order.ranges(), order.samples())
+            + order.others().stream()
+                .mapToLong(each -> samples(each.ranges(), each.samples()))
+                .sum();
+    var answer =
+        new ToLeader.Summarized(order.request(), StageSummary.of(new long[0], new long[0]));
+    pool.leader.receive(
+        peer.name(), answer, BUCKET_BYTES * JobSpec.BUCKETS + SAMPLE_BYTES * samples);
+  }
+
+  private static long samples(List<Range> runs, int quota) {
+    return Math.min(quota, SAMPLES_PER_RUN * runs.size());
   }
 
   private void after(long micros, Runnable action) {

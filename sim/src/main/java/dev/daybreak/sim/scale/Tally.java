@@ -27,6 +27,7 @@ final class Tally {
   long splits;
   long messages;
   long holdersNamed;
+  long summaryBytes;
   long schedulerNanos;
   long longestStepNanos;
   SlotTime slotTime = SlotTime.NONE;

@@ -34,6 +34,12 @@ class ModelPoolTest {
     assertThat(Night.run(Sharing.deadlines(6)).deadlinesMissed()).isZero();
   }
 
+  /** One stage's summaries stall its network threads for about four seconds. */
+  @Test
+  void aLeaderThatIsSlowToReadGivesNoWorkerUp() {
+    assertThat(ModelPool.run(LoadContest.grouping(1, 64, 1)).jobsTouched).isEmpty();
+  }
+
   @Test
   void slotsShareTheirWorkersCores() {
     var stage = new JobSpec.StageSpec(800, SECOND, 0, 1);
