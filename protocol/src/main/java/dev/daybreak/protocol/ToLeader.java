@@ -125,11 +125,14 @@ public sealed interface ToLeader {
    * what it has and waits, with no slot, for {@link ToWorker.Holders}. If it lacks anything after
    * asking those, it says so again.
    *
-   * @param ranges splits that no run it found covers; they need not be aligned
+   * @param ranges splits that no run it found covers; they need not be aligned. Only the first
+   *     {@link #MOST_RANGES} are named, since thousands of tasks may each lack thousands
    * @param unreachable the holders that failed to answer
    */
   record InputsMissing(long task, StageId stage, List<Range> ranges, List<String> unreachable)
-      implements ToLeader {}
+      implements ToLeader {
+    public static final int MOST_RANGES = 8;
+  }
 
   /**
    * Runs are missing or fail their checksums. The holder says so when it finds out, as does a

@@ -7,8 +7,10 @@ import dev.daybreak.plan.stage.Program;
 import dev.daybreak.plan.stage.Samples;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
+import dev.daybreak.protocol.StageId;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
 import dev.daybreak.protocol.ToWorker.Summarize.Share;
@@ -154,6 +156,53 @@ class LeaderLoadTest {
 
     assertCounts(rig, 4);
     assertThat(requests(rig)).hasSize(4 + 1);
+  }
+
+  @Test
+  void aTaskThatNamesOnlySomeOfItsGapsHearsOfEveryRepairAtOnce() {
+    Rig rig = new Rig(40, 1);
+    Stage scan = Rig.scan(0, 80);
+    rig.submit("job", scan);
+    rig.finishAll();
+    rig.tell(Rig.stages("job", Rig.shuffle(1, 1, scan)));
+    Rig.Held consumer = rig.tasks.getFirst();
+    List<Rig.Held> lost =
+        rig.finished.stream()
+            .filter(
+                task -> task.worker().matches("w[23].") && !task.worker().equals(consumer.worker()))
+            .toList();
+    lost.stream().map(Rig.Held::worker).distinct().forEach(rig::kill);
+    rig.finished.clear();
+    rig.received.clear();
+    List<Range> named =
+        lost.stream().map(Rig.Held::range).limit(ToLeader.InputsMissing.MOST_RANGES).toList();
+    StageId input = lost.getFirst().order().run().stage();
+    rig.say(
+        consumer.worker(),
+        new ToLeader.InputsMissing(consumer.order().task(), input, named, List.of()));
+    rig.finishWhile(task -> task.stage() == 0);
+
+    List<String> repairers = rig.finished.stream().map(Rig.Held::worker).distinct().toList();
+    assertThat(repairers).hasSizeGreaterThan(named.size());
+    assertThat(rig.sent(consumer.worker(), ToWorker.Holders.class))
+        .flatMap(ToWorker.Holders::holders)
+        .map(Peer::name)
+        .containsExactlyInAnyOrderElementsOf(repairers);
+  }
+
+  @Test
+  void aWorkerThatReturnsHasNoneOfItsTasksBegunTwice() {
+    Rig rig = new Rig(2, 2);
+    rig.submit("job", Rig.scan(0, 4));
+    rig.begin(rig.on("w0").getFirst());
+    rig.finishWhile(task -> task.worker().equals("w1"));
+    rig.silent.add("w0");
+    rig.pass(5 * SECOND);
+    assertThat(rig.on("w1")).isNotEmpty();
+    rig.silent.clear();
+    rig.say("w0", rig.inventory("w0"));
+
+    assertThat(rig.tasks).extracting(Rig.Held::range).doesNotHaveDuplicates();
   }
 
   @Test

@@ -83,7 +83,22 @@ public final class Attempts {
     attempt.started = task.started();
     attempt.startedEarlier = task.started();
     attempt.clockAtStart = worker.slotClock.read(state.now);
+    boolean replaced = stage.splits.anyAttempted(range);
     add(attempt);
+    if (replaced) {
+      recallTwins(attempt);
+    }
+  }
+
+  /** Its splits were handed out again while its worker was away. What has not begun gives way. */
+  private void recallTwins(Attempt returned) {
+    if (!returned.started) {
+      recall(returned);
+      return;
+    }
+    returned.stage.attempts.stream()
+        .filter(twin -> !twin.started && !twin.recalled && twin.range.overlaps(returned.range))
+        .forEach(this::recall);
   }
 
   private void announceHolders(Worker worker, StageState stage) {

@@ -1,5 +1,6 @@
 package dev.daybreak.scheduler.lineage;
 
+import dev.daybreak.protocol.Peer;
 import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.protocol.ToWorker;
@@ -9,6 +10,7 @@ import dev.daybreak.scheduler.core.State;
 import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Worker;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -98,6 +100,7 @@ public final class MissingInputs {
     complaints.readAt = state.now;
     Map<List<Range>, Lacked> known = new HashMap<>();
     Map<Worker, Set<Worker>> toAskAgain = new LinkedHashMap<>();
+    Set<Worker> mayLackMore = new HashSet<>();
     for (Complaint complaint : List.copyOf(complaints.open.values())) {
       Attempt attempt = complaint.attempt;
       if (attempt.started || attempt.cancelled || !attempt.stage.attempts.contains(attempt)) {
@@ -112,14 +115,30 @@ public final class MissingInputs {
           toAskAgain
               .computeIfAbsent(attempt.worker, _ -> new LinkedHashSet<>())
               .addAll(lacked.holders);
+          if (complaint.ranges.size() == ToLeader.InputsMissing.MOST_RANGES) {
+            mayLackMore.add(attempt.worker);
+          }
         }
       }
     }
     toAskAgain.forEach(
-        (consumer, holders) ->
-            state.outbox.send(
-                consumer,
-                new ToWorker.Holders(stage.id, holders.stream().map(h -> h.peer).toList())));
+        (consumer, holders) -> {
+          List<Peer> named = holders.stream().map(holder -> holder.peer).toList();
+          state.outbox.send(
+              consumer,
+              mayLackMore.contains(consumer)
+                  ? withAllRepairs(stage, consumer, named)
+                  : new ToWorker.Holders(stage.id, named));
+        });
+  }
+
+  /** Adds every holder that has gained a run since the consumer was last told of them all. */
+  private static ToWorker.Holders withAllRepairs(
+      StageState stage, Worker consumer, List<Peer> named) {
+    Integer told = stage.told.put(consumer, stage.version);
+    ToWorker.Holders news = stage.holdersSince(told == null ? 0 : told);
+    Set<Peer> all = new LinkedHashSet<>(news.holders());
+    return all.addAll(named) ? new ToWorker.Holders(stage.id, List.copyOf(all)) : news;
   }
 
   /** A holder that did not answer may just have died, which the leader is about to learn. */

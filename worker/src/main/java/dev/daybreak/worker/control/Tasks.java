@@ -371,7 +371,10 @@ final class Tasks {
         .forEach(need -> gaps.addAll(need.gaps()));
     out.tell(
         new ToLeader.InputsMissing(
-            task.order.task(), input.id, List.copyOf(gaps), input.unreachableHolders()));
+            task.order.task(),
+            input.id,
+            gaps.stream().limit(ToLeader.InputsMissing.MOST_RANGES).toList(),
+            input.unreachableHolders()));
   }
 
   private void closeInputs(Running run) {

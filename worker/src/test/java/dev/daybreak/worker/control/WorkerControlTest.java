@@ -150,6 +150,15 @@ class WorkerControlTest {
     assertThat(one(Command.Start.class).work().task()).isEqualTo(100);
   }
 
+  @Test
+  void aTaskNamesOnlyTheFirstOfManyGaps() {
+    order(holders(A), consume(100, 0, 4, 2000));
+    List<Range> even = IntStream.range(0, 1000).mapToObj(i -> r(2 * i, 2 * i + 1)).toList();
+    step(new Event.Listed(one(Command.ListRuns.class).request(), even));
+    assertThat(one(ToLeader.InputsMissing.class).ranges())
+        .hasSize(ToLeader.InputsMissing.MOST_RANGES);
+  }
+
   /** SPARK-57491 and CELEBORN-1496: two attempts at the same splits, cut differently. */
   @Test
   void fetchesEachSplitOnceWhateverIsOnOffer() {
