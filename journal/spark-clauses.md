@@ -34,3 +34,6 @@ Spark looks a view's names up each time it is used, and we do so once. The two d
 ## What parses
 
 Of the 552 statements in `hql/` of wikimedia/analytics-refinery, with their variables filled from their usage comments or with stand-ins, 551 parse. The other lacks a comma.
+
+All 25 scripts of a trial night parse. Their 33 queries ran on a local pool of two workers, with each `CREATE TABLE AS` as a job with an Iceberg output.
+The 13 scripts that need no other change of a table gave Spark's names, types and rows.

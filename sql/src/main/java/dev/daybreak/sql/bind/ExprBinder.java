@@ -444,6 +444,9 @@ final class ExprBinder {
         && SyntaxTrees.find(call, In.class).anyMatch(in -> in.among() instanceof Subquery)) {
       return bindCondition(Memberships.negated(args.getFirst()));
     }
+    if (call.isConnective() && context.spark) {
+      return context.dialect.call(call.name(), bindAll(withKeyAtStart(call)));
+    }
     if (call.isConnective()) {
       // In DuckDB a part of the chain is no key of GROUP BY, even in parentheses.
       return context.dialect.call(
@@ -451,9 +454,7 @@ final class ExprBinder {
           args.stream()
               .map(
                   term ->
-                      !context.spark
-                              && term instanceof Invocation part
-                              && part.name().equals(call.name())
+                      term instanceof Invocation part && part.name().equals(call.name())
                           ? call(part)
                           : bind(term))
               .toList());
@@ -464,6 +465,20 @@ final class ExprBinder {
             && args.stream().allMatch(Row.class::isInstance)
         ? Comparisons.ofRows(call.name(), tests.row(args.getFirst()), tests.row(args.getLast()))
         : invoke(call);
+  }
+
+  /**
+   * Spark reads {@code a AND b AND c} as {@code (a AND b) AND c}, so a chain's start may be a key.
+   */
+  private List<Expression> withKeyAtStart(Invocation chain) {
+    List<Expression> terms = chain.args();
+    for (int end = terms.size() - 1; end > 1 && seesKeys(); end--) {
+      Expression start = chain.with(chain.name(), terms.subList(0, end));
+      if (aggregation.keys().withShape(shapes.of(start)).isPresent()) {
+        return Nodes.concat(List.of(start), terms.subList(end, terms.size()));
+      }
+    }
+    return terms;
   }
 
   Expr invoke(Invocation call) {

@@ -41,6 +41,9 @@ final class Shapes {
   /** Spark finds a key whatever the order of these operators' operands. */
   private static final Set<String> COMMUTE = Set.of("+", "*", "and", "or");
 
+  private static final Map<String, String> MIRRORED =
+      Map.of("=", "=", "<>", "<>", "<=>", "<=>", "<", ">", ">", "<", "<=", ">=", ">=", "<=");
+
   private final Context context;
   private final Scope scope;
   private final Map<Object, Integer> numbers = new HashMap<>();
@@ -133,6 +136,12 @@ final class Shapes {
         && call.name().equals("not")
         && opposite(call.args().getFirst()) instanceof Expression test) {
       return of(test);
+    }
+    if (context.spark
+        && MIRRORED.get(call.name()) instanceof String other
+        && call.isOperator()
+        && of(call.args().getFirst()) > of(call.args().getLast())) {
+      return ofParts("call " + other, call.args().reversed());
     }
     if (context.spark && call.isOperator() && COMMUTE.contains(call.name())) {
       return number(

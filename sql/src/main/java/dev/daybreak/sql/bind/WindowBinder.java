@@ -25,6 +25,7 @@ import dev.daybreak.sql.scalar.Literals;
 import dev.daybreak.sql.scalar.Ordering;
 import dev.daybreak.sql.scalar.Timestamps;
 import dev.daybreak.sql.scalar.Unrounded;
+import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Expression.Row;
@@ -42,6 +43,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -314,12 +316,36 @@ final class WindowBinder {
     Literal offset =
         rows
             ? Build.bigint(Literals.whole(amount, "A frame's offset"))
-            : rangeOffset(amount, order);
+            : rangeOffset(
+                order.size() == 1
+                    ? asSparkTakesIt(amount, order.getFirst().value().type())
+                    : amount,
+                order);
     if (!(offset instanceof Literal.Exact exact && exact.value().signum() >= 0)
         && !(offset instanceof Literal.Real real && real.value() >= 0)) {
       throw text.error(ErrorCode.INVALID_ARGUMENT, written, "A frame's offset must be 0 or more.");
     }
     return new WindowCall.Bound(bound.side(), offset);
+  }
+
+  /** Spark casts an offset to its key's type, and counts its days on the session's clocks. */
+  private Expr asSparkTakesIt(Expr offset, Type key) {
+    if (!(exprs.context.dialect instanceof SparkDialect spark)) {
+      return offset;
+    }
+    if (key.zoned()
+        && !spark.zone().getRules().isFixedOffset()
+        && offset.type().interval()
+        && Literals.constant(Coercion.to(Type.INTERVAL, offset), "A frame's offset")
+            instanceof Literal.Exact micros
+        && micros.value().longValue() >= TimeUnit.DAYS.toMicros(1)) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "A frame of a day or more is not supported over instants in a zone whose clocks change. Order by a TIMESTAMP_NTZ.");
+    }
+    return Coercion.isNumber(key) && Coercion.isNumber(offset.type())
+        ? exprs.context.cast(offset, key)
+        : offset;
   }
 
   /** Widens the one order key, if it must be, so that it and the offset are held alike. */
