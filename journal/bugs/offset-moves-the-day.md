@@ -15,4 +15,5 @@ Text was moved to UTC whichever type it was read as. Spark's functions had an ex
 ## Fix
 
 A date is the day that the text names. That holds for casts, declared columns and folders, comparisons with a `DATE`, and the calendar's parts of text.
+The first fix missed `date_trunc`, `time_bucket`, `strftime` and `date_diff`, which now read the text's own clock too.
 The exception and the refusal are gone. A timestamp is still moved to UTC, since dropping its offset would put instants out of order.

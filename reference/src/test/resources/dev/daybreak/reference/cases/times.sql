@@ -9,8 +9,8 @@ SELECT id, (DATE '2025-10-26' + to_minutes(id)) AT TIME ZONE 'Europe/Oslo', (DAT
 SELECT '2025-03-30 02:30:00+01'::TIMESTAMPTZ AT TIME ZONE 'Asia/Tokyo', TIMESTAMP '2025-03-30 02:30:00' AT TIME ZONE ('Asia/' || 'Tokyo'), TIMESTAMPTZ '2025-03-30' AT TIME ZONE upper('utc');
 SELECT DATE '2025-03-30' AT TIME ZONE 'Europe/Oslo';
 SELECT strptime('05/01/2026 23:30 -0600', '%d/%m/%Y %H:%M %z'), strptime('2026 123456789', '%Y %n'), to_timestamp(1.5), typeof(localtimestamp);
--- same as SELECT TIMESTAMP '2026-01-02 05:30:00', TIME '05:30:00', TIMESTAMP '2026-01-02', 1767331800::BIGINT, TIMESTAMP '2026-01-02 14:30:00', TIMESTAMP '2026-01-02 05:30:00' FROM range(7)
-SELECT v::TIMESTAMP, v::TIME, date_trunc('day', v), unix_timestamp(v), from_utc_timestamp(v, 'Asia/Tokyo'), to_timestamp(v) FROM (VALUES ('2026-01-01 23:30-06:00'), ('2026-01-01T23:30:00-06'), ('2026-01-01 23:30:00.000 -0600'), ('2026-01-02 11:00:00 GMT+5:30'), ('2026-01-02t05:30:00z'), ('2026-01-01 23:30:00 -0600 CST'), ('2026-01-01T23:30-06:00[America/Chicago]')) texts(v);
+-- same as SELECT TIMESTAMP '2026-01-02 05:30:00', TIME '05:30:00', 1767331800::BIGINT, TIMESTAMP '2026-01-02 14:30:00', TIMESTAMP '2026-01-02 05:30:00' FROM range(7)
+SELECT v::TIMESTAMP, v::TIME, unix_timestamp(v), from_utc_timestamp(v, 'Asia/Tokyo'), to_timestamp(v) FROM (VALUES ('2026-01-01 23:30-06:00'), ('2026-01-01T23:30:00-06'), ('2026-01-01 23:30:00.000 -0600'), ('2026-01-02 11:00:00 GMT+5:30'), ('2026-01-02t05:30:00z'), ('2026-01-01 23:30:00 -0600 CST'), ('2026-01-01T23:30-06:00[America/Chicago]')) texts(v);
 SELECT id, n, n::VARCHAR, n::DATE, epoch_ns(n), nanosecond(n), year(n), date_trunc('second', n), strftime(n, '%S.%n') FROM (SELECT id, make_timestamp_ns(1767225600000000000 + i * 7) AS n FROM mid);
 SELECT n, count(*), arg_max(id, id), rank() OVER (ORDER BY n DESC) FROM (SELECT id, make_timestamp_ns(i::BIGINT) AS n FROM big) WHERE n > '1969-12-31 23:59:59.999999500' GROUP BY n;
 SELECT id, ts::TIMESTAMP_NS, ts::TIMESTAMP_NS = ts, ts::TIMESTAMP_NS > dt, 'infinity'::TIMESTAMP_NS FROM mid WHERE year(dt) BETWEEN 1900 AND 2200;

@@ -10,6 +10,7 @@ import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Lambdas;
 import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -146,9 +147,28 @@ public record Arguments(String function, List<Expr> all) {
 
   /** What a part is taken from: a {@link #day} for those of the calendar. */
   Expr having(DatePart part, int index) {
-    return part.ofCalendar() && get(index).type().equals(Type.VARCHAR)
-        ? day(index)
-        : temporal(index);
+    if (part.ofCalendar() && get(index).type().equals(Type.VARCHAR)) {
+      return day(index);
+    }
+    return (part == DatePart.EPOCH ? this : onOwnClock(index)).temporal(index);
+  }
+
+  /**
+   * The same arguments, in which this one, if it is text, is the time that it shows, whatever its
+   * offset.
+   */
+  Arguments onOwnClock(int index) {
+    if (!get(index).type().equals(Type.VARCHAR)) {
+      return this;
+    }
+    List<Expr> changed = new ArrayList<>(all);
+    changed.set(
+        index,
+        Exprs.castAsWritten(
+            Function.CAST,
+            Type.TIMESTAMP_NS,
+            get(index) instanceof Literal.Text text ? Timestamps.withoutZone(text) : get(index)));
+    return new Arguments(function, changed);
   }
 
   /** A TIME or an INTERVAL, or else a {@link #coarseInstant}. */

@@ -81,13 +81,13 @@ public final class TimeFunctions {
         1,
         1,
         args -> Functions.call("day", Functions.call("last_day", args.get(0))));
-    functions.define("time_bucket", 2, 3, TimeFunctions::bucket);
+    functions.define("time_bucket", 2, 3, args -> bucket(args.onOwnClock(1)));
     functions.define(
         "date_trunc,datetrunc",
         2,
         2,
         args -> {
-          Expr time = args.coarseInstant(1);
+          Expr time = args.onOwnClock(1).coarseInstant(1);
           return Call.of(Function.DATE_TRUNC, time.type().inMicros(), name(unit(args)), time);
         });
   }
@@ -121,7 +121,10 @@ public final class TimeFunctions {
         "date_diff,datediff",
         3,
         3,
-        args -> {
+        written -> {
+          // Hours are counted between instants, and days between the dates that are written.
+          Arguments args =
+              unit(written).ofCalendar() ? written.onOwnClock(1).onOwnClock(2) : written;
           List<Expr> ends =
               Coercion.unify(
                   args.get(1).type().equals(Type.TIME)
@@ -206,9 +209,7 @@ public final class TimeFunctions {
           return Call.of(
               Function.STRFTIME,
               Type.VARCHAR,
-              args.get(1 - format).type().string()
-                  ? Coercion.to(Type.TIMESTAMP_NS, args.get(1 - format))
-                  : args.anyTimestamp(1 - format),
+              args.onOwnClock(1 - format).anyTimestamp(1 - format),
               Literal.of(args.constantText(format)));
         });
     functions.define("strptime", 2, 2, args -> parse(Function.STRPTIME, args));

@@ -32,7 +32,7 @@ public final class Timestamps {
       Pattern.compile("(?i)\\s*+\\d++\\D\\d++\\D\\d++[ T]++(?!12[:0.]*+ ?AM)[0:.,]*+[1-9].*");
 
   private static final Pattern WITH_ZONE =
-      Pattern.compile("(?i)([^:]++:[0-9:.]++) *+(?![AP]M)[-+A-Z][-+\\w:/ \\[\\]]*+");
+      Pattern.compile("(?i)([^:]++:[0-9:.]++) *+(?![AP]M\\b)[-+A-Z][-+\\w:/ \\[\\]]*+");
 
   private Timestamps() {}
 
