@@ -312,6 +312,17 @@ public final class Cutter {
     return cut(flow.node(), new Sink.Refine(keys, buckets, starts), splits, 1, false);
   }
 
+  /** Makes a stage of a subtree of one read, in up to so many splits of some producers each. */
+  Node.Read cutByProducer(Node rows, Node.Read read, Sink sink, int count) {
+    List<Slice> pieces = Lanes.byProducer(slice(read), input(read), count);
+    long micros = 1 + (long) costs.micros(rows, sink) / pieces.size();
+    List<Split> splits =
+        pieces.stream()
+            .map(piece -> new Split(List.of(), List.of(piece), 1, micros, null))
+            .toList();
+    return cut(rows, sink, splits, 1, false);
+  }
+
   /**
    * The summary of a stage that only samples these columns, or null while it has yet to end. The
    * first call cuts that stage. No leaf reads it, so it is kept for as long as each step asks.

@@ -62,6 +62,10 @@ final class JoinStaging {
             other,
             first.isWaiting() ? first.node() : storeRight(ordered, first, everyKey(join)));
       }
+      Broadcasts copied = new Broadcasts(cutter, stored);
+      if (copied.isScatteredFor(ordered) && copies(ordered, first)) {
+        return waiting(ordered, other, copied.collect(first.node()));
+      }
       for (KeyFilters filters : KeyFilters.of(cutter, ordered)) {
         other = filters.place(other, first, stored);
       }
@@ -134,8 +138,11 @@ final class JoinStaging {
           large.node(),
           storeRight(join, small, largeKeys.isEmpty() ? everyKey(join) : largeKeys));
     }
-    if (small.stored() != null && copies(join, small)) {
-      return byCopy(join, large);
+    if (small.stored() instanceof Node.Read stored && copies(join, small)) {
+      Broadcasts copied = new Broadcasts(cutter, stored);
+      return copied.isScatteredFor(join) && !large.isSingle()
+          ? waiting(join, large.node(), copied.collect(small.node()))
+          : byCopy(join, large);
     }
     if (join.keys().isEmpty()) {
       // A full join: one split must see every row to know what is unmatched.

@@ -110,7 +110,10 @@ final class KeyFilters {
                 filter));
   }
 
-  /** A small filter is made by each worker that uses it, and a large one by a stage of its own. */
+  /**
+   * A filter of few rows in few runs is made by each worker that uses it, and any other by a stage
+   * of its own.
+   */
   private Node build(Flow right, Node.Read stored) {
     double rows = cutter.estimator().rows(right.node());
     int bits = bloomBits(rows);
@@ -124,7 +127,9 @@ final class KeyFilters {
     if (narrow) {
       bits = Integer.highestOneBit(2 * Math.max(MIN_BITS, (int) span) - 1);
     }
-    boolean inline = rows <= 2.0 * (double) cutter.sizing().laneRows();
+    boolean inline =
+        rows <= 2.0 * (double) cutter.sizing().laneRows()
+            && !new Broadcasts(cutter, stored).isScatteredFor(join);
     Node keys =
         Nodes.rewrite(
             right.node(),

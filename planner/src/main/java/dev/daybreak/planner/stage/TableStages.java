@@ -8,7 +8,6 @@ import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Sink.ByPartition.Group;
-import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.StageSummary;
 import dev.daybreak.plan.stage.Step;
@@ -128,11 +127,7 @@ public final class TableStages {
 
   /** Each split takes one run, so its rows stay on their worker until they are written. */
   private Step storeAgain(Node.Read read, Sink sink) {
-    List<Slice> runs = Lanes.byProducer(cutter.slice(read), cutter.input(read), Integer.MAX_VALUE);
-    long micros = 1 + (long) cutter.costs().micros(read, sink) / runs.size();
-    List<Split> splits =
-        runs.stream().map(run -> new Split(List.of(), List.of(run), 1, micros, null)).toList();
-    return cutter.step(cutter.cut(read, sink, splits, 1, false));
+    return cutter.step(cutter.cutByProducer(read, read, sink, Integer.MAX_VALUE));
   }
 
   /**
