@@ -1,5 +1,6 @@
 package dev.daybreak.planner;
 
+import dev.daybreak.planner.rewrite.InnerAggregates;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -63,6 +64,7 @@ public final class Optimizer {
     node = Nodes.rewrite(node, each -> FilterOrder.rewrite(each, estimator));
     node = Nodes.rewrite(node, each -> TopKeys.rewrite(each, estimator, ids));
     node = ColumnPruning.apply(node, needed);
+    node = Nodes.rewrite(node, each -> InnerAggregates.rewrite(each, estimator));
     return new Select(
         FieldPruning.apply(node), select.columns(), select.names(), select.order(), ids.next());
   }

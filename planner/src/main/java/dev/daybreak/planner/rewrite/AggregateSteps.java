@@ -13,20 +13,24 @@ public record AggregateSteps(List<AggregateCall> first, List<AggregateCall> seco
     List<AggregateCall> second = new ArrayList<>();
     for (AggregateCall call : calls) {
       Symbol state = ids.symbol(call.output().name(), call.stateType());
-      AggregateCall.Step making =
-          call.step().readsStates()
-              ? AggregateCall.Step.STATES_TO_STATE
-              : AggregateCall.Step.VALUES_TO_STATE;
       AggregateCall.Step merging =
           call.step().writesStates()
               ? AggregateCall.Step.STATES_TO_STATE
               : AggregateCall.Step.STATES_TO_RESULT;
-      first.add(
-          new AggregateCall(state, call.function(), call.args(), call.argTypes(), false, making));
+      first.add(toState(call, state));
       second.add(
           new AggregateCall(
               call.output(), call.function(), List.of(state), call.argTypes(), false, merging));
     }
     return new AggregateSteps(first, second);
+  }
+
+  /** The call, writing its state to this column. */
+  static AggregateCall toState(AggregateCall call, Symbol state) {
+    AggregateCall.Step step =
+        call.step().readsStates()
+            ? AggregateCall.Step.STATES_TO_STATE
+            : AggregateCall.Step.VALUES_TO_STATE;
+    return new AggregateCall(state, call.function(), call.args(), call.argTypes(), false, step);
   }
 }
