@@ -42,10 +42,10 @@ public final class Distributor {
       case Node.Project n -> project(n, wanted);
       case Node.Expand n -> expand(n, wanted);
       case Node.Aggregate n when !n.partial() -> aggregate(n, wanted);
-      case Node.TopPerGroup n when !n.partial() -> top(n);
+      case Node.TopPerGroup n when !n.partial() -> top(n, wanted);
       case Node.Window n -> window(n);
       case Node.Sort n -> limit(n);
-      case Node.Join n -> new JoinStaging(cutter, this).visit(n);
+      case Node.Join n -> new JoinStaging(cutter, this).visit(n, wanted);
       case Node.Union n -> union(n);
       case Node.Let n -> let(n);
       case Node.KeyFilter n -> keyFilter(n);
@@ -149,14 +149,14 @@ public final class Distributor {
               (Node.Unary) merging,
               input.with(partial),
               node.keys(),
-              input.isPart() ? node.keys() : spreadingKeys(node, wanted));
+              spreadingKeys(node, input, node.keys(), wanted));
         });
   }
 
   /** Those of its keys that also suit the operator above, which saves that one a move. */
-  private List<Symbol> spreadingKeys(Node.Aggregate node, List<Symbol> wanted) {
-    List<Symbol> common = node.keys().stream().filter(wanted::contains).toList();
-    return spreadsWell(node, common) ? common : node.keys();
+  private List<Symbol> spreadingKeys(Node node, Flow input, List<Symbol> keys, List<Symbol> wanted) {
+    List<Symbol> common = wanted.stream().filter(keys::contains).distinct().toList();
+    return !input.isPart() && spreadsWell(node, common) ? common : keys;
   }
 
   /** Whether the keys have enough values to keep the pool busy. */
@@ -177,7 +177,7 @@ public final class Distributor {
     return grouped(node, rows, node.partition(), hot::exchange);
   }
 
-  private Flow top(Node.TopPerGroup node) {
+  private Flow top(Node.TopPerGroup node, List<Symbol> wanted) {
     return grouped(
         node,
         visit(node.input(), node.partition()),
@@ -189,7 +189,7 @@ public final class Distributor {
                     new Node.TopPerGroup(
                         input.node(), node.partition(), node.order(), node.limit(), true)),
                 node.partition(),
-                node.partition()));
+                spreadingKeys(node, input, node.partition(), wanted)));
   }
 
   private Flow limit(Node.Sort node) {

@@ -47,11 +47,12 @@ final class JoinStaging {
     estimator = cutter.estimator();
   }
 
-  Flow visit(Node.Join written) {
+  /** {@code wanted} are the columns by which the operator above will need rows grouped. */
+  Flow visit(Node.Join written, List<Symbol> wanted) {
     Node.Join join = oriented(written);
     Node.Join filtering = filteringWay(join);
     Node.Join ordered = filtering == null ? join : filtering;
-    Flow first = distributor.visit(ordered.right());
+    Flow first = distributor.visit(ordered.right(), wantedOfLeft(Joins.flipped(ordered), wanted));
     Node other = ordered.left();
     Node.Read stored = first.stored();
     if (filtering != null) {
@@ -72,10 +73,18 @@ final class JoinStaging {
     } else if (!first.isWaiting() && stored != null) {
       other = KeyRanges.withinInequalities(cutter, join, stored);
     }
-    Flow second = distributor.visit(other);
+    Flow second = distributor.visit(other, wantedOfLeft(ordered, wanted));
     return ordered.right().equals(join.right())
         ? proceed(join, second, first)
         : proceed(join, first, second);
+  }
+
+  /** The join's keys, unless the other side is likely to be copied to these rows. */
+  private List<Symbol> wantedOfLeft(Node.Join join, List<Symbol> above) {
+    boolean stays =
+        estimator.bytes(join.left()) >= estimator.bytes(join.right())
+            && copies(join, Flow.waiting(join.right()));
+    return stays ? above : join.leftKeys();
   }
 
   /**
@@ -214,7 +223,7 @@ final class JoinStaging {
 
   private boolean isIndexed(Node.Join join, Flow right) {
     Node.Read stored = right.stored();
-    if (stored == null) {
+    if (stored == null || !cutter.isComplete(stored)) {
       return false;
     }
     StageSummary.Bounds range = KeyRanges.ofOnlyKey(cutter, join, stored);
