@@ -49,12 +49,12 @@ final class KeyFilters {
   private KeyFilters(Cutter cutter, Node.Join join) {
     this.cutter = cutter;
     this.join = join;
-    targets = KeyedScans.of(join).stream().filter(this::isLargeEnough).toList();
+    targets = KeyedScans.of(cutter, join).stream().filter(this::isLargeEnough).toList();
   }
 
   private boolean isLargeEnough(Target target) {
-    double scanned = cutter.estimator().rows(target.scan());
-    Spread key = cutter.estimator().of(target.scan()).column(target.keys().getFirst());
+    double scanned = cutter.estimator().rows(target.rows());
+    Spread key = cutter.estimator().of(target.rows()).column(target.keys().getFirst());
     boolean narrow = target.keys().size() == 1 && key.max() - key.min() < MAX_BITS;
     return scanned > (double) cutter.sizing().laneRows()
         && (narrow || scanned > MIN_SCANNED_PER_HASHED_KEY * keyCount())
@@ -64,7 +64,7 @@ final class KeyFilters {
   /** How many scanned rows the filters would drop, or zero if they are not worth making. */
   double rowsDropped() {
     double share = keyCount() / cutter.estimator().keyDomain(join);
-    double scanned = targets.stream().map(Target::scan).mapToDouble(cutter.estimator()::rows).sum();
+    double scanned = targets.stream().map(Target::rows).mapToDouble(cutter.estimator()::rows).sum();
     if (join.keys().size() > 1 && scanned > MIN_SCANNED_PER_GUESS * keyCount()) {
       share = Math.min(share, MAX_SHARE);
     }
@@ -78,8 +78,8 @@ final class KeyFilters {
     double bytes = 0;
     double micros = 0;
     for (Target target : targets) {
-      bytes += cutter.estimator().bytes(target.scan());
-      micros += cutter.costs().micros(target.scan());
+      bytes += cutter.estimator().bytes(target.rows());
+      micros += cutter.costs().micros(target.rows());
     }
     int workers = cutter.sizing().partOf(cutter.pool(), micros).workers();
     Spread key = cutter.estimator().of(join.right()).column(join.rightKeys().getFirst());

@@ -60,7 +60,7 @@ final class KeyRanges {
           left =
               KeyedScans.change(
                   left,
-                  KeyedScans.of(on),
+                  KeyedScans.of(cutter, on),
                   target -> bounded(cutter, on, target, stored, above, !above));
         }
       }
@@ -71,14 +71,16 @@ final class KeyRanges {
   /**
    * The scan, told the range of the right side's keys where that lets it skip parts of the table.
    */
-  static Node.Scan bounded(
+  static Node bounded(
       Cutter cutter,
       Node.Join join,
       Target target,
       Node.Read stored,
       boolean byMin,
       boolean byMax) {
-    Node.Scan scan = target.scan();
+    if (!(target.rows() instanceof Node.Scan scan)) {
+      return target.rows();
+    }
     List<Symbol> keys = target.keys();
     Set<Expr> filters = new LinkedHashSet<>(scan.filters());
     for (int i = 0; i < keys.size(); i++) {

@@ -12,18 +12,20 @@ import java.util.function.Function;
 
 /** Finds the scans under a join's left side that may drop rows whose keys have no match. */
 final class KeyedScans {
-  /** A scan, and its columns that become the join's left keys. */
-  record Target(Node.Scan scan, List<Symbol> keys) {}
+  /** A scan, or what stands for one over a shared exchange, and its columns that become the join's left keys. */
+  record Target(Node rows, List<Symbol> keys) {}
 
+  private final Cutter cutter;
   private final Node.Join join;
   private final List<Target> targets = new ArrayList<>();
 
-  private KeyedScans(Node.Join join) {
+  private KeyedScans(Cutter cutter, Node.Join join) {
+    this.cutter = cutter;
     this.join = join;
   }
 
-  static List<Target> of(Node.Join join) {
-    KeyedScans scans = new KeyedScans(join);
+  static List<Target> of(Cutter cutter, Node.Join join) {
+    KeyedScans scans = new KeyedScans(cutter, join);
     if (!join.keys().isEmpty() && !join.kind().keepsUnmatchedLeft()) {
       scans.find(join.left(), join.leftKeys());
     }
@@ -42,8 +44,8 @@ final class KeyedScans {
         left,
         node -> {
           for (Target target : targets) {
-            if (node instanceof Node.Scan scan && scan.id() == target.scan().id()) {
-              return change.apply(new Target(scan, target.keys()));
+            if (node instanceof Node.Scan scan && target.rows() instanceof Node.Scan found ? scan.id() == found.id() : node.equals(target.rows())) {
+              return change.apply(new Target(node, target.keys()));
             }
           }
           return node;
@@ -57,6 +59,11 @@ final class KeyedScans {
     }
     switch (node) {
       case Node.Scan scan -> targets.add(new Target(scan, keys));
+      case Node _ when isShared(node) -> {
+        if (isJoinedFirst(node)) {
+          targets.add(new Target(node, keys));
+        }
+      }
       case Node.Filter n -> find(n.input(), keys);
       case Node.KeyFilter n when !n.keys().containsAll(keys) -> find(n.input(), keys);
       case Node.Project n -> {
@@ -77,6 +84,24 @@ final class KeyedScans {
       }
       default -> {}
     }
+  }
+
+  private boolean isShared(Node node) {
+    return Flow.spread(node).filtered() instanceof Node.Read read
+        && read.only() == null
+        && !read.whole()
+        && cutter.sharing().stages().containsKey(read.stage());
+  }
+
+  /** Shared rows are cheap to read, so a filter pays only if another join would make or move more of them. */
+  private boolean isJoinedFirst(Node rows) {
+    return Nodes.find(join.left(), Node.Join.class).stream()
+        .flatMap(below -> Nodes.inputs(below).stream())
+        .anyMatch(side -> withoutKeyFilters(side).equals(rows));
+  }
+
+  private static Node withoutKeyFilters(Node node) {
+    return node instanceof Node.KeyFilter filter ? withoutKeyFilters(filter.input()) : node;
   }
 
   /** Whether a filter is made depends on the pool, so it must not spare a row that would fail. */

@@ -246,6 +246,7 @@ final class Lanes {
       case Node.Unary unary when gathersMatches(unary) ->
           cuttable.addAll(Nodes.find(unary, Node.Read.class));
       case Node.Unary unary when isRowWise(unary) -> findCuttable(unary.input());
+      case Node.KeyFilter filter -> findCuttable(filter.input());
       case Node.Join join -> {
         if (join.kind().mayCopyRight()) {
           findCuttable(join.left());
