@@ -1,6 +1,5 @@
 package dev.daybreak.planner;
 
-import dev.daybreak.planner.rewrite.InnerAggregates;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
@@ -15,6 +14,7 @@ import dev.daybreak.planner.rewrite.EarlyAggregates;
 import dev.daybreak.planner.rewrite.FieldPruning;
 import dev.daybreak.planner.rewrite.FilterOrder;
 import dev.daybreak.planner.rewrite.GroupedWindows;
+import dev.daybreak.planner.rewrite.InnerAggregates;
 import dev.daybreak.planner.rewrite.JoinOrder;
 import dev.daybreak.planner.rewrite.JoinedTotals;
 import dev.daybreak.planner.rewrite.OrderedEnds;

@@ -2,6 +2,7 @@ package dev.daybreak.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.planner.stage.Sizing;
@@ -66,6 +67,14 @@ abstract class StagedQueries {
     duck.execute("CREATE TABLE " + name + " AS " + query);
     duck.execute("COPY " + name + " TO " + DuckDb.quote(file) + " (ROW_GROUP_SIZE 2048)");
     TABLES.put(name, TableSpec.of(file.toString()));
+  }
+
+  static List<String> hashKeys(List<Stage> stages) {
+    return stages.stream()
+        .map(stage -> stage.program().sink())
+        .filter(Sink.Hash.class::isInstance)
+        .map(sink -> ((Sink.Hash) sink).keys().stream().map(key -> key.name()).toList().toString())
+        .toList();
   }
 
   static List<Stage> run(String sql) {

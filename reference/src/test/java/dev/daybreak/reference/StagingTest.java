@@ -351,14 +351,6 @@ class StagingTest extends StagedQueries {
     assertThat(hashKeys(stages)).containsExactly("[id]", "[id]", "[id]");
   }
 
-  private static List<String> hashKeys(List<Stage> stages) {
-    return stages.stream()
-        .map(stage -> stage.program().sink())
-        .filter(Sink.Hash.class::isInstance)
-        .map(sink -> ((Sink.Hash) sink).keys().stream().map(key -> key.name()).toList().toString())
-        .toList();
-  }
-
   @Test
   void tablesInAnUnluckyOrderMakeNoCrossJoin() {
     List<Stage> stages =

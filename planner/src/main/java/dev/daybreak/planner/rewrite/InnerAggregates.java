@@ -1,6 +1,5 @@
 package dev.daybreak.planner.rewrite;
 
-import dev.daybreak.plan.Type;
 import dev.daybreak.plan.AggregateCall;
 import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.Expr;
@@ -8,11 +7,10 @@ import dev.daybreak.plan.Exprs;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
 import dev.daybreak.planner.cost.Estimator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Spares an aggregate its move if the next one only adds up its results. In {@code SELECT a, sum(n)
@@ -33,7 +31,13 @@ public final class InnerAggregates {
   /** The columns that are compared or computed with, and so must have their final values. */
   private final Set<Symbol> finished;
 
-  private record OuterCall(AggregateCall call, List<Expr> args) {}
+  /** An argument that is computed is left out, since all that it uses must be finished. */
+  private record OuterCall(AggregateCall call, List<Expr> args) {
+    OuterCall below(List<Symbol> outputs, List<Expr> exprs) {
+      List<Expr> sources = Exprs.substitute(args, outputs, exprs);
+      return new OuterCall(call, sources.stream().filter(Symbol.class::isInstance).toList());
+    }
+  }
 
   private InnerAggregates(Estimator estimator, List<OuterCall> calls, Set<Symbol> finished) {
     this.estimator = estimator;
@@ -91,8 +95,7 @@ public final class InnerAggregates {
 
   /** Not so a floating sum, which is rounded, or one of 38 digits, which may overflow. */
   private static boolean givesItsState(AggregateCall call) {
-    return call.step().writesStates()
-        || (call.stateType().equals(call.output().type()) && !call.stateType().equals(Type.BINARY));
+    return call.step().writesStates() || !call.stateType().equals(Type.BINARY);
   }
 
   /** Whether a call gives the same however the inner groups are cut up. */
@@ -114,9 +117,7 @@ public final class InnerAggregates {
   private InnerAggregates below(List<Symbol> outputs, List<Expr> exprs) {
     return new InnerAggregates(
         estimator,
-        calls.stream()
-            .map(each -> new OuterCall(each.call, Exprs.substitute(each.args, outputs, exprs)))
-            .toList(),
+        calls.stream().map(each -> each.below(outputs, exprs)).toList(),
         Exprs.symbols(Exprs.substitute(List.copyOf(finished), outputs, exprs)));
   }
 

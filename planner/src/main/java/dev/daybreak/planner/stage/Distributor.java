@@ -154,7 +154,8 @@ public final class Distributor {
   }
 
   /** Those of its keys that also suit the operator above, which saves that one a move. */
-  private List<Symbol> spreadingKeys(Node node, Flow input, List<Symbol> keys, List<Symbol> wanted) {
+  private List<Symbol> spreadingKeys(
+      Node node, Flow input, List<Symbol> keys, List<Symbol> wanted) {
     List<Symbol> common = wanted.stream().filter(keys::contains).distinct().toList();
     return !input.isPart() && spreadsWell(node, common) ? common : keys;
   }

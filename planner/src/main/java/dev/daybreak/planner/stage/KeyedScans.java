@@ -12,7 +12,10 @@ import java.util.function.Function;
 
 /** Finds the scans under a join's left side that may drop rows whose keys have no match. */
 final class KeyedScans {
-  /** A scan, or what stands for one over a shared exchange, and its columns that become the join's left keys. */
+  /**
+   * A scan, or what stands for one over a shared exchange, and its columns that become the join's
+   * left keys.
+   */
   record Target(Node rows, List<Symbol> keys) {}
 
   private final Cutter cutter;
@@ -44,7 +47,9 @@ final class KeyedScans {
         left,
         node -> {
           for (Target target : targets) {
-            if (node instanceof Node.Scan scan && target.rows() instanceof Node.Scan found ? scan.id() == found.id() : node.equals(target.rows())) {
+            if (node instanceof Node.Scan scan && target.rows() instanceof Node.Scan found
+                ? scan.id() == found.id()
+                : node.equals(target.rows())) {
               return change.apply(new Target(node, target.keys()));
             }
           }
@@ -93,7 +98,10 @@ final class KeyedScans {
         && cutter.sharing().stages().containsKey(read.stage());
   }
 
-  /** Shared rows are cheap to read, so a filter pays only if another join would make or move more of them. */
+  /**
+   * Shared rows are cheap to read, so a filter pays only if another join would make or move more of
+   * them.
+   */
   private boolean isJoinedFirst(Node rows) {
     return Nodes.find(join.left(), Node.Join.class).stream()
         .flatMap(below -> Nodes.inputs(below).stream())

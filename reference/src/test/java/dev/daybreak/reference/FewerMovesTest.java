@@ -1,0 +1,111 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.Stage;
+import dev.daybreak.planner.AdaptiveStager;
+import dev.daybreak.storage.store.ObjectStores;
+import dev.daybreak.testkit.DuckDb;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rules that spare rows a move, and where they must not. DuckDB checks each answer. */
+class FewerMovesTest extends StagedQueries {
+  private static final String GROUPS =
+      """
+      (SELECT tag, v, count(*) AS n, sum(k) AS s, min(k) AS lo, max('k' || k) AS hi, bit_xor(id) AS x,
+              sum(k / 4) AS floating, sum(k::DECIMAL(38, 0)) AS wide
+       FROM facts GROUP BY tag, v)""";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT tag, sum(n) AS a, sum(s) AS b, min(lo) AS c, max(hi) AS d, bit_xor(x) AS e, max(v) AS f FROM %s GROUP BY tag",
+        "SELECT v // 2 AS pair, sum(s) AS a FROM %s GROUP BY pair",
+        "SELECT label, max(hi) AS a, max(v) AS b FROM %s LEFT JOIN tags USING (tag) GROUP BY label",
+        "SELECT sum(n) AS a FROM (SELECT n FROM %s UNION ALL SELECT k FROM owners)"
+      })
+  void groupsThatAreOnlyAddedUpAreNeverFinished(String sql) {
+    assertThat(finishesGroups(run(sql.formatted(GROUPS)))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT tag, count(*) AS a, sum(n) AS b FROM %s GROUP BY tag",
+        "SELECT tag, count(n) AS a FROM %s GROUP BY tag",
+        "SELECT tag, max(n) AS a FROM %s GROUP BY tag",
+        "SELECT tag, max(lo) AS a FROM %s GROUP BY tag",
+        "SELECT tag, sum(v) AS a FROM %s GROUP BY tag",
+        "SELECT tag, sum(n * n) AS a FROM %s GROUP BY tag",
+        "SELECT tag, min(-lo) AS a FROM %s GROUP BY tag",
+        "SELECT tag, sum(DISTINCT n) AS a FROM %s GROUP BY tag",
+        "SELECT tag, sum(floating) AS a FROM %s GROUP BY tag",
+        "SELECT tag, sum(wide) AS a FROM %s GROUP BY tag",
+        "SELECT n, sum(n) AS a FROM %s GROUP BY n",
+        "SELECT tag, sum(n) AS a FROM %s WHERE n > 1 GROUP BY tag",
+        "SELECT label, sum(s) AS a FROM %s g JOIN tags t ON t.tag = g.n GROUP BY label"
+      })
+  void groupsWhoseOwnResultsMatterAreFinished(String sql) {
+    assertThat(finishesGroups(run(sql.formatted(GROUPS)))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT max(n * region) AS a FROM %s JOIN owners ON k = v                                       | [[v], [k]]
+          SELECT max(n * m) AS a FROM %s JOIN (SELECT v, k, count(*) AS m FROM facts GROUP BY ALL) USING (v) | [[v], [v]]
+          SELECT max(n * m) AS a FROM %s JOIN (SELECT v, tag, max(id) AS m FROM facts GROUP BY ALL) USING (v, tag) | [[v, tag], [v, tag]]
+          SELECT max(id * region) AS a FROM (FROM facts QUALIFY row_number() OVER (PARTITION BY tag, v ORDER BY id) = 1) JOIN owners o ON o.k = v | [[v], [k]]
+          SELECT max(n * length(label)) AS a FROM %s JOIN tags USING (tag)                               | [[tag, v], [tag]]
+          """)
+  void groupsAreSpreadByTheKeysOfTheirJoinIfThoseAreMany(String sql, String moves) {
+    assertThat(hashKeys(run(sql.formatted(GROUPS)))).hasToString(moves);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          facts a FULL JOIN hours h USING (id) JOIN owners o ON o.k = a.v AND region = 7 | 1
+          facts a FULL JOIN hours h USING (id) JOIN owners o ON o.k = a.v                | 0
+          facts a JOIN owners o ON o.k = a.v AND region = 7                              | 0
+          """)
+  void aSelectiveJoinFiltersSharedRowsThatAnotherJoinTakesFirst(String from, int filters) {
+    String sql = "SELECT count(*) AS n, max(name) AS name FROM " + from;
+    List<Stage> stages = new ArrayList<>();
+    Path output = dir.resolve(UUID.randomUUID() + ".parquet");
+    Reference.run(
+        sql,
+        TABLES,
+        output.toString(),
+        ObjectStores.fromEnvironment(),
+        Warehouse.SHARING.withOnStage(stages::add),
+        new SharingStager(new AdaptiveStager(SMALL)));
+
+    assertThat(duck.difference(sql, "FROM " + DuckDb.quote(output))).isEmpty();
+    assertThat(stages)
+        .flatMap(stage -> Nodes.find(stage.program().root(), Node.KeyFilter.class))
+        .hasSize(filters);
+  }
+
+  private static boolean finishesGroups(List<Stage> stages) {
+    return stages.stream()
+        .flatMap(stage -> Nodes.find(stage.program().root(), Node.Aggregate.class).stream())
+        .anyMatch(
+            each ->
+                !each.partial()
+                    && each.keys().size() == 2
+                    && each.keys().getLast().name().equals("v"));
+  }
+}
