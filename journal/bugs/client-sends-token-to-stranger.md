@@ -27,4 +27,7 @@ This costs one more round trip on loopback for each request.
 | A signature under the digest | The digests in the log would become credentials |
 | A seal alone | A stranger would still get the request's body, and could forge its reply |
 
+The first fix took an unproven 401 or redirect as final, so a stranger could stop clients of a healthy pool. An independent tester
+(a model) found that. They now ask the other coordinators first.
+
 A browser, `curl` and Prometheus still send bearer tokens, and need a certificate to be safe.

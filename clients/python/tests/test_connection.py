@@ -63,6 +63,34 @@ def test_a_stranger_on_the_port_gets_neither_token_nor_request(status: int) -> N
     assert "Sealed" not in text
 
 
+@contextmanager
+def saying(status: int, body: object, base: type[BaseHTTPRequestHandler] = BaseHTTPRequestHandler) -> Iterator[str]:
+    def answer(handler: BaseHTTPRequestHandler) -> None:
+        handler.send_response(status)
+        handler.end_headers()
+        handler.wfile.write(json.dumps(body).encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), type("Saying", (base,), {"do_GET": answer})) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_an_unproven_refusal_counts_only_from_the_one_that_is_said_to_lead() -> None:
+    with (
+        saying(401, {"code": "UNAUTHENTICATED", "message": "Unknown."}) as refusing,
+        saying(503, {"code": "NO_LEADER", "message": "Not me.", "leader": refusing}) as pointing,
+        saying(200, {"id": "j1"}, Proving) as leader,
+    ):
+        found = connection.LeaderConnection([refusing, pointing, leader], "token", None, patience_s=0)
+        assert found.send("GET", "/v1/jobs/j1") == {"id": "j1"}
+        for urls in ([refusing], [pointing], [refusing, pointing]):
+            with pytest.raises(Refused):
+                connection.LeaderConnection(urls, "token", None, patience_s=60).send("GET", "/v1/jobs/j1")
+
+
 @pytest.mark.parametrize("leading", [True, False])
 def test_only_a_leader_is_waited_for(monkeypatch: pytest.MonkeyPatch, leading: bool) -> None:
     class Slow(Proving):

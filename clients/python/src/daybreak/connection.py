@@ -23,6 +23,7 @@ FIRST_TIMEOUT_S = 3.0
 PAUSE_BETWEEN_ROUNDS_S = 0.2
 CLUSTER_FILE_VERSION = 1
 JSON = {"Content-Type": "application/json"}
+PLAIN_URL = re.compile(r"http://([A-Za-z0-9.-]+|\[::1]):\d{1,5}")
 ERROR_STATUSES = (400, 401, 403, 404, 405, 409, 503)
 INTERNAL_CODES = ("INTERNAL_ERROR", "OUT_OF_MEMORY")
 KNOWN_CODES = (
@@ -85,8 +86,22 @@ def _has_tls(url: str) -> bool:
     return url.lower().startswith("https:")
 
 
+def _hints_in(reply: dict[str, Any], url: str) -> set[str]:
+    """A stranger's hint must not lead to TLS, over which the token is sent as it is."""
+    hint = reply.get("leader")
+    return {hint} if isinstance(hint, str) and hint != url and (_has_tls(url) or PLAIN_URL.fullmatch(hint)) else set()
+
+
+def _may_have_acted_before(refusal: str) -> Unreachable:
+    return Unreachable(f"{refusal} An earlier try got no answer, and may have taken effect.")
+
+
 class _UnsentError(OSError):
     """A failure before the request itself was sent."""
+
+
+class _DisownedError(Exception):
+    """A listener says that it does not know the token, as any stranger could."""
 
 
 class _NoRedirects(HTTPRedirectHandler):
@@ -121,11 +136,17 @@ class LeaderConnection:
         while True:
             urls = list(self._coordinators)
             silent = []
+            disowning: set[str] = set()
+            named_leaders = set(urls) if len(urls) == 1 else set()
             for url in urls:
                 try:
                     status, reply, begun = self._authorized(
                         url, Request(url + path, data, headers, method=method), data or b"", timeout_s, held_s
                     )
+                except _DisownedError as error:
+                    disowning.add(url)
+                    troubles[url] = str(error)
+                    continue
                 except (OSError, HTTPException, json.JSONDecodeError) as error:
                     troubles[url] = str(error)
                     refused = isinstance(getattr(error, "reason", None), ConnectionRefusedError)
@@ -138,16 +159,19 @@ class LeaderConnection:
                     self._coordinators = [url, *(other for other in urls if other != url)]
                     return reply
                 if status == HTTPStatus.UNAUTHORIZED and may_have_acted:
-                    raise Unreachable(f"{reply['message']} An earlier try got no answer, and may have taken effect.")
+                    raise _may_have_acted_before(reply["message"])
                 # A code that is not known may be a later version's, or a gateway's.
                 known = reply["code"] in KNOWN_CODES
                 if status != HTTPStatus.SERVICE_UNAVAILABLE and (known or not may_have_acted):
                     raise Refused(reply["code"], reply["message"])
                 may_have_acted |= acts and (begun or not known)
                 troubles[url] = reply["message"]
-                # A stranger's hint must not lead to TLS, over which the token is sent as it is.
-                if (hint := reply.get("leader")) and hint not in urls and (_has_tls(url) or not _has_tls(hint)):
-                    urls.append(hint)
+                named_leaders |= _hints_in(reply, url)
+                urls.extend(named_leaders.difference(urls))
+            # That counts only once all have been asked, and only from one that is said to lead.
+            if leaders := disowning & named_leaders:
+                message = troubles[min(leaders)]
+                raise _may_have_acted_before(message) if may_have_acted else Refused("UNAUTHENTICATED", message)
             # A leader that is at work on the request, as on listing a large table, is not missing.
             if time.monotonic() >= give_up and any(self._leads(url) for url in silent):
                 give_up = time.monotonic() + self._patience_s
@@ -176,14 +200,16 @@ class LeaderConnection:
         if self._is_known(url):
             request.add_header("Authorization", f"Bearer {self._token}")
             return self._exchange(request, timeout_s + held_s)
-        port, nonce = urlsplit(url).port or 0, str(uuid.uuid4())
-        challenge = Request(f"{url}/v1/proof?port={port}&nonce={nonce}")
-        challenge.add_header("Authorization", f"Challenge {self._seal.id}")
         try:
+            port, nonce = urlsplit(url).port or 0, str(uuid.uuid4())
+            challenge = Request(f"{url}/v1/proof?port={port}&nonce={nonce}")
+            challenge.add_header("Authorization", f"Challenge {self._seal.id}")
             status, reply, _ = self._exchange(challenge, timeout_s)
         except (OSError, HTTPException, ValueError) as error:
             raise _UnsentError(str(error)) from error
-        if status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.SERVICE_UNAVAILABLE):
+        if status == HTTPStatus.UNAUTHORIZED:
+            raise _DisownedError(reply["message"])
+        if status == HTTPStatus.SERVICE_UNAVAILABLE:
             return status, reply, False
         if not self._seal.is_proof(reply, port, nonce):
             raise _UnsentError(

@@ -30,6 +30,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -55,19 +57,32 @@ final class LeaderConnection {
   private static final Duration FIRST_REPLY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
   private static final Set<Integer> ERROR_STATUSES = Set.of(400, 401, 403, 404, 405, 409, 503);
-
-  /** Redirects, an unknown token, and a coordinator that does not lead. */
-  private static final Set<Integer> PROOF_REFUSALS = Set.of(301, 302, 303, 307, 308, 401, 503);
+  private static final Pattern PLAIN_URL =
+      Pattern.compile("http://([A-Za-z0-9.-]+|\\[::1]):\\d{1,5}");
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
-  private record Reply(int status, byte[] body, @Nullable String location, boolean begun) {}
+  private record Reply(int status, byte[] body, @Nullable String location, boolean begun) {
+    boolean redirects() {
+      return location != null && status >= HTTP_MULT_CHOICE && status < HTTP_BAD_REQUEST;
+    }
+  }
 
   /** A failure before the request itself was sent. */
   private static final class Unsent extends IOException {
     private static final long serialVersionUID = 1;
 
-    Unsent(IOException cause) {
+    Unsent(Exception cause) {
       super(cause.getMessage(), cause);
+    }
+  }
+
+  /** A listener says that it does not know the token, as any stranger could. */
+  private static final class Disowned extends Exception {
+    private static final long serialVersionUID = 1;
+    final transient ApiError error;
+
+    Disowned(ApiError error) {
+      this.error = error;
     }
   }
 
@@ -103,6 +118,8 @@ final class LeaderConnection {
     long giveUpNanos = System.nanoTime() + patience.toNanos();
     Map<String, String> troubles = new LinkedHashMap<>();
     Set<String> silent = new LinkedHashSet<>();
+    Map<String, ApiError> disowning = new LinkedHashMap<>();
+    Set<String> namedLeaders = new HashSet<>(coordinators.size() == 1 ? coordinators : List.of());
     Duration timeout = FIRST_REPLY_TIMEOUT;
     String target = lastLeader;
     boolean acts = name != null && held.isZero();
@@ -110,6 +127,7 @@ final class LeaderConnection {
     int turn = coordinators.indexOf(target);
     for (int attempt = 1; ; attempt++) {
       String hint = null;
+      disowning.remove(target);
       try {
         Reply reply = authorized(method, target, path, name, request, timeout, held);
         if (reply.status() < HTTP_BAD_REQUEST) {
@@ -119,8 +137,7 @@ final class LeaderConnection {
         }
         ApiError error = errorIn(reply);
         if (reply.status() == HTTP_UNAUTHORIZED && mayHaveActed) {
-          throw new UnreachableException(
-              error.message() + " An earlier try got no answer, and may have taken effect.");
+          throw mayHaveActedBefore(error);
         }
         // A code that is not known may be a later version's, or a gateway's.
         boolean known = codeNamed(error.code()).isPresent();
@@ -130,6 +147,9 @@ final class LeaderConnection {
         mayHaveActed |= acts && (reply.begun() || !known);
         troubles.put(target, error.message());
         hint = hintIn(error, target);
+      } catch (Disowned e) {
+        disowning.put(target, e.error);
+        troubles.put(target, e.error.message());
       } catch (IOException | JacksonException e) {
         if (e.getCause() instanceof CertificateException untrusted) {
           throw new JobException(
@@ -146,6 +166,20 @@ final class LeaderConnection {
           silent.add(target);
         }
         mayHaveActed |= acts && !(e instanceof ConnectException || e instanceof Unsent);
+      }
+      if (hint != null) {
+        namedLeaders.add(hint);
+      }
+      // That counts only once all have been asked, and only from one that is said to lead.
+      if (troubles.keySet().containsAll(coordinators)
+          && troubles.keySet().containsAll(namedLeaders)) {
+        for (String leader : namedLeaders) {
+          if (disowning.get(leader) instanceof ApiError error) {
+            throw mayHaveActed
+                ? mayHaveActedBefore(error)
+                : new RefusedException(HTTP_UNAUTHORIZED, error);
+          }
+        }
       }
       if (attempt >= coordinators.size() && System.nanoTime() - giveUpNanos > 0) {
         // A leader that is at work on the request, as on listing a large table, is not missing.
@@ -169,10 +203,17 @@ final class LeaderConnection {
     }
   }
 
+  private static UnreachableException mayHaveActedBefore(ApiError refusal) {
+    return new UnreachableException(
+        refusal.message() + " An earlier try got no answer, and may have taken effect.");
+  }
+
   /** A stranger's hint must not lead to TLS, over which the token is sent as it is. */
   private static @Nullable String hintIn(ApiError error, String target) {
     String leader = error.leader();
-    return leader == null || leader.equals(target) || (hasTls(leader) && !hasTls(target))
+    return leader == null
+            || leader.equals(target)
+            || !(hasTls(target) || PLAIN_URL.matcher(leader).matches())
         ? null
         : leader;
   }
@@ -190,7 +231,7 @@ final class LeaderConnection {
       byte @Nullable [] request,
       Duration timeout,
       Duration held)
-      throws IOException {
+      throws IOException, Disowned {
     Map<String, String> headers = new LinkedHashMap<>();
     if (name != null) {
       headers.put(Api.REQUEST_NAME, name);
@@ -207,14 +248,19 @@ final class LeaderConnection {
               "Authorization", TokenSeal.CHALLENGE + TokenSeal.idOf(digest), "Connection", "close");
       try {
         Reply reply = exchange("GET", target + Api.PROOF + query, challenge, null, timeout);
-        if (PROOF_REFUSALS.contains(reply.status())) {
+        if (reply.status() == HTTP_UNAUTHORIZED) {
+          throw new Disowned(errorIn(reply));
+        }
+        // A stranger's redirect must not end the search, if there is anyone else to ask.
+        if (reply.status() == HTTP_UNAVAILABLE
+            || (reply.redirects() && coordinators.equals(List.of(target)))) {
           return new Reply(reply.status(), reply.body(), reply.location(), false);
         }
         String process = provenBy(reply, digest, port, nonce);
         byte[] body = request == null ? new byte[0] : request;
         headers.put(
             "Authorization", TokenSeal.of(token, process, method + " " + path, body).header());
-      } catch (IOException e) {
+      } catch (IOException | IllegalArgumentException e) {
         throw new Unsent(e);
       }
     }
@@ -240,7 +286,7 @@ final class LeaderConnection {
 
   private static JsonNode answerIn(Reply reply, String target, Predicate<JsonNode> isAnswer)
       throws IOException {
-    if (reply.location() != null && reply.status() >= HTTP_MULT_CHOICE) {
+    if (reply.redirects()) {
       throw new JobException(
           ErrorCode.INVALID_ARGUMENT,
           "%s redirects to %s, so nothing was done. Put the coordinator's own URL in the cluster.json."

@@ -282,6 +282,36 @@ class ClientTest {
   }
 
   @Test
+  void nothingThatAStrangerSaysKeepsAClientFromTheLeader() throws IOException {
+    String leader = serve(e -> reply(e, 200, JOB));
+    String refusing = listen(e -> reply(e, 401, error("UNAUTHENTICATED")));
+    String moving =
+        listen(
+            e -> {
+              e.getResponseHeaders().set("Location", "/elsewhere");
+              reply(e, 302, "{}");
+            });
+    List<String> strangers = new ArrayList<>(List.of(refusing, moving));
+    for (String hint : List.of(refusing, moving, "no URL", "http://127.0.0.1:99999")) {
+      strangers.add(listen(e -> redirect(e, hint)));
+    }
+    for (String stranger : strangers) {
+      assertThat(client(stranger, leader).submit(SUBMISSION).id()).isEqualTo("j1");
+    }
+  }
+
+  @Test
+  void anUnknownTokenIsRefusedByTheOneThatOthersSayLeads() throws IOException {
+    String leader = listen(e -> reply(e, 401, error("UNAUTHENTICATED")));
+    String follower = listen(e -> redirect(e, leader));
+    for (Client client :
+        List.of(
+            client(leader), client(follower), client(leader, follower), client(follower, leader))) {
+      assertThatThrownBy(client::nodes).isInstanceOf(RefusedException.class);
+    }
+  }
+
+  @Test
   void aStrangersHintDoesNotLeadToTls() throws IOException {
     String elsewhere = listen(HttpExchange::close).replace("http:", "https:");
     String stranger = listen(exchange -> redirect(exchange, elsewhere));
