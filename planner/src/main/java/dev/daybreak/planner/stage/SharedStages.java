@@ -44,7 +44,7 @@ public final class SharedStages {
   private static final int HOT_SHARES = 2;
 
   /** A table of which each worker would hold more is too dear to gather twice. */
-  private static final int MAX_LANES_PER_OWNER_OF_REPLICA = 32;
+  private static final int MAX_LANES_PER_OWNER_OF_REPLICA = 16;
 
   /** What a job is taken to spend on a row in the stage that reads it. */
   private static final double READER_MICROS_PER_ROW = 0.05;
@@ -203,9 +203,13 @@ public final class SharedStages {
                 cutter.sizing().minReplicaOwners(),
                 table.rows() / (laneRows * MAX_LANES_PER_OWNER_OF_REPLICA)),
             cutter.sizing().partOf(exchange.pool(), readerMicros).workers());
-    int count = (int) Math.max(1, workers / fewest);
-    return new Replica(
-        count == 1 ? 0 : Math.floorMod(fingerprint(query), count), count, workers / count);
+    if (workers < 2 * fewest) {
+      return new Replica(0, 1, workers);
+    }
+    // All readers become ready at once, so the replicas take the whole pool between them.
+    int owners = (int) (workers / (workers / fewest));
+    int count = exchange.pool().workers() / owners;
+    return new Replica(Math.floorMod(fingerprint(query), count), count, owners);
   }
 
   /** A number that differs between most queries, and is the same on every leader. */

@@ -38,12 +38,10 @@ public sealed interface Command {
 
   /**
    * Some buckets of a peer's {@link WorkerControl#soleRuns} among these splits, and the file for
-   * them. The peer sends none if they are more than {@link #MOST_BYTES}.
+   * them. The peer sends none if they are more than {@code mostBytes}.
    */
-  record Along(long file, int fromBucket, int toBucket, Range splits, long expectedBytes) {
-    /** More is worth a request of its own, which wastes nothing on runs that were made twice. */
-    public static final int MOST_BYTES = 256 << 10;
-  }
+  record Along(
+      long file, int fromBucket, int toBucket, Range splits, long expectedBytes, int mostBytes) {}
 
   /**
    * Fetch some buckets of a peer's runs into a file. Answered by {@link Event.Fetched}, {@link

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * the list, and count if they fit the cover.
  */
 final class Gathering {
+  /** More is worth a request of its own, which wastes nothing on runs that were made twice. */
+  private static final int MOST_ALONG_BYTES = 1 << 20;
+
+  /** More of a broadcast should come through other workers that want it. */
+  private static final int MOST_BROADCAST_ALONG_BYTES = 256 << 10;
+
   /** A request for a holder's list. It holds a reference to the file for what comes along. */
   private record Listing(Need need, Holder holder, @Nullable Blob along) {}
 
@@ -162,12 +168,19 @@ final class Gathering {
       if (!need.hasGaps() || holder.isHeard() || need.asking.contains(holder)) {
         continue;
       }
-      if (bytesEach <= Command.Along.MOST_BYTES) {
+      if (bytesEach <= mostAlongBytes(need)) {
         listWithBlocks(need, holder, bytesEach);
       } else if (holder.state == Holder.State.UNASKED) {
         list(new Listing(need, holder, null), null);
       }
     }
+  }
+
+  private static int mostAlongBytes(Need need) {
+    return switch (need.purpose) {
+      case TASK -> MOST_ALONG_BYTES;
+      case BROADCAST -> MOST_BROADCAST_ALONG_BYTES;
+    };
   }
 
   private void listWithBlocks(Need need, Holder holder, long expectedBytes) {
@@ -176,7 +189,13 @@ final class Gathering {
     need.asking.add(holder);
     list(
         new Listing(need, holder, blob),
-        new Command.Along(blob.file, need.fromBucket, need.toBucket, need.splits, expectedBytes));
+        new Command.Along(
+            blob.file,
+            need.fromBucket,
+            need.toBucket,
+            need.splits,
+            expectedBytes,
+            mostAlongBytes(need)));
   }
 
   private void list(Listing listing, Command.@Nullable Along along) {

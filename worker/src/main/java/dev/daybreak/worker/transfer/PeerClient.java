@@ -66,7 +66,11 @@ public final class PeerClient implements AutoCloseable {
         order.along() instanceof Command.Along along
             ? new Call(
                 new Request.ListWithBlocks(
-                    order.stage(), along.fromBucket(), along.toBucket(), along.splits()),
+                    order.stage(),
+                    along.fromBucket(),
+                    along.toBucket(),
+                    along.splits(),
+                    along.mostBytes()),
                 along.file(),
                 order.priority(),
                 along.expectedBytes(),

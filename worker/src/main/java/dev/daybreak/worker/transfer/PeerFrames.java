@@ -49,7 +49,11 @@ final class PeerFrames {
               new Request.Buckets(readStage(in), in.readInt(), in.readInt(), readRanges(in));
           case LIST_WITH_BLOCKS ->
               new Request.ListWithBlocks(
-                  readStage(in), in.readInt(), in.readInt(), readRanges(in).getFirst());
+                  readStage(in),
+                  in.readInt(),
+                  in.readInt(),
+                  readRanges(in).getFirst(),
+                  in.readInt());
           case RUNS -> new Reply.Runs(readRanges(in));
           case BLOCKS ->
               new Reply.Blocks(
@@ -74,6 +78,7 @@ final class PeerFrames {
         writeStage(out.writeByte(LIST_WITH_BLOCKS), list.stage());
         out.writeInt(list.fromBucket()).writeInt(list.toBucket());
         writeRanges(out, List.of(list.splits()));
+        out.writeInt(list.mostBytes());
       }
       case Reply.Runs runs -> writeRanges(out.writeByte(RUNS), runs.ranges());
       case Reply.Blocks blocks -> {

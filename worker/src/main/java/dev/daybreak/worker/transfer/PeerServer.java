@@ -6,7 +6,6 @@ import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.wire.Frames;
 import dev.daybreak.wire.Transport;
-import dev.daybreak.worker.control.Command;
 import dev.daybreak.worker.control.Event;
 import dev.daybreak.worker.store.FileStore;
 import io.netty.buffer.ByteBuf;
@@ -136,10 +135,10 @@ public final class PeerServer extends ByteToMessageDecoder {
     return switch (answering) {
       case null -> null;
       case Request.ListRuns(StageId stage) -> () -> alone(new Reply.Runs(host.heldRuns(stage)));
-      case Request.ListWithBlocks(StageId stage, int from, int to, Range splits) -> {
+      case Request.ListWithBlocks(StageId stage, int from, int to, Range splits, int mostBytes) -> {
         var listing = new Reply.Listing(host.heldRuns(stage), host.soleRuns(stage, splits));
         Outgoing blocks = ownRuns(new Request.Buckets(stage, from, to, listing.chosen()));
-        yield () -> beginOrOnlyList(blocks, listing);
+        yield () -> beginOrOnlyList(blocks, listing, mostBytes);
       }
       case Request.Summarize wanted -> () -> alone(PeerSummaries.reply(wanted, host, store));
       case Request.Buckets buckets -> {
@@ -177,9 +176,9 @@ public final class PeerServer extends ByteToMessageDecoder {
     return begin(blocks, header);
   }
 
-  private List<ByteBuf> beginOrOnlyList(Outgoing blocks, Reply.Listing listing) {
+  private List<ByteBuf> beginOrOnlyList(Outgoing blocks, Reply.Listing listing, int mostBytes) {
     Reply.Blocks header = blocks.header(false);
-    if (listing.chosen().isEmpty() || blocks.bytesLeft() > Command.Along.MOST_BYTES) {
+    if (listing.chosen().isEmpty() || blocks.bytesLeft() > mostBytes) {
       blocks.close();
       return alone(new Reply.Runs(listing.held()));
     }

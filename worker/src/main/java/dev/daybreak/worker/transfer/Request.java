@@ -19,7 +19,7 @@ sealed interface Request {
    * The same, with some buckets of the receiver's sole runs among these splits. Answered by {@link
    * Reply.Blocks} with a listing, or by {@link Reply.Runs} if there are none, or too much.
    */
-  record ListWithBlocks(StageId stage, int fromBucket, int toBucket, Range splits)
+  record ListWithBlocks(StageId stage, int fromBucket, int toBucket, Range splits, int mostBytes)
       implements Request {}
 
   /** Some buckets of some runs. Answered by {@link Reply.Blocks}. */
