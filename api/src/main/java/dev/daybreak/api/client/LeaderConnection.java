@@ -260,7 +260,8 @@ final class LeaderConnection {
         byte[] body = request == null ? new byte[0] : request;
         headers.put(
             "Authorization", TokenSeal.of(token, process, method + " " + path, body).header());
-      } catch (IOException | IllegalArgumentException e) {
+      } catch (IOException | RuntimeException e) {
+        // A hint may name a port that cannot be, which the JDK reports as unchecked.
         throw new Unsent(e);
       }
     }
