@@ -84,6 +84,12 @@ In one run on 220 machines (c74db447, which has other changes too), the second n
 - The day's three replicas used half of the pool, and 37% of their readers' input was fetched by other workers. Replicas now take the whole pool.
 - Blocks came with a list only up to 256 KiB, and the largest stages had just over that for each holder. A quarter of their messages were lists. The limit is now 1 MiB.
 
+## Totals on 220 machines
+
+The same pool totalled 18 billion rows in 66 s, where 0.3.0 took 255, with its cores 44% busy. To read 1 MiB from each holder, the aggregate had only 512 splits for 440 slots.
+Each fetched 270 MB before it began, and the last 72 ran while most of the pool stood idle for about 10 s. Reads may now be as short as 256 KiB if that gives a slot up to four splits,
+which there would be 2,048. That quadruples the stage's messages, and **has not been timed.** The scan also paused twice, for 4 and 6 s, with almost nothing coming from the stores. We have not found why.
+
 ## Two levels, and owners
 
 Neither is built. Two levels move every byte twice, each time among the square root of the pool. So they cost at least twice the rig's figure for that many peers,
