@@ -13,8 +13,8 @@ A job then guessed whether its table had been rebuilt, from the parents of the m
 
 ## The rule
 
-1. **Every cold start may be a restore.** A restore stops all coordinators. So a leader whose process has seen the witness move on knows that none has just happened, and any other does not.
-   That leader records the log's version in its first testimony, and later testimonies carry it on. It takes no further call to the store.
+1. **Every cold start may be a restore.** A restore stops all coordinators. So a leader knows that none has just happened if its own process, or a follower's, has seen the witness move on.
+   Any other leader records the log's version in its first testimony, and later testimonies carry it on. It takes no further call to the store.
 2. **Each job from before then looks at its output at once,** and does not pin, commit or end until it has. If it finds its output, it has succeeded.
 3. **A table proves that there was no commit** only if it is the table that the job was submitted to, with every snapshot or every receipt since.
    If there was no table then, its first snapshot must be of a job that the log shows to have pinned its input for that table.
@@ -39,6 +39,7 @@ In 0.3.0 those were plain ends, and wrong after images. A restart of one coordin
 ## Options that lost
 
 - **Doubt every job that is older than the leader's process.** It needs no record, but a rolling restart and each later failover would put healthy jobs in doubt.
+- **Ask only the leader's own process.** That was built first. A coordinator that restarted alone, and won the next election, then put every job in doubt.
 - **Trust the table's `daybreak.created-by`, if that job is in the log.** Properties are copied when a table is rebuilt. And a job that waited in the backup may itself have rebuilt
   the table from the other's rows: `TableCommitTest.evenIfAJobThatWaitedInTheBackupRebuiltIt`.
 - **Keep the guess for cancels alone.** It spares a plain restart the doubt, and reports a published job as cancelled after images. A needless doubt is the lesser harm.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader's URL, if one is known
  * @param coordinators the URLs of all
  * @param workers how many have a link to it
+ * @param versionAtStart how far the pool's log had got when its process joined
  */
 public record Health(
     String name,
@@ -18,4 +19,5 @@ public record Health(
     boolean leading,
     @Nullable String leader,
     List<String> coordinators,
-    int workers) {}
+    int workers,
+    long versionAtStart) {}

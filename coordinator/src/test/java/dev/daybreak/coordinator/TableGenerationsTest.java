@@ -115,6 +115,19 @@ class TableGenerationsTest {
   }
 
   @Test
+  void norDoesALeaderThatHasJustStartedAmongOthersThatRanOn() {
+    int fresh = (cluster.leader() + 1) % 3;
+    List<Integer> others = List.of((fresh + 1) % 3, (fresh + 2) % 3);
+    // Neither can move the witness on, or lead.
+    cluster.cutFromStore.addAll(others);
+    cluster.stop(fresh);
+    cluster.start(fresh);
+    TestCluster.await(() -> cluster.supervisor(fresh).isLeading());
+    cluster.cutFromStore.removeAll(others);
+    assertThat(errorCode()).isEqualTo("OUTPUT_EXISTS");
+  }
+
+  @Test
   void aRestartOfAllMayBeOfImages() {
     cluster.stopAll();
     cluster.startAll();

@@ -116,7 +116,7 @@ public final class Leadership {
         new WitnessSession(
             tools.witness(),
             epoch,
-            tools.versionAtStart().getAsLong(),
+            this::anyRanBefore,
             Leadership::now,
             version -> raft.evidence(epoch, version));
     writer =
@@ -148,6 +148,15 @@ public final class Leadership {
           writer.run();
         });
     startThread("leader-loop", this::loop);
+  }
+
+  private boolean anyRanBefore(long version) {
+    List<Member> others =
+        raft.generation().members().stream()
+            .filter(each -> !each.name().equals(tools.name()))
+            .toList();
+    return tools.versionAtStart().getAsLong() < version
+        || (version > 0 && tools.peers().anyRanBefore(version, others));
   }
 
   private void startThread(String name, Task task) {

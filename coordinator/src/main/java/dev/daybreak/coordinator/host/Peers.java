@@ -1,5 +1,6 @@
 package dev.daybreak.coordinator.host;
 
+import dev.daybreak.api.Health;
 import dev.daybreak.api.Identity;
 import dev.daybreak.api.client.Client;
 import dev.daybreak.api.client.RefusedException;
@@ -11,6 +12,7 @@ import dev.daybreak.wire.TlsFiles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the other coordinators what only they know. */
@@ -27,6 +29,36 @@ public final class Peers {
         .filter(member -> workersOf(member) > workers)
         .map(Member::name)
         .findFirst();
+  }
+
+  /** Whether any has run in the pool since before this version of its log. It may take seconds. */
+  boolean anyRanBefore(long version, List<Member> others) {
+    var any = new CompletableFuture<Boolean>();
+    var asked =
+        others.stream()
+            .map(
+                member ->
+                    CompletableFuture.runAsync(
+                        () -> {
+                          if (ranBefore(version, member)) {
+                            any.complete(true);
+                          }
+                        },
+                        Thread::startVirtualThread))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> any.complete(false));
+    return any.join();
+  }
+
+  private boolean ranBefore(long version, Member member) {
+    try {
+      Health health = clientOf(member, "").health();
+      return health.leader() != null
+          && health.name().equals(member.name())
+          && health.versionAtStart() < version;
+    } catch (UnreachableException | RefusedException _) {
+      return false;
+    }
   }
 
   private int workersOf(Member member) {

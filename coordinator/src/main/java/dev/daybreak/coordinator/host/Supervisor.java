@@ -348,6 +348,10 @@ public final class Supervisor implements AutoCloseable {
     return tools.links().count();
   }
 
+  public long versionAtStart() {
+    return joining.versionAtStart();
+  }
+
   /** What is wrong here, if anything is known to be. */
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble);

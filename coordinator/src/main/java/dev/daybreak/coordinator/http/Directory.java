@@ -47,7 +47,8 @@ final class Directory {
         supervisor.isLeading(),
         supervisor.leader().map(this::urlOf).orElse(null),
         urls(),
-        supervisor.workers());
+        supervisor.workers(),
+        supervisor.versionAtStart());
   }
 
   ApiError whyNotHere() {

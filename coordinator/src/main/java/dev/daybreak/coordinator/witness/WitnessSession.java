@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ public final class WitnessSession {
   private final Source source;
   private final Supplier<Moment> clocks;
   private final long epoch;
-  private final long versionAtStart;
+  private final LongPredicate anyRanBefore;
   private final UUID writer = UUID.randomUUID();
   private @Nullable Testimony last;
   private long offered;
@@ -51,10 +52,14 @@ public final class WitnessSession {
   private int jobsAtCheckpoint;
   private volatile boolean catchesUp;
 
-  /** Takes the version of the job log that the witness held when this process started. */
+  /** Takes whether any running coordinator had started before the witness held a version. */
   public WitnessSession(
-      Witness witness, long epoch, long versionAtStart, Supplier<Moment> clocks, Source source) {
-    this.versionAtStart = versionAtStart;
+      Witness witness,
+      long epoch,
+      LongPredicate anyRanBefore,
+      Supplier<Moment> clocks,
+      Source source) {
+    this.anyRanBefore = anyRanBefore;
     this.witness = witness;
     this.epoch = epoch;
     this.clocks = clocks;
@@ -125,7 +130,7 @@ public final class WitnessSession {
    */
   private long restoredUpTo(Testimony before, Position own) {
     boolean sawPoolRun =
-        before.writer().equals(writer) || before.position().version() > versionAtStart;
+        before.writer().equals(writer) || anyRanBefore.test(before.position().version());
     return sawPoolRun && before.restoredUpTo() instanceof Long earlier ? earlier : own.version();
   }
 

@@ -85,7 +85,7 @@ class WitnessWriterTest implements WitnessWriter.Listener {
         new WitnessSession(
             witness,
             epoch,
-            0,
+            _ -> true,
             () -> new Moment(0, Instant.EPOCH),
             version -> new WitnessSession.Evidence(log.since(version), Map.of()));
     writer = new WitnessWriter(witness, session, new StorePatience(), () -> nanos, this);

@@ -70,7 +70,7 @@ class WitnessTest {
           new WitnessSession(
               through,
               epoch,
-              versionAtStart,
+              version -> versionAtStart < version,
               () -> now,
               version -> new WitnessSession.Evidence(log.since(version), Map.of()));
     }

@@ -62,7 +62,7 @@ final class Leadership {
         new WitnessSession(
             new Witness(store, Consensus.STATE_URL),
             epoch,
-            0,
+            _ -> true,
             this::moment,
             version -> new WitnessSession.Evidence(replica.since(version), Map.of()));
   }

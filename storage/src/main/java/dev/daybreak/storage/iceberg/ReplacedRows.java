@@ -16,7 +16,10 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.ManifestFileUtil;
+import org.apache.iceberg.util.Pair;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +28,15 @@ import org.jspecify.annotations.Nullable;
  * a history that says nothing once the table has been emptied, and that some writers keep wrongly.
  *
  * @param hold whether a file, of data or of deletes, may concern those rows
+ * @param mayList whether a manifest may have such a file
  */
-record ReplacedRows(StoreIo io, TableMetadata table, Predicate<ContentFile<?>> hold) {
+record ReplacedRows(
+    StoreIo io,
+    TableMetadata table,
+    Predicate<ContentFile<?>> hold,
+    Predicate<ManifestFile> mayList) {
   static ReplacedRows all(StoreIo io, TableMetadata table) {
-    return new ReplacedRows(io, table, _ -> true);
+    return new ReplacedRows(io, table, _ -> true, _ -> true);
   }
 
   /** It fails if some lie in files of an older partitioning, which the job would not replace. */
@@ -41,7 +49,17 @@ record ReplacedRows(StoreIo io, TableMetadata table, Predicate<ContentFile<?>> h
         throw Targets.olderPartitions(StoreIo.folderOf(table));
       }
     }
-    return new ReplacedRows(io, table, partitions);
+    List<Pair<Integer, StructLike>> values =
+        written.stream().map(file -> Pair.of(file.specId(), file.partition())).toList();
+    // Only the bounds that a job wrote are trusted.
+    Predicate<ManifestFile> mayList =
+        manifest ->
+            manifest.partitionSpecId() != table.defaultSpecId()
+                || !(manifest.snapshotId() instanceof Long id
+                    && table.snapshot(id) instanceof Snapshot writer
+                    && NextVersion.jobOf(writer) != null)
+                || ManifestFileUtil.canContainAny(manifest, values, table.specsById());
+    return new ReplacedRows(io, table, partitions, mayList);
   }
 
   /**
@@ -62,6 +80,9 @@ record ReplacedRows(StoreIo io, TableMetadata table, Predicate<ContentFile<?>> h
     boolean compared =
         (base == null || kept != null)
             && line.stream().noneMatch(each -> Objects.equals(each.parentId(), base));
+    if (!compared && (base == null || kept != null) && leaveEachChangeInSight(line, base)) {
+      return haveSameFiles(kept, current);
+    }
     for (Snapshot each : line) {
       if (compared && haveSameFiles(kept, each)) {
         return true;
@@ -74,6 +95,20 @@ record ReplacedRows(StoreIo io, TableMetadata table, Predicate<ContentFile<?>> h
       }
     }
     return false;
+  }
+
+  /**
+   * A job that appends, or replaces partitions, leaves a new file in each that it changes. So a
+   * backfill's commits can be judged together, instead of each by all that follow it.
+   */
+  private static boolean leaveEachChangeInSight(List<Snapshot> line, @Nullable Long base) {
+    return line.stream()
+        .takeWhile(each -> !Objects.equals(each.snapshotId(), base))
+        .allMatch(
+            each ->
+                NextVersion.jobOf(each) != null
+                    && (DataOperations.APPEND.equals(each.operation())
+                        || each.summary().containsKey(SnapshotSummary.REPLACE_PARTITIONS_PROP)));
   }
 
   private boolean areKeptBy(Snapshot snapshot) {
@@ -119,7 +154,7 @@ record ReplacedRows(StoreIo io, TableMetadata table, Predicate<ContentFile<?>> h
     Set<String> shared = except.stream().map(ManifestFile::path).collect(Collectors.toSet());
     Set<String> files = new HashSet<>();
     manifests.stream()
-        .filter(manifest -> !shared.contains(manifest.path()))
+        .filter(manifest -> !shared.contains(manifest.path()) && mayList.test(manifest))
         .forEach(manifest -> files.addAll(Manifests.liveFiles(manifest, table, io, hold)));
     return files;
   }
