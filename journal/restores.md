@@ -33,7 +33,7 @@ numbers, which format 1 lacks. Jobs of 0.3.0 pinned no receipt, so they rely on 
 ## What it costs
 
 After all coordinators have been stopped together, and so after any restart of a pool that has one, an unfinished job ends as `OUTCOME_UNKNOWN` if its table
-has been dropped, or created by an outsider, since its submission. So does one that is cancelled while its output is out of reach for 20 s.
+has been dropped, or created by an outsider, since its submission. So does one that is cancelled while its output is out of reach for 10 s.
 In 0.3.0 those were plain ends, and wrong after images. A restart of one coordinator at a time costs nothing, provided that the log grows in between.
 
 ## Options that lost

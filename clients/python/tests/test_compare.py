@@ -34,13 +34,15 @@ def test_a_table_has_changed_only_once_the_job_would_find_or_leave_it_otherwise(
 
     one_city = f"{ALL} WHERE city = $city"
     oslo = run(cluster, one_city, **city("Oslo"))
-    from_itself = "SELECT * FROM lake.cities"
+    run(cluster, one_city, **city("Lima"))
+    assert cluster.client.compare(oslo, one_city, **city("Oslo")) == []
+    from_itself = "SELECT * FROM lake.cities WHERE city = 'Oslo'"
     append: dict[str, Any] = {"output": "lake.cities", "mode": "append"}
     doubled = run(cluster, from_itself, **append)
     assert cluster.client.compare(doubled, from_itself, **append) == []
 
     run(cluster, one_city, **city("Lima"))
-    assert cluster.client.compare(oslo, one_city, **city("Oslo")) == []
+    assert cluster.client.compare(oslo, one_city, **city("Oslo")) == ["output"]
     assert cluster.client.compare(doubled, from_itself, **append) == ["input"]
     run(cluster, one_city, **city("Oslo"))
     assert cluster.client.compare(oslo, one_city, **city("Oslo")) == ["output"]

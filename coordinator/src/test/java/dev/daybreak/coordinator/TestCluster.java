@@ -42,6 +42,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.condition.OS;
 
@@ -67,6 +68,9 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, Coordinator> running = new ConcurrentHashMap<>();
   private final NodeCredentials credentials;
   private Transport worker;
+
+  /** Takes the name of the method, on any coordinator. */
+  volatile Consumer<String> beforeStoreCall = _ -> {};
 
   TestCluster(Path root, boolean tls) {
     this(root, tls, 3);
@@ -172,7 +176,8 @@ final class TestCluster implements AutoCloseable {
     ObjectStore reachable =
         FaultyStore.of(
             store,
-            (_, _, real) -> {
+            (method, _, real) -> {
+              beforeStoreCall.accept(method);
               if (outOfThreads.contains(node)
                   && Thread.currentThread().getName().equals("supervisor")) {
                 throw new OutOfMemoryError("unable to create native thread");

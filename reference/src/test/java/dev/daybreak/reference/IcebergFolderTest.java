@@ -166,6 +166,19 @@ class IcebergFolderTest {
         meanwhile);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "NULL::INTEGER", "'a'", "DATE '2026-01-01'", "1.50", "true"})
+  void aJobsCommitToThePartitionIsAConflictBehindCommitsToOthers(String value) {
+    String own = "SELECT %s AS p, 1 AS n".formatted(value);
+    String other = "SELECT %s AS p, 2 AS n".formatted(value.startsWith("NULL") ? "1" : "NULL");
+    t.write(own, APPEND, "p");
+    t.writeInterrupted(
+        other, OVERWRITE_PARTITIONS, ".parquet", () -> t.write(own, OVERWRITE_PARTITIONS));
+    Runnable both = () -> List.of(own, other).forEach(sql -> t.write(sql, OVERWRITE_PARTITIONS));
+    assertThatThrownBy(() -> t.writeInterrupted(own, OVERWRITE_PARTITIONS, ".parquet", both))
+        .hasMessageContaining("another writer changed");
+  }
+
   private DataFile fileOf(int day) {
     return t.liveFiles().stream()
         .filter(file -> file.partition().get(0, Integer.class) == day)

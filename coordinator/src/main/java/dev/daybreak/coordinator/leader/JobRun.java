@@ -212,7 +212,13 @@ final class JobRun implements Commit.Context {
     LoggedJob job = logged();
     if (job.ending() == null && awaitsLook()) {
       held.hold(propose);
-      leader.later(RestoreCheck.PATIENCE_MICROS, () -> held.release(propose));
+      long before = calls.successes();
+      leader.later(
+          RestoreCheck.PATIENCE_MICROS,
+          () -> {
+            long longer = calls.successes() > before ? RestoreCheck.PATIENCE_MICROS : 0;
+            leader.later(longer, () -> held.release(propose));
+          });
     } else if (job.upload().publishable() && commit.isStuckWithoutDoubt()) {
       held.hold(propose);
     } else {

@@ -9,10 +9,13 @@ import dev.daybreak.coordinator.log.Upload;
  * any way that says that it published nothing.
  */
 final class RestoreCheck {
-  /** A cancellation waits so long for the look, and the job's outcome is then unknown. */
-  static final long PATIENCE_MICROS = 20_000_000;
+  /**
+   * A cancellation waits so long for the look, and the job's outcome is then unknown. It waits
+   * twice as long if the job's other calls get through, since the look is then only slow.
+   */
+  static final long PATIENCE_MICROS = 10_000_000;
 
-  /** These take about as long. */
+  /** These take about 20 s. */
   private static final int MAX_REFUSALS = 11;
 
   private enum State {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that is not committing can be cancelled while calls to the store hang. */
 class CancelAfterRestartTest {
-  /** Three quarters of the time for which a cancel waits. */
+  /** Longer than a cancel waits if every call hangs, and shorter than if only its look does. */
   private static final long WAIT_MICROS = 15_000_000;
 
   private static final String JOB = "older";
@@ -52,9 +52,8 @@ class CancelAfterRestartTest {
     restart();
     world.hangs = _ -> true;
     long cancel = world.askToCancel(JOB);
-    long asked = world.micros();
-    world.answerTo(cancel);
-    assertThat(world.micros() - asked).isLessThan(21_000_000);
+    waitAWhile();
+    assertThat(world.answers).containsKey(cancel);
     assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
     world.hangs = _ -> false;
     world.settle();

@@ -2,7 +2,12 @@ package dev.daybreak.storage.iceberg;
 
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.storage.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
@@ -14,7 +19,10 @@ import org.apache.iceberg.util.SnapshotUtil;
 public enum CommittedRows {
   /** The job's commit is the table's latest. */
   LATEST,
-  /** Others have committed since, and have left all of the job's rows. */
+  /**
+   * Others have committed since, but took none of its rows, and added none to a partition that it
+   * replaced.
+   */
   INTACT,
   /** Some may be gone, or the table can no longer show that they are not. */
   CHANGED;
@@ -55,19 +63,40 @@ public enum CommittedRows {
   }
 
   private static boolean isIntact(String job, Snapshot commit, TableMetadata table, StoreIo io) {
-    String folder = "/data/" + job + "/";
-    long live = 0;
+    List<ManifestFile> later = new ArrayList<>();
     for (ManifestFile manifest : Manifests.of(table, table.currentSnapshot(), io)) {
       if (manifest.content() == ManifestContent.DELETES) {
         if (manifest.sequenceNumber() > commit.sequenceNumber()) {
           return false;
         }
       } else if (manifest.sequenceNumber() >= commit.sequenceNumber()) {
-        live +=
-            Manifests.liveFiles(manifest, table, io, file -> file.location().contains(folder))
-                .size();
+        later.add(manifest);
       }
     }
-    return live == Manifests.stated(commit, SnapshotSummary.ADDED_FILES_PROP);
+    List<DataFile> own = new ArrayList<>();
+    long live =
+        count(
+            later,
+            table,
+            io,
+            file ->
+                file.location().contains("/data/" + job + "/")
+                    && own.add((DataFile) file.copyWithoutStats()));
+    if (live != Manifests.stated(commit, SnapshotSummary.ADDED_FILES_PROP)) {
+      return false;
+    }
+    return !commit.summary().containsKey(SnapshotSummary.REPLACE_PARTITIONS_PROP)
+        || (own.stream().allMatch(file -> file.specId() == table.defaultSpecId())
+            && live == count(later, table, io, new WrittenPartitions(own, table)));
+  }
+
+  private static long count(
+      List<ManifestFile> manifests,
+      TableMetadata table,
+      StoreIo io,
+      Predicate<ContentFile<?>> test) {
+    return manifests.stream()
+        .mapToLong(each -> Manifests.liveFiles(each, table, io, test).size())
+        .sum();
   }
 }
