@@ -33,6 +33,7 @@ import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
 import dev.daybreak.storage.store.Outputs;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.table.KeptFiles;
 import dev.daybreak.storage.table.Tables;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -219,7 +220,8 @@ public final class Reference {
     }
     Select select = SqlCompiler.compile(sql, schemas, environment, target::misfits);
     Map<String, PinnedTable> guarded = PartialStars.guard(sql, pinned, environment);
-    return target.queryOf(select, OrderedShapes.guard(select, guarded));
+    return KeptFiles.pin(
+        target.queryOf(select, OrderedShapes.guard(select, guarded)), store, _ -> {});
   }
 
   private static void publish(Stage last, LocalStages stages, String url, ObjectStore store) {

@@ -80,6 +80,10 @@ class TableTypesTest {
   void aStructIsRead() throws IOException {
     write("a.parquet", "SELECT 1 id, {'city': 'Oslo'} addr");
     assertThat(run("SELECT addr FROM t")).contains("{'city': Oslo}");
+    for (String field : List.of("addr.city", "t.addr.city", "addr['city']")) {
+      assertThat(run("SELECT %s AS c FROM t".formatted(field)))
+          .isEqualTo(run("SELECT 'Oslo' AS c FROM t"));
+    }
   }
 
   @Test

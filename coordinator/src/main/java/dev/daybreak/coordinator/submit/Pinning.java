@@ -86,6 +86,7 @@ final class Pinning {
                       }));
       pinned.files().stream()
           .flatMap(PinnedFile::withDeleteFiles)
+          .filter(PinnedFile::hasVersion)
           .forEach(file -> requireGranted(file, grants));
       return pinned;
     } finally {
@@ -94,7 +95,7 @@ final class Pinning {
   }
 
   /** A link may have led elsewhere when a file was listed than when it was judged. */
-  private void requireGranted(PinnedFile file, @Nullable Grants grants) {
+  void requireGranted(PinnedFile file, @Nullable Grants grants) {
     if (grants != null && ObjectStores.isLocal(file.url())) {
       Versions.requireAt(guard.checkListed(file.url(), grants), file);
     }

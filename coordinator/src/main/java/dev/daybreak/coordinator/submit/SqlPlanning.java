@@ -32,6 +32,7 @@ import dev.daybreak.storage.iceberg.Targets;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
+import dev.daybreak.storage.table.KeptFiles;
 import dev.daybreak.storage.table.Tables;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -80,11 +81,13 @@ public final class SqlPlanning implements Planning {
         new QueryTarget(OutputFormat.of(job.output()), write, Async.join(table).orElse(null));
     var environment =
         new Environment(at, ZoneOffset.UTC, job.parameters(), Language.named(job.dialect()));
-    return withinBudget(
-        team,
-        Stored.digest(team + " " + job.sql() + new TreeMap<>(job.parameters())),
-        pinned.values(),
-        () -> plan(job.sql(), pinned, target, environment));
+    Query query =
+        withinBudget(
+            team,
+            Stored.digest(team + " " + job.sql() + new TreeMap<>(job.parameters())),
+            pinned.values(),
+            () -> plan(job.sql(), pinned, target, environment));
+    return KeptFiles.pin(query, store, file -> pinning.requireGranted(file, grants));
   }
 
   @Override

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One version of one input file.
  *
+ * @param etag empty for a file of a large Iceberg table, until its query has been planned
  * @param entry null unless it is a data file of an Iceberg table
  */
 public record PinnedFile(
@@ -23,6 +24,10 @@ public record PinnedFile(
     return entry == null || entry.imported() == null
         ? SnapshotEntry.Import.UNKNOWN
         : entry.imported();
+  }
+
+  public boolean hasVersion() {
+    return !etag.isEmpty();
   }
 
   public boolean hasDeletes() {

@@ -136,6 +136,9 @@ public final class SnapshotReader {
   private LiveFiles read(String root, LongConsumer beforeFiles) {
     long count = Manifests.dataFiles(table, io);
     beforeFiles.accept(count);
+    if (table.currentSnapshot() != null) {
+      io.visit().small.fetch(table.currentSnapshot().allManifests(io), io);
+    }
     List<Field> measured = measured(count);
     List<String> names = measured.stream().map(Field::name).toList();
     Set<Integer> ids =
@@ -163,7 +166,7 @@ public final class SnapshotReader {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Map<String, PinnedFile> pinned = FilePins.of(io.store(), root + "/data/", sizes);
+    Map<String, PinnedFile> pinned = FilePins.ofTable(io.store(), root, sizes);
     return new LiveFiles(
         schema,
         measured,

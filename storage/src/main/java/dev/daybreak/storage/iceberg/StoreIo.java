@@ -123,6 +123,7 @@ final class StoreIo implements FileIO {
     } finally {
       started.threads.shutdownNow();
       written.clear();
+      started.small.cancel();
     }
   }
 
@@ -191,7 +192,11 @@ final class StoreIo implements FileIO {
    */
   @Override
   public InputFile newInputFile(ManifestFile manifest) {
-    byte[] bytes = bytesOf(urlOf(manifest.path()), visit()::opens);
+    String url = urlOf(manifest.path());
+    byte[] bytes =
+        visit().small.take(url).orElse(null) instanceof byte[] fetched
+            ? fetched
+            : bytesOf(url, visit()::opens);
     AvroFile file = AvroFile.of(manifest.path(), bytes);
     if (bytes.length < manifest.length()
         && (manifest.addedFilesCount() == null

@@ -22,6 +22,7 @@ final class Visit {
   private static final int HEAP_PER_BLOCK_BYTE = 3;
 
   final Room.Share room = Room.current();
+  final SmallManifests small = new SmallManifests();
   final ExecutorService threads =
       Executors.newFixedThreadPool(
           THREADS, Thread.ofPlatform().name("manifests").daemon().factory());

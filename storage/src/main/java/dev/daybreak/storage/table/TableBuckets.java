@@ -8,13 +8,11 @@ import dev.daybreak.plan.table.KeyBucket;
 import dev.daybreak.plan.table.PinnedFile;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +68,7 @@ public record TableBuckets(List<String> keys, int count) {
     Predicate<PinnedFile> lies = file -> most.holds(names.of(file));
     return table.files().stream().allMatch(lies)
         ? List.of()
-        : List.of(only(table, lies), only(table, lies.negate()));
+        : List.of(KeptFiles.only(table, lies), KeptFiles.only(table, lies.negate()));
   }
 
   /** Of a file that lies so. */
@@ -88,30 +86,6 @@ public record TableBuckets(List<String> keys, int count) {
         .filter(entry -> holds(entry.getKey()))
         .mapToLong(Map.Entry::getValue)
         .sum();
-  }
-
-  private static PinnedTable only(PinnedTable table, Predicate<PinnedFile> kept) {
-    Map<Integer, List<Layout.Group>> all = Layout.unpack(table);
-    Map<Integer, List<Layout.Group>> groups = new TreeMap<>();
-    List<PinnedFile> files = new ArrayList<>();
-    for (int i = 0; i < table.files().size(); i++) {
-      if (kept.test(table.files().get(i))) {
-        groups.put(files.size(), requireNonNull(all.get(i)));
-        files.add(table.files().get(i));
-      }
-    }
-    List<Layout.Group> wholeFiles = groups.values().stream().flatMap(List::stream).toList();
-    List<Field> columns = table.schema().columns();
-    List<Field> bounded =
-        columns.stream()
-            .filter(column -> wholeFiles.getFirst().bounds().containsKey(column.name()))
-            .toList();
-    return new PinnedTable(
-        table.schema(),
-        files,
-        wholeFiles.stream().mapToLong(Layout.Group::rows).sum(),
-        table.stats(),
-        Layout.packWithText(groups, columns, bounded));
   }
 
   /** Reads files' names. A key counts only while its column is there, and hashes as it did. */

@@ -1,0 +1,26 @@
+# Tables of many small files
+
+Both were timed on four cores that held MinIO and the whole pool, on a machine that other work was loading. So only the large differences mean anything.
+A slow store is one whose replies take 50 to 100 ms.
+
+## Writing
+
+A task sent its files one at a time, each with a look and a write. `FileUploads` now has up to 32 files or 8 MiB under way.
+With the slow store, 365 partitions of 500,000 rows in all took 66.7 s before and 5.2 s after, against about 3 s for one partition. Each was run once.
+
+## Reading
+
+The table had 100,000 files in 1,000 manifests, and the query kept none of them. The leader listed all the files for their ETags, and logged them all.
+Now a table of over 1,000 files gets ETags after planning, and is cut down to the files that some scan reads. A job that reads half or more keeps all, so that it can share an exchange with others.
+
+| Three runs each, the first on a cold leader | Near store | Slow store |
+|---|---|---|
+| Before | 17.1, 12.9, 15.8 s | 34.5, 33.9, 32.8 s |
+| Only the kept files are pinned | 8.7, 4.4, 4.5 s | 19.3, 19.3, 19.4 s |
+| Small manifests are also fetched ahead, under a much higher load | 10.3, 6.1, 5.8 s | 8.0, 7.7, 7.2 s |
+
+The first try at fetching ahead kept a window of 64 manifests in the list's order. It is in the second row, and gained nothing, most likely because the library opens them in another order.
+More parsing threads would have multiplied the memory that is set aside for large manifests.
+
+The aim of 2 s is missed. Every entry is still parsed, checked against the grants and given bounds before the query is planned; this was not profiled.
+Keeping parsed manifests between jobs, or planning first and skipping manifests by their partitions' ranges, would be next.
