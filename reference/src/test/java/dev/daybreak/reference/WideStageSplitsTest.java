@@ -25,7 +25,7 @@ class WideStageSplitsTest extends StagedQueries {
     var sizing = new Sizing(8);
     Stager real = new AdaptiveStager(sizing);
     List<Integer> splits = new ArrayList<>();
-    Stager asIf140Gigabytes =
+    Stager asIfEachHolderHad635Mb =
         new Stager() {
           @Override
           public Remainder start(Query query) {
@@ -38,7 +38,8 @@ class WideStageSplitsTest extends StagedQueries {
             if (rest.nextStage() == 1) {
               long[] rows = complete.get(0).bucketRows();
               long[] bytes = new long[rows.length];
-              Arrays.fill(bytes, 140_000_000_000L / rows.length);
+              int holders = Math.min(large.workers(), rest.inputs().getFirst().splits());
+              Arrays.fill(bytes, 635_000_000L * holders / rows.length);
               Step step = real.advance(query, rest, Map.of(0, StageSummary.of(rows, bytes)), large);
               splits.add(step.stages().getFirst().splits().size());
             }
@@ -51,7 +52,7 @@ class WideStageSplitsTest extends StagedQueries {
         dir.resolve("wide.csv").toString(),
         ObjectStores.fromEnvironment(),
         Reference.Options.defaults().withSizing(sizing),
-        asIf140Gigabytes);
+        asIfEachHolderHad635Mb);
 
     assertThat(splits.getFirst()).isBetween(3 * large.slots(), 6 * large.slots());
   }
