@@ -6,7 +6,6 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Replica;
 import dev.daybreak.plan.stage.Sharing;
-import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Split;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.Step;
@@ -49,7 +48,7 @@ final class SharedDigests {
                 stage.program().sink().buckets(),
                 stage.maxRange(),
                 stage.splits().stream().map(SharedDigests::work).toList(),
-                stage.program().sink() instanceof Sink.Refine sink ? sink.replica() : null)));
+                stage.replica())));
   }
 
   private static Work work(Split split) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pipeline between barriers, with its work cut into splits. It is logged before it runs, and
@@ -32,6 +33,11 @@ public record Stage(
   /** How many buckets each of its runs has. */
   public int buckets() {
     return program.sink().buckets();
+  }
+
+  /** Null unless it is one of several gatherings of a shared exchange. */
+  public @Nullable Replica replica() {
+    return program.sink() instanceof Sink.Refine sink ? sink.replica() : null;
   }
 
   /** Whether its samples are exact counts, none of which may be left out. */

@@ -1,9 +1,9 @@
 package dev.daybreak.scheduler.placement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.daybreak.plan.stage.Replica;
-import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.protocol.Range;
@@ -87,10 +87,7 @@ final class GatherShares {
   }
 
   private static Replica replicaOf(Stage gather, int workers) {
-    return gather.program().sink() instanceof Sink.Refine sink
-            && sink.replica() instanceof Replica own
-        ? own
-        : new Replica(0, 1, workers);
+    return requireNonNullElse(gather.replica(), new Replica(0, 1, workers));
   }
 
   private void count(Worker worker, Range range) {
