@@ -15,6 +15,8 @@ A constant factor of 1,000 or more ends it, since the query then converts. Wheth
 `TotalRow` had levels, stacked labels, ids and flags. It now adds up rows by the columns in which they have labels, and refuses a labelled last row
 if one number sums several rows of one kind.
 
+The same test is put to the first row, and to the last row that has a number, since a footer may follow a total.
+
 The first proposal was to ask for a number from 100 up, or for every number. By reading, that misses `All,30,3.0`, a sum beside a mean. It also
 refuses `Eni,2025,5` above `Total,2025,7`, where the year repeats. Counting the terms tells both apart. The only ids that are such a sum are 1, 2, 3.
 

@@ -2,7 +2,7 @@
 
 - **Harm:** never ends
 - **Found by:** an independent tester (a model), trying the last fixes to files
-- **Test:** `LastRowTest`
+- **Test:** `EdgeRowsTest`
 
 ## How it showed
 

@@ -691,6 +691,20 @@ class MisreadTextTest {
     assertRefused("SELECT sum(n) FROM t", "total of the rows above");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 700_000})
+  void aTotalMayComeFirstOrAboveAFooter(int count) throws IOException {
+    String rows = "Oslo,,1\n".repeat(count);
+    String total = "Total,," + count + "\n";
+    String footer = ",,\nPrinted,2026-01-31,\n\"Source: depots 1, 2\",,\n";
+    write("a.csv", "city,note,kg\n" + rows + total + footer);
+    assertRefused("SELECT sum(kg) FROM t", "total of the rows above");
+    write("a.csv", "city,note,kg\n" + total + rows + footer);
+    assertRefused("SELECT sum(kg) FROM t", "total of the rows below");
+    write("a.csv", "city,note,kg\nTotal,,11\n" + rows + "Total,,20\n" + footer);
+    assertThat(run("SELECT sum(kg) FROM t")).isEqualTo(Integer.toString(count + 31));
+  }
+
   @Test
   void aTotalAboveEmptyRowsIsFoundBeyondTheSample() throws IOException {
     write(

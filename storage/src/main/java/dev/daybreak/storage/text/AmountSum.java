@@ -31,6 +31,11 @@ final class AmountSum {
     this.decimalMark = decimalMark;
   }
 
+  /** With either decimal mark. */
+  static boolean isAmount(String value) {
+    return new AmountSum(".").amountOf(value) != null || new AmountSum(",").amountOf(value) != null;
+  }
+
   void add(String value) {
     if (hasWords || value.isEmpty()) {
       return;

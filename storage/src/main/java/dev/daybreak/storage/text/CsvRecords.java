@@ -6,8 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.source.MalformedException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  * piece begins rightly, so by induction no record is lost or doubled, even in a damaged file.
  */
 final class CsvRecords implements Records {
-  /** Blank lines may put the end of a file in the piece after that of its last record. */
-  private static final int MAX_BLANK_TAIL_BYTES = 64;
+  /** Blank lines or a footer may put the end of a file in the piece after that of its total. */
+  private static final int MAX_FOOTER_BYTES = 4096;
+
+  /** A total, and a footer of ten rows. */
+  private static final int TAIL_ROWS = 11;
 
   private final TextFile file;
   private final long end;
@@ -50,8 +55,16 @@ final class CsvRecords implements Records {
   /** Whether this piece has yet to show that the file is not all empty rows. The first one does. */
   private boolean seeksRealRow;
 
-  /** The text of the last record so far that is not empty. */
-  private String last = "";
+  /** The text of the file's first record that is not empty. Null until the first piece finds it. */
+  private @Nullable String first;
+
+  /** The texts of the last records so far that are not empty. */
+  private final Deque<String> tail = new ArrayDeque<>();
+
+  /** Where those of the batch lie in the window, as rings. */
+  private final int[] tailStarts = new int[TAIL_ROWS];
+
+  private final int[] tailEnds = new int[TAIL_ROWS];
 
   /** Whether empty rows follow the last, which may go on to the end of the file. */
   private boolean endsEmpty;
@@ -63,6 +76,7 @@ final class CsvRecords implements Records {
     this.file = file;
     this.end = end;
     this.text = text;
+    first = start == 0 ? null : "";
     TextWindow top = start == 0 ? text : file.open(0, 0, TextFile.USUAL_BLOCK_BYTES);
     try {
       header = CsvHeader.read(file, top);
@@ -133,8 +147,7 @@ final class CsvRecords implements Records {
   @Override
   public int read(Cells cells) {
     int rows = 0;
-    int lastStart = 0;
-    int lastEnd = 0;
+    int filled = 0;
     try {
       while (rows < cells.capacity && text.offset() < end && !text.exhausted()) {
         int next = tokens.read(text, text.position(), false);
@@ -148,8 +161,11 @@ final class CsvRecords implements Records {
               store(cells, rows++);
             }
             if (!endsEmpty) {
-              lastStart = text.position();
-              lastEnd = next;
+              if (first == null) {
+                first = textOf(text.position(), next);
+              }
+              tailStarts[filled % TAIL_ROWS] = text.position();
+              tailEnds[filled++ % TAIL_ROWS] = next;
             }
           }
           text.moveTo(next);
@@ -162,7 +178,7 @@ final class CsvRecords implements Records {
       if (rows == 0 && end != Long.MAX_VALUE && !endChecked) {
         checkEnd();
       }
-      if (rows == 0 && commas != null && !last.isEmpty()) {
+      if (rows == 0 && commas != null && !tail.isEmpty()) {
         commas.requireNone();
       }
     } catch (MalformedException e) {
@@ -170,10 +186,10 @@ final class CsvRecords implements Records {
     }
     cells.bytes = text.bytes();
     cells.semicolons = header.dialect().delimiter() == ';';
-    if (lastEnd > 0) {
-      last = new String(cells.bytes, lastStart, lastEnd - lastStart, UTF_8);
-    } else if (rows == 0) {
-      checkLastRow();
+    if (filled > 0) {
+      keepTail(filled);
+    } else if (rows == 0 && !sampling && file.declared().columns().isEmpty()) {
+      checkEdges();
     }
     if (rows == 0 && refusesEmptyEnd && bareRow >= 0) {
       requireAnotherRow();
@@ -184,14 +200,37 @@ final class CsvRecords implements Records {
     return rows;
   }
 
-  /** A sample sees the last row only of a short file. */
-  private void checkLastRow() {
-    if (!sampling
-        && file.declared().columns().isEmpty()
-        && (end == Long.MAX_VALUE
-            || endsEmpty
-            || file.file().size() - text.offset() <= MAX_BLANK_TAIL_BYTES)) {
-      LastRow.judge(file, fieldsOf(last));
+  private String textOf(int start, int recordEnd) {
+    return new String(text.bytes(), start, recordEnd - start, UTF_8);
+  }
+
+  private void keepTail(int filled) {
+    for (int row = Math.max(0, filled - TAIL_ROWS); row < filled; row++) {
+      String record = textOf(tailStarts[row % TAIL_ROWS], tailEnds[row % TAIL_ROWS]);
+      if (record.length() > MAX_FOOTER_BYTES) {
+        tail.clear();
+      } else if (tail.size() == TAIL_ROWS) {
+        tail.removeFirst();
+      }
+      tail.addLast(record);
+    }
+  }
+
+  /** A sample sees all rows only of a short file. */
+  private void checkEdges() {
+    if (first != null) {
+      EdgeRows.judgeFirst(file, fieldsOf(first));
+    }
+    if (end == Long.MAX_VALUE
+        || endsEmpty
+        || file.file().size() - text.offset() <= MAX_FOOTER_BYTES) {
+      for (String record : tail.reversed()) {
+        List<String> fields = fieldsOf(record);
+        EdgeRows.judgeLast(file, fields);
+        if (!EdgeRows.mayBeFooter(fields) && fields.size() == names.length) {
+          break;
+        }
+      }
     }
   }
 

@@ -111,7 +111,7 @@ public record TextSample(
     sampled.requireFewEchoes(rows);
     boolean whole = text.exhausted();
     if (whole) {
-      sampled.last.require();
+      sampled.edges.require();
     }
     if (sampled.showsDecimalCommas()) {
       sampled.columns.forEach(column -> column.values.addDecimalCommas());
@@ -165,7 +165,7 @@ public record TextSample(
     private final String url;
     final boolean csv;
     private final boolean seeksTotal;
-    final LastRow last;
+    final EdgeRows edges;
     final Set<String> unlikeFolders = new HashSet<>();
     private final Set<String> folderKeys;
     private final TextOptions options;
@@ -175,7 +175,7 @@ public record TextSample(
     Sampled(TextFile file, int bytes) {
       this.file = file;
       url = file.file().url();
-      last = new LastRow(file);
+      edges = new EdgeRows(file);
       folderKeys = Partitions.keysIn(Partitions.folderOf(url));
       csv = file.kind().format() == TableFormat.CSV;
       seeksTotal = csv && file.declared().columns().isEmpty() && file.file().size() <= bytes;
@@ -243,7 +243,7 @@ public record TextSample(
         }
       }
       if (seeksTotal) {
-        last.add(cells, rows);
+        edges.add(cells, rows);
       }
     }
 

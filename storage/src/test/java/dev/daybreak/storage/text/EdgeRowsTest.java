@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The second read of a file whose last row may be a total. */
-class LastRowTest {
+class EdgeRowsTest {
   private static final List<String> LAST = List.of("All", "9");
 
   private final TaskContext task = new MemoryPool(64 << 20, 1).openTask(Path.of("unused"));
@@ -48,21 +48,22 @@ class LastRowTest {
   void endsWhenItsTaskIsCancelled() throws IOException {
     TextFile file = fileOf("hub,n\nOslo,1\nAll,9\n");
     task.cancel();
-    assertThatThrownBy(() -> LastRow.judge(file, LAST)).isInstanceOf(CancellationException.class);
+    assertThatThrownBy(() -> EdgeRows.judgeLast(file, LAST))
+        .isInstanceOf(CancellationException.class);
   }
 
   @Test
   void isNotMadeForARowWithNoLabel() throws IOException {
     TextFile file = fileOf("hub,n\nOslo,1\nLyon,9\n");
     Files.delete(folder.resolve("a.csv"));
-    assertThatCode(() -> LastRow.judge(file, List.of("Lyon", "9"))).doesNotThrowAnyException();
+    assertThatCode(() -> EdgeRows.judgeLast(file, List.of("Lyon", "9"))).doesNotThrowAnyException();
   }
 
   @Test
   void endsEarlyIfTheLabelIsAUsualValue() throws IOException {
     TextFile file = fileOf("hub,n\n" + "Oslo,1\nAll,2\n".repeat(400_000) + "a,torn,line\nAll,9\n");
-    assertThatCode(() -> LastRow.judge(file, LAST)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> LastRow.judge(file, List.of("All", "400000")))
+    assertThatCode(() -> EdgeRows.judgeLast(file, LAST)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> EdgeRows.judgeLast(file, List.of("All", "400000")))
         .hasMessageContaining("3 fields");
   }
 }

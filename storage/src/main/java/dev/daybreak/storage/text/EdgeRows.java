@@ -8,11 +8,16 @@ import dev.daybreak.storage.source.MalformedException;
 import dev.daybreak.storage.source.ScanRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Follows all of a CSV file's rows, and refuses a last one that totals or counts the others. */
-final class LastRow {
+/**
+ * Follows all of a CSV file's rows, and refuses a first or last one that totals the others, or a
+ * last one that counts them. A total is the last row also above a footer, whose rows have no
+ * number.
+ */
+final class EdgeRows {
   /** What a database's shell prints below a result. */
   private static final Pattern ROW_COUNT =
       Pattern.compile(
@@ -26,7 +31,16 @@ final class LastRow {
   private List<String> last = List.of();
   private long offset;
 
-  LastRow(TextFile file) {
+  /** Has seen the rows below the first, if that one resembles a total. */
+  private @Nullable TotalRow below;
+
+  private List<String> first = List.of();
+  private long firstOffset;
+
+  /** Where a total starts that only a footer has followed, and otherwise -1. */
+  private long aboveFooter = -1;
+
+  EdgeRows(TextFile file) {
     this.file = file;
   }
 
@@ -35,22 +49,37 @@ final class LastRow {
    *
    * @param lastFields stripped; more than the file has columns, if one holds a quoted delimiter
    */
-  static void judge(TextFile file, List<String> lastFields) {
-    if (!isCount(lastFields) && !TotalRow.resembles(lastFields)) {
-      return;
+  static void judgeLast(TextFile file, List<String> lastFields) {
+    if (isCount(lastFields) || TotalRow.resembles(lastFields)) {
+      readAgain(file, lastFields, seen -> seen.total);
     }
+  }
+
+  /** Does as {@link #judgeLast} does, for the first row. */
+  static void judgeFirst(TextFile file, List<String> firstFields) {
+    if (TotalRow.resembles(firstFields)) {
+      readAgain(file, firstFields, seen -> seen.below);
+    }
+  }
+
+  static boolean mayBeFooter(List<String> row) {
+    return row.stream().noneMatch(AmountSum::isAmount);
+  }
+
+  private static void readAgain(
+      TextFile file, List<String> edge, Function<EdgeRows, @Nullable TotalRow> others) {
     long size = file.file().size();
     try (TextWindow text = file.open(0, size, TextFile.USUAL_BLOCK_BYTES)) {
       var cells = new Cells(0, ScanRequest.MAX_COLUMNS);
       Records records =
           Records.open(file, new FilePiece(file.file(), 0, size), text, new EveryField(cells));
-      var seen = new LastRow(file);
+      var seen = new EdgeRows(file);
       for (int rows; (rows = records.read(cells)) > 0; ) {
         if (file.task() instanceof TaskContext task) {
           task.checkCancelled();
         }
         seen.add(cells, rows);
-        if (!isCount(lastFields) && seen.total != null && seen.total.rulesOut(lastFields)) {
+        if (!isCount(edge) && others.apply(seen) instanceof TotalRow sums && sums.rulesOut(edge)) {
           return;
         }
       }
@@ -98,7 +127,18 @@ final class LastRow {
     }
     if (total == null) {
       total = new TotalRow(values.size(), file.options());
+      first = values;
+      firstOffset = cells.offsets[row];
+      below = TotalRow.resembles(first) ? new TotalRow(values.size(), file.options()) : null;
     } else {
+      if (!mayBeFooter(values)) {
+        aboveFooter = -1;
+        if (below != null) {
+          below.add(values);
+        }
+      } else if (total.matches(last)) {
+        aboveFooter = offset;
+      }
       total.add(last);
     }
     last = values;
@@ -107,15 +147,19 @@ final class LastRow {
 
   void require() {
     if (isCount(last)) {
-      refuse("it counts the rows above, and would be read as one more");
+      refuse(offset, "it counts the rows above, and would be read as one more");
     }
-    if (total != null && total.matches(last)) {
-      refuse("it is the total of the rows above, which would count twice");
+    long totalOffset = total != null && total.matches(last) ? offset : aboveFooter;
+    if (totalOffset >= 0) {
+      refuse(totalOffset, "it is the total of the rows above, which would count twice");
+    }
+    if (below != null && below.matches(first)) {
+      refuse(firstOffset, "it is the total of the rows below, which would count twice");
     }
   }
 
-  private void refuse(String problem) {
+  private void refuse(long rowOffset, String problem) {
     String remedy = ". Remove the line, or declare the table's columns to keep it";
-    throw file.located(new MalformedException(problem + remedy), offset, "");
+    throw file.located(new MalformedException(problem + remedy), rowOffset, "");
   }
 }
