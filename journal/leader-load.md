@@ -1,0 +1,64 @@
+# The leader's load is nobody's silence
+
+## The problem
+
+On 220 machines with no fault, 0.3.0 gave healthy workers up 3,003 times in one job, which read its input five times. Four things made a loop:
+
+1. Every holder sent all its samples and counts, about 146 MB for one stage by arithmetic. Decoding them stalled the threads that carry heartbeats.
+2. Pings counted as they were queued, so the stall was charged to the workers.
+3. One lost holder discarded every answer.
+4. The workers came back, and all were asked again.
+
+## What was chosen
+
+| Link of the loop | Change | Not chosen |
+|---|---|---|
+| Samples | Holders share 65,536 by their bytes. Samples cross as plain bytes, which the stager's thread unpacks. Tables take no early samples | Fewer samples a task: it hid the loop on 40 workers, but the planner cannot know the number of tasks |
+| Counts | They are packed by bits. Above a million in all, some holders merge their neighbours' first | Asking a few holders at a time: the bytes stay, and each batch waits for its slowest. Approximate counts: an output's layout needs exact ones |
+| Pings | The next is sent only once the last was written and the sockets were then read | Longer timeouts, which find real deaths later and fail on a larger pool. Decoding on other threads: no silences on 40 workers, but the leader once lost the lead |
+| Losses | An answer stands. Only splits with none are asked about again | |
+
+Longer timeouts and both alternatives for counts were judged by reasoning, and not built.
+
+Two cases void an answer. If a gap's only run is wider than the gap, the answers that it overlaps go. And an uploaded part that is made again may have
+another ETag. A table's counts of partitions travel as samples and must stay exact, so they have no quota.
+
+[A slow link](bugs/slow-link-from-leader.md) is the same mistake in the other direction, and is mended by telling *behind* from *silent*.
+
+## Numbers
+
+Each is one run, but for the old reproducer's two.
+
+| | 0.3.0 | After |
+|---|--:|--:|
+| The totals on 220 machines, s | 254.8 | 66.4 |
+| Workers given up in it | 3,003 | 0 |
+| Given up of 40 real workers on one machine, with three busy loops on the leader's core | 91, 108 | 0 |
+| Of 66, with seven busy loops | | 0 |
+| Given up of four that share 1 Mbit/s from the leader, with a query of 250 KB | 7 | 0 |
+| That job, s | 19.1 | 13.8 |
+| Sent for it, MB | 2.1 | 1.4 |
+
+The 220 machines ran c74db447, which has a new transport between workers too, so that time is not this change's alone.
+The old runs of 40 workers had 12 cores, and the new one five.
+
+The model missed the loop because its messages were free. They now queue for the leader's network threads.
+`scripts/simulate contest load 1`, with the same model patched onto the scheduler of 0.3.0 and its sizes of 42 bytes a sample and 5 a bucket:
+
+| Workers | Summaries are read at, MB/s | 0.3.0: time, s | Given up | After: time, s | Given up |
+|--:|--:|--:|--:|--:|--:|
+| 30 | 30 | 32.8 | 0 | 32.1 | 0 |
+| 220 | 500 | 32.5 | 0 | 32.2 | 0 |
+| 220 | 30 | Not done in 300 | 7,738 | 32.4 | 0 |
+| 600 | 30 | Not done in 300 | 12,600 | 32.5 | 0 |
+| 600 | 1 | Not done in 300 | 600 | 40.7 | 0 |
+
+30 MB/s is a guess from the real stalls of about five seconds, and was not measured. The model shows where the collapse begins, and overstates it: the real job ended.
+With no storm, two stages' summaries took 24, 178 and 485 MB on 30, 220 and 600 workers, and now take 5.5, 8.0 and 8.5.
+The last row shows what the rule for pings gains by itself, since even bounded summaries stall that leader for four seconds.
+
+## What still grows
+
+- Each reader of a stage is sent all its holders. That is encoded once, but the bytes go with the square of the pool.
+- A holder that its neighbour cannot reach answers the leader directly. If no worker reaches another, all of them do.
+- The leader names no cover to readers. That would be runs times readers: about 37 MB a stage on 600 workers, at two bytes a run. Readers still ask each holder what it has.
