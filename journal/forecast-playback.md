@@ -33,3 +33,17 @@ takes n log n for n jobs, so the fewest workers that meet the deadlines is a bin
 
 Teams' weights, and whether today's workers are warmer or faster than last time. A job that is
 slower is noticed only once the timed work that is left exceeds what its last run had left.
+
+## Measured on separate machines
+
+The goal is 15% from a tenth of the way, and it is **missed**. These are the forecasts at each tenth
+of [those nights](pool-of-220.md), against their real length.
+
+| Night | 30 workers | 220 |
+|---|---|---|
+| The second, forecast from a first one on cold workers | +11 to +52% | +3 to +22% |
+| The third, with losses and a failover that it could not foresee | -25 to +3% | -22 to -2% |
+
+At five of the 36 readings there was none: two at the failover, and three early in a night on 220, for a
+cause that was not traced. Scaling the last runs by how today's finished stages compare with them
+is the next thing to try.

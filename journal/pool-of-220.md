@@ -10,3 +10,32 @@ loopback has none of the kernel's cost for each peer, which was nearly half of a
 **With those two gone, what limits 220 workers, and how much of it is the bare network?** The answer
 decides whether two levels or owners should be built next. The pool is the same as before: 220
 one-core workers, 22 stores, three coordinators and a client, and then 30 workers on the same commit.
+
+## The answer, on c74db447
+
+[The manual](../docs/scaling.md#separate-machines) has the figures. Those of 62225b15 were taken on
+other machines of the same kind, on another day, with the same seed, so the two columns are no
+alternating race.
+
+| On 220, s | 62225b15 | c74db447 |
+|---|--:|--:|
+| First night | 240.0 | 80.1 |
+| Second night | 116.9 | 58.4 |
+| With faults | 167.2 | 62.0 |
+| Totals | 254.8 | 66.4 |
+
+The 30 workers gained too, from 52.6 to 29.8 s in the second night, so its efficiency rose only
+from 45 to 51%.
+
+**The pool now mostly waits.** In the second night a worker's machine used 35 s of CPU against 22 on
+30 workers, and its useful slot time was 42 s against 41. But its slots were idle for 61% of the
+night, against 28%. In totals they were idle for 81%, and a worker's CPU was only a fifth more than
+on 30.
+
+- The bare network gives each worker a quarter less, which cannot explain a factor of two.
+- A worker still makes 4,200 requests against 1,200, for 204,000 blocks against 51,000.
+- Jobs that start over for a shared exchange had read 26 GB from the store, which is the whole excess.
+- Totals spent 6 s being planned, and its scan stood still twice, for 4 and 6 s, with the stores nearly
+  silent. The cause is not known. Its aggregate had 512 splits for 440 slots, and a tail of 10 s.
+
+So the waits come first, and then two levels, which attack the CPU that is left.
