@@ -29,12 +29,12 @@ from 45 to 51%.
 
 **The pool now mostly waits.** In the second night a worker's machine used 35 s of CPU against 22 on
 30 workers, and its useful slot time was 42 s against 41. But its slots were idle for 61% of the
-night, against 28%. In totals they were idle for 81%, and a worker's CPU was only a fifth more than
+night, against 28%. In totals they were idle for 82%, and a worker's CPU was only a fifth more than
 on 30.
 
 - The bare network gives each worker a quarter less, which cannot explain a factor of two.
 - A worker still makes 4,200 requests against 1,200, for 204,000 blocks against 51,000.
-- Jobs that start over for a shared exchange had read 26 GB from the store, which is the whole excess.
+- Jobs that start over for a shared exchange had read 26 GB of the second night's 113 GB from the store.
 - Totals spent 6 s being planned, and its scan stood still twice, for 4 and 6 s, with the stores nearly
   silent. The cause is not known. Its aggregate had 512 splits for 440 slots, and a tail of 10 s.
 
