@@ -24,6 +24,9 @@ We wrote the rules from memory, and then compared 162 scripts: 24 differed. Afte
 
 Spark failed on about 50 of the random queries that we answer, mostly where an aggregate in `ORDER BY` reads a column that an alias hides.
 
+Of 900 more, with new seeds, 818 agreed, 12 were refused, 33 failed in both and 37 only in Spark. They had no comma between tables.
+An independent tester (a model) found that `a, b RIGHT JOIN c` differed: in Spark a comma binds as tightly as `JOIN`.
+
 ## Scripts
 
 Views become `WITH` queries, and functions and variables are written out at each use. So a script is one plan, and is pinned as any query is.

@@ -319,12 +319,12 @@ final class SelectBinder {
     if (node == null) {
       return otherwise;
     }
-    long count =
-        context.text.at(
-            node,
-            () ->
-                Literals.whole(
-                    new ExprBinder(context, Scope.EMPTY).bind(node), "A number of rows"));
+    Expr written = new ExprBinder(context, Scope.EMPTY).bind(node);
+    if (context.spark && !written.type().integral()) {
+      throw context.text.error(
+          ErrorCode.TYPE_MISMATCH, node, "A number of rows must be an integer.");
+    }
+    long count = context.text.at(node, () -> Literals.whole(written, "A number of rows"));
     if (count < 0) {
       throw context.text.error(
           ErrorCode.INVALID_ARGUMENT, node, "A number of rows must be 0 or more.");

@@ -270,7 +270,10 @@ final class SelectList {
     }
     if (node instanceof Text) {
       throw text.error(
-          ErrorCode.SYNTAX_ERROR, node, "A string orders nothing. A name takes double quotes.");
+          ErrorCode.SYNTAX_ERROR,
+          node,
+          "A string orders nothing. A name takes %s."
+              .formatted(exprs.context.spark ? "backticks" : "double quotes"));
     }
     int output = meant.isEmpty() ? position(node) : meant.getFirst();
     return output < 0 ? exprs.bind(node) : columns.get(output).value();

@@ -1,7 +1,10 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.grammar.SqlParser;
 import dev.daybreak.sql.grammar.SqlParser.AtTimeZoneContext;
+import dev.daybreak.sql.grammar.SqlParser.CallArgumentsContext;
+import dev.daybreak.sql.grammar.SqlParser.CallContext;
 import dev.daybreak.sql.grammar.SqlParser.ComparisonContext;
 import dev.daybreak.sql.grammar.SqlParser.GroupByContext;
 import dev.daybreak.sql.grammar.SqlParser.IsContext;
@@ -12,6 +15,7 @@ import dev.daybreak.sql.grammar.SqlParser.RowLimitContext;
 import dev.daybreak.sql.grammar.SqlParser.SelectContext;
 import dev.daybreak.sql.grammar.SqlParser.SetOperatorContext;
 import dev.daybreak.sql.grammar.SqlParser.StarOptionContext;
+import dev.daybreak.sql.grammar.SqlParser.StringContext;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +49,12 @@ final class DuckDbForms {
       case LikeContext test when test.op.getText().endsWith("~") || test.SIMILAR() != null ->
           "this operator (write RLIKE)";
       case IsContext test when test.IS() == null -> "a test for null without IS";
+      case CallArgumentsContext call when call.orderBy() != null -> "ORDER BY inside a call";
+      case CallContext call
+          when NameCase.same(call.getStart().getText(), "count")
+              && call.callArguments().arguments() == null ->
+          "count without an argument";
+      case StringContext string when string.DOLLAR_STRING() != null -> "a string in dollar quotes";
       case AtTimeZoneContext _ -> "AT TIME ZONE";
       case LambdaContext lambda when lambda.LAMBDA() != null -> "LAMBDA (write x -> ...)";
       case ParserRuleContext _

@@ -51,7 +51,8 @@ final class SourceReader {
 
   private Source join(Source left, JoinStepContext rule) {
     Position at = Position.of(rule);
-    JoinType type = typeOf(rule);
+    // In Spark a comma binds as tightly as JOIN.
+    JoinType type = terminals.spark() && rule.COMMA() != null ? JoinType.CROSS : typeOf(rule);
     boolean asOf = rule.ASOF() != null;
     if (rule.POSITIONAL() != null) {
       throw text.unsupported(at, "POSITIONAL JOIN");

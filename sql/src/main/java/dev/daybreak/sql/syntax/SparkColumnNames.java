@@ -23,6 +23,7 @@ import dev.daybreak.sql.syntax.Expression.Truth;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -47,6 +48,21 @@ public final class SparkColumnNames {
           Map.entry("percentile/2", ", 1"),
           Map.entry("percentile_approx/2", ", 10000"));
 
+  private static final Set<String> CASTS =
+      Set.of(
+          "boolean",
+          "tinyint",
+          "smallint",
+          "int",
+          "bigint",
+          "float",
+          "double",
+          "decimal",
+          "string",
+          "binary",
+          "date",
+          "timestamp");
+
   private final Predicate<Name> isColumn;
 
   private SparkColumnNames(Predicate<Name> isColumn) {
@@ -56,8 +72,11 @@ public final class SparkColumnNames {
   /** A cast keeps the name of a column, but not that of a field. */
   public static String of(Expression node, Predicate<Name> isColumn) {
     Expression inner = node;
-    while (inner instanceof Cast cast) {
-      inner = cast.value();
+    while (inner instanceof Cast
+        || (inner instanceof Invocation call
+            && call.args().size() == 1
+            && CASTS.contains(call.name()))) {
+      inner = (Expression) SyntaxTrees.children(inner).getFirst();
     }
     return inner instanceof Name name && (inner.equals(node) || isColumn.test(name))
         ? name.last()
