@@ -19,3 +19,9 @@ parquet-java's record assembly was not tried. It needs Hadoop's classes, and wou
 since a small number grows from two bytes to eight as it is taken apart. The bytes of flat outputs are unchanged.
 
 Manifests get no metrics of nested fields. Daybreak skips no file by them, and other engines then read the file.
+
+## JSON Lines
+
+0.3.0 read arrays and objects as text, for `->>`. The first try inferred nested types, and let `->>` print them as JSON again. That changed answers: beside a `2.5`, a `1` came back as `1.0`.
+So `JsonColumns` checks the query with each such column as either type, and keeps it as text where the query would otherwise fail or print it.
+A query that uses one column in both ways, as in `p.n` and `p ->> 'n'`, still gets the printed form, as in DuckDB.

@@ -28,6 +28,7 @@ import dev.daybreak.sql.PartialStars;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -216,8 +217,11 @@ public final class Reference {
       PinnedTable table =
           tables.pin(specs.getOrDefault(name, TableSpec.of(IcebergUrl.inCatalog(name))));
       pinned.put(name, table);
-      schemas.put(name, table.schema());
     }
+    pinned.putAll(
+        SqlCompiler.withJsonAsUsed(
+            sql, pinned, FileKind::areAllJson, environment, target::misfits));
+    pinned.forEach((name, table) -> schemas.put(name, table.schema()));
     Select select = SqlCompiler.compile(sql, schemas, environment, target::misfits);
     Map<String, PinnedTable> guarded = PartialStars.guard(sql, pinned, environment);
     return KeptFiles.pin(

@@ -76,6 +76,31 @@ class TableTypesTest {
     assertThatThrownBy(() -> run("SELECT x, idd FROM t")).hasMessageContaining("no column \"idd\"");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT p ->> 'n' FROM t                                  | 1 2.5
+          SELECT get_json_object(r, '$.n') FROM (SELECT p r FROM t) | 1 2.5
+          SELECT coalesce(q, p) ->> 'n' FROM t                     | 1 3
+          SELECT p::VARCHAR ->> 'n' FROM t                         | 1 2.5
+          SELECT count(*) FROM t WHERE p LIKE '%2.50%'             | 1
+          SELECT p ->> 'n', tags[1], q.n FROM t                    | 1,a, 2.5,b,3
+          SELECT p ->> 'n', len(tags) FROM t                       | 1,1 2.5,1
+          SELECT p.n FROM t                                        | 1.0 2.5
+          """)
+  void jsonThatIsUsedAsTextIsReadAsItWasWritten(String sql, String rows) throws IOException {
+    Files.writeString(
+        Files.createDirectories(folder.resolve("t")).resolve("a.jsonl"),
+        """
+        {"p": {"n": 1}, "tags": ["a"]}
+        {"p": {"n": 2.50}, "tags": ["b"], "q": {"n": 3}}
+        """);
+    assertThat(run(sql)).isEqualTo(rows);
+  }
+
   @Test
   void aStructIsRead() throws IOException {
     write("a.parquet", "SELECT 1 id, {'city': 'Oslo'} addr");

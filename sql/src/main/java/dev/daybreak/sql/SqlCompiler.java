@@ -2,7 +2,9 @@ package dev.daybreak.sql;
 
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.sql.bind.JsonColumns;
 import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Dialect;
@@ -10,8 +12,11 @@ import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.sql.syntax.Parser;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.TableNames;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -38,6 +43,31 @@ public final class SqlCompiler {
     return name.matches("(?is)\\s*(array|map|struct)\\b.*|.*]\\s*")
         ? Dialect.DUCKDB.type(Parser.type(name, Language.DUCKDB))
         : Coercion.named(name);
+  }
+
+  /** The tables, with those nested columns of JSON files as text that the query uses as text. */
+  public static Map<String, PinnedTable> withJsonAsUsed(
+      String sql,
+      Map<String, PinnedTable> tables,
+      Predicate<PinnedTable> isJson,
+      Environment environment,
+      ToIntFunction<Select> misfits) {
+    Map<String, TableSchema> schemas = new TreeMap<>();
+    Set<String> inferred = new HashSet<>();
+    tables.forEach(
+        (name, table) -> {
+          schemas.put(name, table.schema());
+          if (table.schema().origin() != TableSchema.Origin.DECLARED && isJson.test(table)) {
+            inferred.add(name);
+          }
+        });
+    Map<String, TableSchema> used =
+        new JsonColumns(
+                schemas, inferred, trial -> compile(sql, trial, environment, misfits), misfits)
+            .asUsed();
+    Map<String, PinnedTable> changed = new TreeMap<>(tables);
+    changed.replaceAll((name, table) -> table.with(used.getOrDefault(name, table.schema())));
+    return changed;
   }
 
   /** Checks a query against its tables, and builds its operator tree. */

@@ -29,6 +29,7 @@ import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
+import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
@@ -114,7 +115,9 @@ public final class SqlPlanning implements Planning {
   }
 
   private static Query plan(
-      String sql, Map<String, PinnedTable> pinned, QueryTarget target, Environment environment) {
+      String sql, Map<String, PinnedTable> listed, QueryTarget target, Environment environment) {
+    Map<String, PinnedTable> pinned =
+        SqlCompiler.withJsonAsUsed(sql, listed, FileKind::areAllJson, environment, target::misfits);
     Map<String, TableSchema> schemas = new TreeMap<>();
     pinned.forEach((name, table) -> schemas.put(name, table.schema()));
     Select select = SqlCompiler.compile(sql, schemas, environment, target::misfits);

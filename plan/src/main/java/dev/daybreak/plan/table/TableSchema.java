@@ -130,25 +130,33 @@ public record TableSchema(
   }
 
   public TableSchema withOrigin(Origin other) {
-    return with(other, unusable, text, ofFirstVersion);
+    return with(columns, other, unusable, text, ofFirstVersion);
   }
 
   public TableSchema withText(TextSchema other) {
-    return with(origin, unusable, other, ofFirstVersion);
+    return with(columns, origin, unusable, other, ofFirstVersion);
   }
 
   public TableSchema asOfFirstVersion() {
-    return with(origin, unusable, text, true);
+    return with(columns, origin, unusable, text, true);
   }
 
   public TableSchema withUnusable(Map<String, Unusable> other) {
-    return with(origin, other, text, ofFirstVersion);
+    return with(columns, origin, other, text, ofFirstVersion);
+  }
+
+  public TableSchema withColumns(List<Field> others) {
+    return with(others, origin, unusable, text, ofFirstVersion);
   }
 
   private TableSchema with(
-      Origin other, Map<String, Unusable> otherUnusable, TextSchema otherText, boolean first) {
+      List<Field> otherColumns,
+      Origin other,
+      Map<String, Unusable> otherUnusable,
+      TextSchema otherText,
+      boolean first) {
     return new TableSchema(
-        columns,
+        otherColumns,
         partitionColumnCount,
         url,
         format,

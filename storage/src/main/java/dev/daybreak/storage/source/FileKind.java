@@ -2,6 +2,7 @@ package dev.daybreak.storage.source;
 
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableFormat;
 import java.util.Locale;
 import java.util.Set;
@@ -22,6 +23,11 @@ public record FileKind(TableFormat format, Compression compression, boolean tabs
     GZIP,
     ZSTD,
     BZIP2
+  }
+
+  public static boolean areAllJson(PinnedTable table) {
+    return table.files().stream()
+        .allMatch(file -> of(file.url(), table.schema().format()).format == TableFormat.JSONL);
   }
 
   /** The declared format, or else the one that the file's extension gives. */
