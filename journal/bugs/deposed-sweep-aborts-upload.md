@@ -2,7 +2,7 @@
 
 - **Harm:** misleads
 - **Found by:** the author of the fix of `sweep-aborts-next-job`, by reasoning
-- **Test:** `SweepTest.aDeposedLeadersSweepLeavesItsSuccessorsJobInNoDoubt`
+- **Test:** `SweepTest.aDeposedLeadersSweepLeavesItsSuccessorsJobInNoDoubt`, `DeposedSweepTest`
 
 ## How it showed
 
