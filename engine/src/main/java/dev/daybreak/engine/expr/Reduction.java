@@ -2,6 +2,7 @@ package dev.daybreak.engine.expr;
 
 import dev.daybreak.engine.column.Batch;
 import dev.daybreak.engine.column.Column;
+import dev.daybreak.engine.column.Gatherer;
 import dev.daybreak.engine.memory.Effort;
 import dev.daybreak.engine.nested.NestedReader;
 import dev.daybreak.plan.Call;
@@ -24,6 +25,7 @@ final class Reduction implements Evaluator {
 
   private final NestedReader reader = new NestedReader();
   private final Effort effort = new Effort();
+  private final Gatherer gatherer = new Gatherer();
   private int[] rows = {};
   private int[] offsets = {};
 
@@ -41,7 +43,7 @@ final class Reduction implements Evaluator {
   @Override
   public Column evaluate(Batch batch) {
     int count = begin(source.evaluate(batch), batch.rows());
-    Column values = initial.evaluate(batch);
+    Column values = gatherer.gather(initial.evaluate(batch), rows, count);
     for (int turn = 0; count > 0; turn ^= 1) {
       Result carried = soFar[turn];
       Result elements = next[turn];

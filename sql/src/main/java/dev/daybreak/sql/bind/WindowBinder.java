@@ -5,8 +5,10 @@ import dev.daybreak.plan.AggregateFunction;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Exprs;
+import dev.daybreak.plan.Function;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.NestedExprs;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
@@ -138,6 +140,14 @@ final class WindowBinder {
   /** An aggregate that has no ORDER BY of its own meets its frame's rows in the window's order. */
   private Expr aggregate(
       Invocation call, List<Expr> args, @Nullable Expr filter, Windows.Spec spec) {
+    if (call.name().equals("collect_set") && !startsWithPartition(spec.frame())) {
+      Expr list = aggregate(call.with("collect_list", call.args()), args, filter, spec);
+      return NestedExprs.rearranged(
+          Function.ARRAY_SORT,
+          NestedExprs.rearranged(Function.ARRAY_DISTINCT, list),
+          Exprs.FALSE,
+          Exprs.TRUE);
+    }
     boolean isEnd = call.name().equals("first") || call.name().equals("last");
     if (isEnd && filter == null && call.order().isEmpty()) {
       WindowFunction end =
@@ -154,6 +164,12 @@ final class WindowBinder {
             : order(call.order());
     return exprs.context.dialect.aggregate(
         call.name(), args, order, filter, new Frames(spec, call));
+  }
+
+  /** Whether a frame is its whole partition, or a RANGE from the start. */
+  private static boolean startsWithPartition(WindowCall.Frame frame) {
+    return frame.start().side() == WindowCall.Side.UNBOUNDED_PRECEDING
+        && (!frame.rows() || frame.equals(Windows.WHOLE_PARTITION));
   }
 
   private List<Ordering> order(List<OrderItem> items) {
@@ -396,8 +412,7 @@ final class WindowBinder {
      * partition's start sees that row.
      */
     private Expr firstOccurrence(List<Expr> args) {
-      if (spec.frame().start().side() != WindowCall.Side.UNBOUNDED_PRECEDING
-          || (spec.frame().rows() && !spec.frame().equals(Windows.WHOLE_PARTITION))) {
+      if (!startsWithPartition(spec.frame())) {
         throw new JobException(
             ErrorCode.NOT_SUPPORTED,
             "DISTINCT is supported over a whole partition, or a RANGE from its start.");
@@ -408,7 +423,7 @@ final class WindowBinder {
 
     @Override
     public Expr choose(AggregateFunction function, List<Expr> args) {
-      return call.distinct() && function.joinsStrings()
+      return Aggregates.isDistinct(call) && function.joinsStrings()
           ? aggregate(function, args)
           : windows.ties(spec).add(function, args);
     }
