@@ -23,3 +23,24 @@ The functions were written first, and then compared with Spark 4.1.4 on 11,974 e
 - The difference of a `TIMESTAMP` and a `TIMESTAMP_NTZ` is taken on the clock, though the two are compared as instants.
 - `try_add` also hides a failed cast of its operand.
 - Java 17 prints some floats with one digit more than Java 25. That difference stays.
+
+Constants have one row, which hid two bugs that queries over a small table then showed. A reduction took its start from another row after a null array,
+and `collect_set` over a window kept duplicates. A new kernel that has state needs a query as well.
+
+## Spark's own examples
+
+Spark 4.1.4's jars have 1,115 example queries for its functions.
+
+| Outcome | Examples |
+|---|--:|
+| The same types and text, or both fail | 879 |
+| The same but for last digits (5), the clock (5) or a tie that Spark leaves open (1) | 11 |
+| Only Spark fails, on a bad escape in `LIKE` | 2 |
+| Refused: mostly sketches, `VARIANT`, `TIME`, encryption and stored intervals of months | 223 |
+
+## Speed
+
+Thirty-three queries of nightly scripts over 20 million rows took 71 s in `reference`, and 223 s in plain Spark, each on the same four cores.
+That is one run of each on a heavily loaded machine, so it shows only where to look. Two queries took 31 s of the 71.
+In one, the JDK's XPath had 79% of the samples, and in the other, parsing URLs had 61%. `PlainXmlPath` and `UrlParts` now take the everyday forms,
+and give the same bytes. Their gain has not been timed.
