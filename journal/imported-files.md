@@ -22,4 +22,4 @@ The cost is a bit set and an integer for each file in the plan, and only in a ta
 
 The leader opens no data file, so it cannot know a file's unit. Dropping all bounds of times in a table with a mapping would be exact,
 but every query of a migrated table would then open every footer. So a pair of bounds is believed only if its larger magnitude, as microseconds, lies between 1978 and 2262.
-Milliseconds up to the year 10000 are below that. Nanoseconds are above it, unless the file's farthest time is between 3 and 107 days from the start of 1970. That case is not caught.
+Milliseconds up to the year 10000 are below that. Nanoseconds are above it, unless the file's farthest time is between 3 and 107 days from the start of 1970. For that case, a table with a mapping also has each lower bound divided by a thousand. So it skips files that are too old for a filter, but opens those that are too new, unless their identity partition rules them out.

@@ -281,6 +281,26 @@ class OddTablesTest {
   }
 
   @Test
+  void anImportedTimeIsFoundThoughItsNanosecondsLookLikeMicroseconds() {
+    var type = Types.TimestampType.withoutZone();
+    try (var tables = new TestTable(folder)) {
+      Table table =
+          tables.create(new Schema(optional(1, "ts", type)), PartitionSpec.unpartitioned(), 2);
+      String mapping = NameMappingParser.toJson(MappingUtil.create(table.schema()));
+      table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+      Path file = tables.parquet("SELECT TIMESTAMP '1970-01-21 00:00:00' AS ts", "ts: 1");
+      var bounds = Map.of(1, Conversions.toByteBuffer(type, 20 * 86_400_000_000_000L));
+      var metrics = new Metrics(1L, null, null, null, null, bounds, bounds);
+      table
+          .newAppend()
+          .appendFile(tables.dataFile(table, file).withMetrics(metrics).build())
+          .commit();
+      assertThat(tables.query("FROM t WHERE ts < '1971-01-01'")).hasSize(1);
+      assertThat(tables.filesRead("ts >= '2026-01-01'")).isZero();
+    }
+  }
+
+  @Test
   void aManifestHasOnlyTheMetricsThatItsTableAllows() {
     String row = "SELECT 'secret' AS a, 'secret' AS b, 'secret' AS c";
     try (var tables = new TestTable(folder)) {

@@ -310,7 +310,7 @@ public final class SnapshotReader {
     return values;
   }
 
-  private static Bounds boundsOf(DataFile file, Types.NestedField column, Type type) {
+  private Bounds boundsOf(DataFile file, Types.NestedField column, Type type) {
     if (type.nested()) {
       return Bounds.UNKNOWN;
     }
@@ -318,13 +318,15 @@ public final class SnapshotReader {
     if (nulls != null && nulls == file.recordCount()) {
       return Bounds.ALL_NULL;
     }
-    return TimeBounds.widened(
-        new Bounds(
-            IcebergTypes.bound(column, type, metric(file.lowerBounds(), column)),
-            IcebergTypes.bound(column, type, metric(file.upperBounds(), column)),
-            nulls == null || nulls != 0,
-            true),
-        type);
+    Bounds bounds =
+        TimeBounds.widened(
+            new Bounds(
+                IcebergTypes.bound(column, type, metric(file.lowerBounds(), column)),
+                IcebergTypes.bound(column, type, metric(file.upperBounds(), column)),
+                nulls == null || nulls != 0,
+                true),
+            type);
+    return history.hasImports() ? TimeBounds.orOfNanoseconds(bounds, type) : bounds;
   }
 
   private static <T> @Nullable T metric(@Nullable Map<Integer, T> byId, Types.NestedField column) {

@@ -43,6 +43,26 @@ final class TimeBounds {
         : stated;
   }
 
+  /**
+   * Bounds that also hold if an importer gave nanoseconds. No magnitude rules that out: a time in
+   * 2026 has the count of microseconds that one in January 1970 has of nanoseconds.
+   */
+  static Bounds orOfNanoseconds(Bounds bounds, Type type) {
+    if ((type.kind() == Type.Kind.TIMESTAMP || type.kind() == Type.Kind.TIME)
+        && !type.nanos()
+        && bounds.min() instanceof Literal.Exact min
+        && bounds.max() instanceof Literal.Exact max) {
+      long lower = min.value().longValueExact();
+      long upper = max.value().longValueExact();
+      return new Bounds(
+          Literal.of(type, Math.min(lower, Math.floorDiv(lower, 1000))),
+          Literal.of(type, Math.max(upper, Math.ceilDiv(upper, 1000))),
+          bounds.mayHaveNulls(),
+          true);
+    }
+    return bounds;
+  }
+
   private static boolean hasOwnUnit(BigInteger farthest, Type type) {
     double count = farthest.doubleValue();
     if (type.kind() == Type.Kind.TIME) {
