@@ -87,6 +87,13 @@ class SparkAnswersTest {
   }
 
   @Test
+  void secondsBeyondTheLastTimestampFailAndAreNotNull() {
+    assertThat(SparkRecord.SESSIONS)
+        .allSatisfy(
+            session -> assertThat(answer("CAST(1e300 AS TIMESTAMP)", session)).startsWith("fails"));
+  }
+
+  @Test
   void everyFunctionIsComparedAndInTheManual() throws IOException {
     SparkDialect spark = SparkRecord.SESSIONS.getFirst();
     String manual = Files.readString(Path.of("../docs/spark-functions.md"));

@@ -140,15 +140,22 @@ record SparkCasts(Mode mode, SparkDialect session) {
                       Arithmetic.multiply(
                           cast(value, Type.decimal(Type.MAX_PRECISION, from.scale())), MICROS),
                       Type.BIGINT)
-              : checked(
-                  "cast to whole",
-                  Type.BIGINT,
-                  Arithmetic.multiply(cast(value, Type.DOUBLE), MICROS));
+              : microsOf(cast(value, Type.DOUBLE));
       return Call.of(Function.REINTERPRET, to, micros);
     }
     return mode == Mode.LEGACY && from.equals(Type.DATE) && isNumeric(to)
         ? new Literal.Null(to)
         : null;
+  }
+
+  /**
+   * Without ANSI mode Spark gives its last timestamp for too many seconds, so null is no answer.
+   */
+  private Expr microsOf(Expr seconds) {
+    return mode == Mode.LEGACY
+        ? new SparkCasts(Mode.ANSI, session)
+            .microsOf(Build.onlyIf(Exprs.test(Function.IS_FINITE, seconds), seconds))
+        : checked("cast to whole", Type.BIGINT, Arithmetic.multiply(seconds, MICROS));
   }
 
   private @Nullable Expr ofInterval(Expr value, Type to) {
