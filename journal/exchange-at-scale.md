@@ -87,8 +87,8 @@ In one run on 220 machines (c74db447, which has other changes too), the second n
 ## Totals on 220 machines
 
 The same pool totalled 18 billion rows in 66 s, where 0.3.0 took 255, with its cores 44% busy. To read 1 MiB from each holder, the aggregate had only 512 splits for 440 slots.
-Each fetched 270 MB before it began, and the last 72 ran while most of the pool stood idle for about 10 s. Reads may now be as short as 256 KiB if that gives a slot up to four splits,
-which there would be 2,048. That quadruples the stage's messages, and **has not been timed.** The scan also paused twice, for 4 and 6 s, with almost nothing coming from the stores. Around the first pause, six workers were set aside
+Each fetched 270 MB before it began, and the last 72 ran while most of the pool stood idle for about 10 s. 07f4ff10 let reads be as short as 256 KiB if that gave a slot up to four splits,
+which there would be 2,048. **It was taken back untimed:** at 40 TB it cut reads to 110 KB, below the bound that `HugeJobTest` holds. The scan also paused twice, for 4 and 6 s, with almost nothing coming from the stores. Around the first pause, six workers were set aside
 because a store kept answering 429, so tasks probably waited for one overloaded store.
 
 On 30 machines the same commit took 35 s for totals and 30 s for the second night. So 220 reach only 53% and 51% of their speed, although a worker's own CPU for totals is no higher (15 s against 16).

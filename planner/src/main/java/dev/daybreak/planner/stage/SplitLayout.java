@@ -20,9 +20,6 @@ final class SplitLayout {
   /** What a split should take from each holder's disk, where it may lie in a few files. */
   private static final int LONG_READ_BYTES = 1 << 20;
 
-  /** The same, if longer reads would leave a slot too few splits to even out the stage's end. */
-  private static final int FAIR_READ_BYTES = 256 << 10;
-
   private static final double HOT_SPLITS = 2.5;
 
   private final Cutter cutter;
@@ -76,12 +73,7 @@ final class SplitLayout {
     // What a holder has of a large input is on its disk.
     double forLongReads =
         heldBytes > (double) Math.max(LONG_READ_BYTES, part.slotMemoryBytes())
-            ? Math.min(
-                slotShare,
-                Math.clamp(
-                    slotShare / SPLITS_PER_SLOT,
-                    micros * FAIR_READ_BYTES / heldBytes,
-                    micros * LONG_READ_BYTES / heldBytes))
+            ? Math.min(slotShare, micros * LONG_READ_BYTES / heldBytes)
             : 0;
     double toFitMemory =
         part.slotMemoryBytes() > 0 && bytes > 0
