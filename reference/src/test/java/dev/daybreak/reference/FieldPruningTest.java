@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,7 +45,19 @@ SELECT array_distinct(o.items).qty FROM t | id:void,items:array<struct<sku:strin
 SELECT o.id FROM (SELECT DISTINCT o FROM t) | id:int,items:array<struct<sku:string,qty:int>>,notes:map<string,struct<a:int,b:int>>
 """)
   void readsOnlyWhatCouldShow(String sql, String fields) {
-    var environment = new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), Language.SPARK);
+    assertReads(Language.SPARK, sql, fields);
+  }
+
+  @Test
+  void mapsThatAreConcatenatedAreReadWhole() {
+    assertReads(
+        Language.DUCKDB,
+        "SELECT map_concat(o.notes, o.notes) FROM t",
+        "id:void,items:void,notes:map<string,struct<a:int,b:int>>");
+  }
+
+  private static void assertReads(Language language, String sql, String fields) {
+    var environment = new Environment(Instant.EPOCH, ZoneOffset.UTC, Map.of(), language);
     Select select =
         SqlCompiler.compile(
             sql, Map.of("t", new TableSchema(List.of(new Field("o", ORDER)), 0)), environment);

@@ -112,7 +112,9 @@ final class MapFunctions {
     List<Expr> maps = Coercion.unify(IntStream.range(0, args.size()).mapToObj(args::map).toList());
     return Lambdas.let(
         NestedExprs.withoutNulls(
-            NestedExprs.array(Type.array(maps.getFirst().type().element()), maps)),
+            NestedExprs.array(
+                Type.array(maps.getFirst().type().element()),
+                maps.stream().map(NestedExprs::entries).toList())),
         known ->
             Build.onlyIf(
                 call(">", NestedExprs.length(known), Build.bigint(0)),
