@@ -39,3 +39,18 @@ on 30.
   silent. The cause is not known. Its aggregate had 512 splits for 440 slots, and a tail of 10 s.
 
 So the waits come first, and then two levels, which attack the CPU that is left.
+
+## One machine has become slower
+
+`bench/compare daybreak --rounds 1 --scale 0.6 --seed 77123`, in turn on an idle machine, with eight
+workers. Every answer was right.
+
+| | 62225b15 | e11e80ae |
+|---|---|---|
+| Clean, s | 8.9, 8.4, 8.9 | 10.8, 9.8, 10.4 |
+| With losses, s | 12.2, 10.8, 11.3 | 14.2, 13.7, 13.8 |
+| Workers' CPU in the clean night, s | 130, 121, 130 | 155, 143, 151 |
+| GB between workers in it | 4.1, 4.3, 4.0 | 3.2, 3.3, 3.3 |
+
+That is 17 and 22% slower, although fewer bytes move, and the cause is not yet known. So the gain
+of the 30 workers above may be that of their machines.

@@ -27,7 +27,8 @@ public record PinnedFile(
   }
 
   public boolean hasVersion() {
-    return !etag.isEmpty();
+    // Some stores list files without an ETag, which then is null.
+    return !"".equals(etag);
   }
 
   public boolean hasDeletes() {
