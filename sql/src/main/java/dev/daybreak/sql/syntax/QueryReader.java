@@ -23,6 +23,7 @@ import dev.daybreak.sql.grammar.SqlParser.SetOperatorContext;
 import dev.daybreak.sql.grammar.SqlParser.SimpleQueryContext;
 import dev.daybreak.sql.grammar.SqlParser.StarOptionContext;
 import dev.daybreak.sql.grammar.SqlParser.StringContext;
+import dev.daybreak.sql.grammar.SqlParser.TargetContext;
 import dev.daybreak.sql.grammar.SqlParser.WithContext;
 import dev.daybreak.sql.syntax.Expression.Aliased;
 import dev.daybreak.sql.syntax.Expression.AliasedColumns;
@@ -63,6 +64,17 @@ final class QueryReader {
         rest(
             rule.with() == null ? simple(rule.simpleQuery()) : term(rule.queryTerm()),
             rule.queryRest()));
+  }
+
+  /** The name of what a statement acts on. */
+  Name target(TargetContext rule) {
+    if (rule.path() != null) {
+      return terminals.path(rule.path());
+    }
+    terminals.require(Language.SPARK, rule, "IDENTIFIER");
+    return (Name)
+        exprs.calls.orName(
+            Invocation.function(Position.of(rule), "identifier", List.of(exprs.expr(rule.expr()))));
   }
 
   Query term(QueryTermContext rule) {

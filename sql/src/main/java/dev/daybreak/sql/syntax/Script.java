@@ -31,6 +31,7 @@ public record Script(
       if (query != null
           && !(statement instanceof Statement.Tuning
               || statement instanceof Statement.DropView
+              || statement instanceof RowChange
               || statement instanceof Statement.Command)) {
         throw text.unsupported(statement, "A statement after the job's query");
       }
@@ -49,6 +50,8 @@ public record Script(
           }
         }
         case Statement.Tuning _ -> {}
+        case RowChange.Unsupported change -> throw text.unsupported(change, change.name());
+        case CatalogStatement _ -> throw text.unsupported(statement, "A change of the catalog");
         case Statement.Command command -> throw text.unsupported(command, command.name());
         case Statement.Setting(var _, var name, var value) -> {
           SparkSettings before = settings;

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** What stands between two semicolons. */
 public sealed interface Statement extends Syntax
     permits Query,
+        RowChange,
+        CatalogStatement,
         Statement.Setting,
         Statement.Temporary,
         Statement.DropView,
@@ -48,7 +50,7 @@ public sealed interface Statement extends Syntax
   /**
    * A statement whose syntax is checked, but which no job can run.
    *
-   * @param name such as MERGE or CREATE TABLE
+   * @param name such as EXPLAIN
    */
   record Command(Position at, String name) implements Statement {}
 }

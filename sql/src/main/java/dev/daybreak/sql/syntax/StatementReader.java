@@ -11,7 +11,6 @@ import dev.daybreak.sql.grammar.SqlParser.DeclareContext;
 import dev.daybreak.sql.grammar.SqlParser.DropContext;
 import dev.daybreak.sql.grammar.SqlParser.SetContext;
 import dev.daybreak.sql.grammar.SqlParser.SetVariableContext;
-import dev.daybreak.sql.grammar.SqlParser.SimpleQueryContext;
 import dev.daybreak.sql.grammar.SqlParser.StatementContext;
 import dev.daybreak.sql.grammar.SqlParser.TypeContext;
 import dev.daybreak.sql.grammar.SqlParser.UncacheContext;
@@ -41,14 +40,14 @@ final class StatementReader {
 
   Statement statement(StatementContext rule) {
     Position at = Position.of(rule);
-    if (rule.queryTerm() != null) {
-      SimpleQueryContext simple = rule.queryTerm().simpleQuery();
-      return simple != null && !simple.insert().isEmpty()
-          ? new Statement.Command(at, "INSERT")
-          : queries.with(
-              rule.with(), queries.rest(queries.term(rule.queryTerm()), rule.queryRest()));
+    if (RowChangeReader.reads(rule)) {
+      return new RowChangeReader(terminals, queries).read(rule);
     }
-    ParserRuleContext command = rule.change() == null ? rule.command() : rule.change();
+    if (rule.queryTerm() != null) {
+      return queries.with(
+          rule.with(), queries.rest(queries.term(rule.queryTerm()), rule.queryRest()));
+    }
+    ParserRuleContext command = rule.command();
     return switch (command) {
       case SetContext set when set.getChildCount() > 1 -> setting(set);
       case CreateViewContext view

@@ -47,6 +47,8 @@ public final class SyntaxTrees {
               Statement.Tuning _ ->
               parts;
           case Script n -> parts.add(n.definitions()).add(n.query());
+          case RowChange n -> parts.add(n.parts());
+          case CatalogStatement n -> parts.add(n.parts());
           case Statement.View n -> parts.add(n.columns()).add(n.query());
           case Statement.Variable n -> parts.add(n.value());
           case Statement.ValueFunction n -> parts.addDefaults(n.parameters()).add(n.body());
