@@ -40,17 +40,21 @@ on 30.
 
 So the waits come first, and then two levels, which attack the CPU that is left.
 
-## One machine has become slower
+## On one machine
 
-`bench/compare daybreak --rounds 1 --scale 0.6 --seed 77123`, in turn on an idle machine, with eight
-workers. Every answer was right.
+`bench/compare daybreak --rounds 1 --scale 0.6`, in turn on an idle machine, with eight workers. Every answer was right.
 
-| | 62225b15 | e11e80ae |
-|---|---|---|
-| Clean, s | 8.9, 8.4, 8.9 | 10.8, 9.8, 10.4 |
-| With losses, s | 12.2, 10.8, 11.3 | 14.2, 13.7, 13.8 |
-| Workers' CPU in the clean night, s | 130, 121, 130 | 155, 143, 151 |
-| GB between workers in it | 4.1, 4.3, 4.0 | 3.2, 3.3, 3.3 |
+| s | 62225b15 | e11e80ae | 62225b15 again | db0c7c3a |
+|---|---|---|---|---|
+| Clean | 8.9, 8.4, 8.9 | 10.8, 9.8, 10.4 | 9.8, 8.3, 8.2 | 8.8, 8.2, 8.6 |
+| With losses | 12.2, 10.8, 11.3 | 14.2, 13.7, 13.8 | 12.8, 11.3, 11.2 | 11.7, 10.6, 10.3 |
 
-That is 17 and 22% slower, although fewer bytes move, and the cause is not yet known. So the gain
-of the 30 workers above may be that of their machines.
+The first race looked like a slowdown of a fifth, and a run to bisect it was too noisy to use. But e11e80ae had been built without the nodes' caches,
+with only a warning. Their training run very likely failed on the bug that db0c7c3a mends. `./check` now fails on such a build.
+The second race shows no gain beyond the noise, so that of the 30 workers above may be partly their machines'.
+
+## The next questions
+
+Several changes to the planner and the exchange came after c74db447, and the causes of the scans' pauses are not known.
+**Where do 220 workers wait on db0c7c3a, and what do a worker and the leader spend their CPU on meanwhile?** One machine has neither
+22 stores that refuse requests, nor the tunnels. The same two pools run it, with a profiler on two workers and the coordinators.

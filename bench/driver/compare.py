@@ -29,6 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--faults", nargs="*", default=["losses"], help="runs after each clean one: losses, pause, failover, or faults")
     add("--alone", action="store_true", help="run the jobs one after another")
     add("--store-latency-ms", type=int, default=0, help="added to every store request")
+    add("--store-tls", action="store_true", help="reach the store by HTTPS, as a real one is")
     add("--format", choices=["parquet", "csv"], default="parquet", help="of Daybreak's outputs")
     add("--keep-outputs", action="store_true", help="the last run's, in WORK/store0/outputs")
     add("--jdk17", default=spark_engine.JDK17, help="for Comet")
@@ -95,7 +96,11 @@ def main(args: argparse.Namespace) -> bool:
     machines = args.workers, 1, args.slots, args.memory, args.pool_cores, args.control_cores, args.port
     history = History(work / "runs.jsonl")
     earlier = len(history.all())
-    with local.started(work, local.Shape(Layout.LOOPBACK, *machines, store_latency_ms=args.store_latency_ms)) as pool:
+    certificate = str(work / "settings/store") if args.store_tls else None
+    shape = local.Shape(
+        Layout.LOOPBACK, *machines, store_latency_ms=args.store_latency_ms, store_certificate=certificate
+    )
+    with local.started(work, shape) as pool:
         installations = {name: pool.install(installation(name, work)) for name in args.engines}
         pool.load([f"{name}={recipe}" for name, recipe in recipes.items()])
         for name in args.engines * args.rounds:

@@ -17,7 +17,7 @@ from typing import Any
 from daybreak import DaybreakError
 from daybreak.connection import LeaderConnection, read_cluster_file
 
-from . import drills
+from . import certificates, drills
 from .engine import START_TIMEOUT_S, Engine, Outcome
 from .hostile import HostileTeam
 from .nights import Night
@@ -84,7 +84,8 @@ class Daybreak(Engine):
 
     def node_env(self) -> dict[str, str]:
         names = ("DAYBREAK_WORKER_OPTS", "DAYBREAK_COORDINATOR_OPTS")
-        return self.env | {name: " ".join([self.env.get(name, ""), *self.turn.options]).strip() for name in names}
+        options = [*certificates.jvm_options(self.pool), *self.turn.options]
+        return self.env | {name: " ".join([self.env.get(name, ""), *options]).strip() for name in names}
 
     def nodes(self) -> list[Node]:
         machine, turn = self.machine, self.turn

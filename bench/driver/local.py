@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import cgroups
+from . import certificates, cgroups
 from .daybreak_engine import make_credentials
 from .node import output_of
 from .pool import TOOL, Failure, Layout, Pool, Role
@@ -35,6 +35,7 @@ class Shape:
     link_mb_s: int = 0
     disk_bytes: int = 0
     store_latency_ms: int = 0
+    store_certificate: str | None = None
 
     def pool(self) -> Pool:
         """In namespaces each worker has cores of its own, while they last. On loopback they all share them."""
@@ -49,7 +50,7 @@ class Shape:
             own = [self.pool_cores[(place * self.slots + slot) % len(self.pool_cores)] for slot in range(self.slots)]
             cores[host] = self.pool_cores if self.layout == Layout.LOOPBACK else own
         shape = self.slots, self.memory, self.first_port, secrets.token_hex(16), cores, self.store_latency_ms
-        return Pool(self.layout, client, stores, coordinators, workers, *shape)
+        return Pool(self.layout, client, stores, coordinators, workers, *shape, self.store_certificate)
 
 
 def parse_cores(text: str) -> list[int]:
@@ -176,6 +177,7 @@ def started(folder: Path, shape: Shape) -> Iterator[LocalPool]:
             shutil.rmtree(leftover, ignore_errors=True)
             stack.callback(shutil.rmtree, leftover, ignore_errors=True)
         local.pool.write(local.settings)
+        certificates.make(local.pool)
         os.environ["DAYBREAK"] = str(local.install(TOOL))
         if shape.layout == Layout.NAMESPACES:
             if not cgroups.own_cgroup("memory"):

@@ -66,6 +66,8 @@ class Pool:
     secret: str
     cores: dict[str, list[int]] = field(default_factory=dict)
     store_latency_ms: int = 0
+    # The folder of the stores' certificate, if they serve HTTPS.
+    store_certificate: str | None = None
 
     @classmethod
     def read(cls, settings: Path) -> Self:

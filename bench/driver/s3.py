@@ -8,11 +8,12 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException, HTTPResponse
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from urllib.parse import quote, urlencode
 from xml.etree import ElementTree
 
+from . import certificates
 from .pool import Pool
 
 ACCESS_KEY, REGION = "night", "us-east-1"
@@ -56,7 +57,7 @@ class Bucket:
 
     def __init__(self, pool: Pool, host: str, name: str = BUCKET) -> None:
         self.secret, self.authority, self.name = pool.secret, f"{host}:{pool.store_port(host)}", name
-        self.own = threading.local()
+        self.own, self.tls = threading.local(), certificates.context(pool)
 
     def get(self, key: str) -> bytes | None:
         reply = self.call("GET", key)
@@ -122,10 +123,13 @@ class Bucket:
             time.sleep(0.1)
         raise OSError(f"{method} {self.authority}{path} gave {reply.status}: {problem[:300]!r}")
 
+    def connect(self) -> HTTPConnection:
+        if self.tls:
+            return HTTPSConnection(self.authority, timeout=TIMEOUT_S, blocksize=BLOCK_BYTES, context=self.tls)
+        return HTTPConnection(self.authority, timeout=TIMEOUT_S, blocksize=BLOCK_BYTES)
+
     def send(self, method: str, path: str, query: str, content: bytes | Path) -> HTTPResponse:
-        connection: HTTPConnection = vars(self.own).pop("connection", None) or HTTPConnection(
-            self.authority, timeout=TIMEOUT_S, blocksize=BLOCK_BYTES
-        )
+        connection: HTTPConnection = vars(self.own).pop("connection", None) or self.connect()
         headers = signed_headers(self.secret, method, self.authority, path, query)
         if isinstance(content, Path):
             with content.open("rb") as file:

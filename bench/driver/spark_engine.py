@@ -11,6 +11,7 @@ from collections.abc import Callable
 from functools import cached_property
 from pathlib import Path
 
+from . import certificates
 from .engine import START_TIMEOUT_S, Engine, Outcome
 from .nights import Night
 from .node import Node, output_of, tail
@@ -62,7 +63,7 @@ class Spark(Engine):
             "SPARK_CONF_DIR": str(SPARK_FILES),
             "SPARK_DAEMON_MEMORY": "256m",
             "SPARK_DAEMON_JAVA_OPTS": "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Dspark.master.rest.enabled=false",
-            "JAVA_TOOL_OPTIONS": f"-Djava.io.tmpdir={folder}",
+            "JAVA_TOOL_OPTIONS": " ".join([f"-Djava.io.tmpdir={folder}", *certificates.jvm_options(self.pool)]),
             "AWS_EC2_METADATA_DISABLED": "true",
         }
 

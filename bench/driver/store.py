@@ -27,7 +27,7 @@ def environment(pool: Pool) -> dict[str, str]:
     if pool.layout == Layout.LOOPBACK and not pool.store_latency_ms:
         endpoint = f"{pool.stores[0]}:{pool.port(Port.STORE)}"
     return dict(os.environ) | {
-        "AWS_ENDPOINT_URL": f"http://{endpoint}",
+        "AWS_ENDPOINT_URL": f"{'https' if pool.store_certificate else 'http'}://{endpoint}",
         "AWS_REGION": REGION,
         "AWS_ACCESS_KEY_ID": ACCESS_KEY,
         "AWS_SECRET_ACCESS_KEY": pool.secret,
@@ -48,6 +48,8 @@ def serving(machine: Machine) -> Iterator[Node]:
         # A small buffer keeps a request counted until its bytes have nearly all left.
         env |= {"MINIO_API_REQUESTS_MAX": "96", "MINIO_SEND_BUF_SIZE": "262144"}
     command = ["minio", "server", "--quiet", "--address", f"{machine.host}:{pool.store_port(machine.host)}", objects]
+    if pool.store_certificate:
+        command += ["--certs-dir", pool.store_certificate]
     server = Node(command, env, objects, machine.logs / f"minio-{machine.host}.log")
     server.start()
     try:

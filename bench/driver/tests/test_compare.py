@@ -11,11 +11,11 @@ from ..records import History
 
 
 class CompareTest(unittest.TestCase):
-    def test_a_workload_is_loaded_run_struck_metered_and_checked(self) -> None:
+    def test_a_workload_is_loaded_run_struck_metered_and_checked_over_https(self) -> None:
         work = Path(self.enterContext(tempfile.TemporaryDirectory()))
         cores = ",".join(map(str, os.sched_getaffinity(0)))
         pool = ["--workers=2", "--memory=1g", f"--pool-cores={cores}", f"--control-cores={cores}", "--port=7950"]
-        runs = ["--workload=deep", "--scale=0.002", "--rounds=1", "--faults", "wipe@0s"]
+        runs = ["--workload=deep", "--scale=0.002", "--rounds=1", "--store-tls", "--faults", "wipe@0s"]
         subprocess.run([CHECKOUT / "bench/compare", "daybreak", f"--work={work}", *pool, *runs], check=True)
 
         clean, struck = (run for run in History(work / "runs.jsonl").all() if run["scenario"] != "warm")
