@@ -27,7 +27,7 @@ public record PinnedFile(
   }
 
   public boolean hasVersion() {
-    // Some stores list files without an ETag, which then is null.
+    // 0.3.0 logged null for a file that its store listed without an ETag.
     return !"".equals(etag);
   }
 

@@ -10,6 +10,7 @@ import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** A range of one version of an object, and where its bytes go. */
@@ -19,7 +20,8 @@ record RangeRead(String url, String etag, long offset, byte[] into, int at, int 
   int send(Line line) throws IOException {
     S3Location location = S3Location.parse(url);
     String range = "bytes=" + offset + "-" + (offset + length - 1);
-    HttpExecuteResponse reply = line.plainGets().send(line, location, range, etag);
+    boolean byTime = Versions.isByTime(etag);
+    HttpExecuteResponse reply = byTime ? null : line.plainGets().send(line, location, range, etag);
     if (reply != null) {
       SdkHttpResponse head = reply.httpResponse();
       try (AbortableInputStream body = reply.responseBody().orElseThrow()) {
@@ -33,11 +35,13 @@ record RangeRead(String url, String etag, long offset, byte[] into, int at, int 
         GetObjectRequest.builder()
             .bucket(location.bucket())
             .key(location.key())
-            .ifMatch(etag)
+            .ifMatch(byTime ? null : etag)
             .range(range)
             .build();
     try (var body = line.s3().getObject(request)) {
-      return receive(body.response().eTag(), body.response().contentRange(), body);
+      GetObjectResponse head = body.response();
+      String sent = byTime ? Versions.of(head.eTag(), head.lastModified()) : head.eTag();
+      return receive(sent, head.contentRange(), body);
     } catch (S3Exception e) {
       if (e.statusCode() == 412 || e.statusCode() == 416 || S3Replies.isMissingKey(e)) {
         throw StoreException.changed(url);

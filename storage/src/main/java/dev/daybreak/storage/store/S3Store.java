@@ -77,7 +77,13 @@ final class S3Store implements ObjectStore {
   public List<ObjectInfo> list(String folderUrl, int limit) {
     S3Location at = S3Location.parse(folderUrl);
     return S3Listing.of((after, token) -> page(folderUrl, after, token), limit).stream()
-        .map(object -> new ObjectInfo(at.urlOf(object.key()), object.size(), object.eTag(), null))
+        .map(
+            object ->
+                new ObjectInfo(
+                    at.urlOf(object.key()),
+                    object.size(),
+                    Versions.of(object.eTag(), object.lastModified()),
+                    null))
         .toList();
   }
 

@@ -1,11 +1,25 @@
 package dev.daybreak.storage.store;
 
 import dev.daybreak.plan.table.PinnedFile;
+import java.time.Instant;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Tells one version of an input from another. */
 public final class Versions {
+  private static final String BY_TIME = "modified at ";
+
   private Versions() {}
+
+  /** S3Proxy has no ETag for a file that was put straight into its folder. */
+  static String of(@Nullable String etag, Instant modified) {
+    return etag == null ? BY_TIME + modified.getEpochSecond() : etag;
+  }
+
+  /** Whether the store cannot take this version as a condition. */
+  static boolean isByTime(@Nullable String version) {
+    return version != null && version.startsWith(BY_TIME);
+  }
 
   /** Describes one input as a listing would, whose versions of local files are finer than ETags. */
   public static Optional<ObjectInfo> pin(ObjectStore store, String url) {
