@@ -80,6 +80,7 @@ final class Nights {
   void runOne(int clients, int tableClients, Duration length)
       throws IOException, InterruptedException, ExecutionException {
     night++;
+    int brokenBefore = Promises.brokenBy(history.events()).size();
     history.add(new Fact.Note("night " + night));
     List<Customer> customers =
         IntStream.range(0, clients)
@@ -98,7 +99,10 @@ final class Nights {
     List<String> outputs = customers.stream().flatMap(one -> one.outputs().stream()).toList();
     settle(outputs);
     outputs.forEach(recorder::read);
-    awaitSweeps(tableJobs);
+    // The files of a lost table are never swept, and waiting for that would hold back the verdict.
+    if (Promises.brokenBy(history.events()).size() == brokenBefore) {
+      awaitSweeps(tableJobs);
+    }
     tableJobs.readAgain();
     // This night's faults must not have cost the last night's jobs either.
     recorder.audit(prefix(night - 1));
