@@ -66,18 +66,19 @@ class SparkTextTest {
 
   static Stream<String> refused() {
     return """
-      CREATE TABLE => CREATE TABLE IF NOT EXISTS a.b (x MAP<STRING, ARRAY<STRUCT<y: INT>>> NOT NULL COMMENT 'c') USING iceberg PARTITIONED BY (bucket(4, x), day INT) TBLPROPERTIES ('a' = 'b')
-      CREATE TABLE => create or replace table t stored as parquet as (select 1) union all (select 2)
       INSERT => WITH w AS (SELECT 1) INSERT OVERWRITE TABLE t PARTITION (day = 1, hub) SELECT * FROM w DISTRIBUTE BY 1
       INSERT => FROM t INSERT INTO a SELECT x WHERE x > 1 INSERT INTO b (y) SELECT y
       MERGE => MERGE INTO t USING (SELECT 1 k) s ON t.k = s.k WHEN MATCHED AND k > 1 THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT (k) VALUES (s.k) WHEN NOT MATCHED BY SOURCE THEN DELETE
       UPDATE => UPDATE t r SET r.n = aggregate(a, 0, (x, y) -> x + y) WHERE n IS NULL
       DELETE => SELECT 1; DELETE FROM t WHERE k IN (SELECT 1)
-      ALTER => ALTER TABLE t ADD COLUMNS (a DATE COMMENT 'b', c INT)
-      DROP => DROP TABLE IF EXISTS a.b PURGE
-      CALL => CALL system.expire_snapshots(table => 'a.b')
       Java => CREATE TEMPORARY FUNCTION f AS 'a.B'
-      TEMPORARY one => CREATE TEMP VIEW v (a INT) USING csv OPTIONS (path 'x')
+      format csv => CREATE TABLE t (a INT) USING csv
+      over files => CREATE EXTERNAL TABLE t (a INT) STORED AS PARQUET LOCATION '/a'
+      DEFAULT => ALTER TABLE t ADD COLUMN a INT DEFAULT 1
+      LOCATION => ALTER TABLE t ADD PARTITION (a = 1) LOCATION '/a'
+      Partition by => CREATE TABLE t (a DATE) PARTITIONED BY (weeks(a))
+      SHOW => SHOW GRANTS
+      anything but a query => CREATE TEMP VIEW v (a INT) USING csv OPTIONS (path 'x')
       spark.sql.legacy.timeParserPolicy => SET spark.sql.legacy.timeParserPolicy=LEGACY; SELECT 1
       after a view => CREATE TEMP VIEW v AS SELECT 1; SET TIME ZONE 'Asia/Tokyo'; SELECT 1
       after the job's query => SELECT 1; SELECT 2

@@ -8,21 +8,22 @@ grammar Sql;
 // Lexer gives a WORD the type of the keyword that it spells. UNIT is any of DAY, DAYS, HOUR and so on.
 tokens {
   ADD, AFTER, ALL, ALTER, ANALYZE, AND, ANTI, ANY, ARRAY, AS, ASC, ASOF, AT, BETWEEN, BOTH, BUCKETS, BY,
-  CACHE, CALL, CASCADE, CASE, CAST, CATALOG, CHANGE, CLEAR, CLUSTER, CLUSTERED, COLUMN, COLUMNS, COMMENT,
-  CONTAINS, CREATE, CROSS, CUBE, CURRENT, DATA, DATABASE, DBPROPERTIES, DECLARE, DEFAULT, DELETE, DELIMITED,
-  DESC, DESCRIBE, DETERMINISTIC, DIRECTORY, DISTINCT, DISTRIBUTE, DIV, DROP, ELSE, END, ESCAPE, EVOLUTION,
-  EXCEPT, EXCLUDE, EXISTS, EXPLAIN, EXTERNAL, EXTRACT, FALSE, FETCH, FIELD, FILTER, FIRST, FOLLOWING, FOR,
-  FORMAT, FROM, FULL, FUNCTION, GLOBAL, GROUP, GROUPING, HAVING, IDENTIFIER, IF, IGNORE, ILIKE, IN, INCLUDE,
-  INNER, INPUTFORMAT, INSERT, INTERSECT, INTERVAL, INTO, IS, ISNULL, JOIN, LAMBDA, LANGUAGE, LAST, LATERAL,
-  LAZY, LEADING, LEFT, LIKE, LIMIT, LOCAL, LOCATION, MAP, MATCHED, MATERIALIZED, MERGE, MINUS, MSCK, NAME,
-  NAMESPACE, NATURAL, NEXT, NOT, NOTNULL, NULL, NULLS, OFFSET, ON, ONLY, OPTIONS, OR, ORDER, ORDERED, OUTER,
-  OUTPUTFORMAT, OVER, OVERWRITE, PARTITION, PARTITIONED, PARTITIONS, PIVOT, PLACING, POSITION, POSITIONAL,
-  PRECEDING, PRECISION, PROPERTIES, PURGE, QUALIFY, RANGE, READS, RECOVER, RECURSIVE, REFRESH, REGEXP, RENAME,
-  REPAIR, REPLACE, RESET, RESPECT, RESTRICT, RETURN, RETURNS, RIGHT, RLIKE, ROLLUP, ROW, ROWS, SCHEMA, SELECT,
-  SEMI, SERDE, SERDEPROPERTIES, SET, SETS, SHOW, SIMILAR, SOME, SORT, SORTED, SOURCE, SQL, STORED, STRUCT,
-  SYMMETRIC, TABLE, TABLESAMPLE, TARGET, TBLPROPERTIES, TEMP, TEMPORARY, THEN, TIME, TO, TRAILING, TRUE,
+  CACHE, CALL, CASCADE, CASE, CAST, CATALOG, CATALOGS, CHANGE, CLEAR, CLUSTER, CLUSTERED, COLUMN, COLUMNS,
+  COMMENT, CONTAINS, CREATE, CROSS, CUBE, CURRENT, DATA, DATABASE, DATABASES, DBPROPERTIES, DECLARE, DEFAULT,
+  DELETE, DELIMITED, DESC, DESCRIBE, DETERMINISTIC, DIRECTORY, DISTINCT, DISTRIBUTE, DIV, DROP, ELSE, END,
+  ESCAPE, EVOLUTION, EXCEPT, EXCLUDE, EXISTS, EXPLAIN, EXTENDED, EXTERNAL, EXTRACT, FALSE, FETCH, FIELD,
+  FILTER, FIRST, FOLLOWING, FOR, FORMAT, FORMATTED, FROM, FULL, FUNCTION, FUNCTIONS, GLOBAL, GROUP, GROUPING,
+  HAVING, IDENTIFIER, IF, IGNORE, ILIKE, IN, INCLUDE, INNER, INPUTFORMAT, INSERT, INTERSECT, INTERVAL, INTO,
+  IS, ISNULL, JOIN, LAMBDA, LANGUAGE, LAST, LATERAL, LAZY, LEADING, LEFT, LIKE, LIMIT, LOCAL, LOCATION, MAP,
+  MATCHED, MATERIALIZED, MERGE, MINUS, MSCK, NAME, NAMESPACE, NAMESPACES, NATURAL, NEXT, NOT, NOTNULL, NULL,
+  NULLS, OF, OFFSET, ON, ONLY, OPTIONS, OR, ORDER, ORDERED, OUTER, OUTPUTFORMAT, OVER, OVERWRITE, PARTITION,
+  PARTITIONED, PARTITIONS, PIVOT, PLACING, POSITION, POSITIONAL, PRECEDING, PRECISION, PROPERTIES, PURGE,
+  QUALIFY, QUERY, RANGE, READS, RECOVER, RECURSIVE, REFRESH, REGEXP, RENAME, REPAIR, REPLACE, RESET, RESPECT,
+  RESTRICT, RETURN, RETURNS, RIGHT, RLIKE, ROLLUP, ROW, ROWS, SCHEMA, SCHEMAS, SELECT, SEMI, SERDE,
+  SERDEPROPERTIES, SET, SETS, SHOW, SIMILAR, SOME, SORT, SORTED, SOURCE, SQL, STORED, STRUCT, SYMMETRIC,
+  TABLE, TABLES, TABLESAMPLE, TARGET, TBLPROPERTIES, TEMP, TEMPORARY, THEN, TIME, TO, TRAILING, TRUE,
   TRUNCATE, TRY_CAST, TYPE, UNBOUNDED, UNCACHE, UNION, UNIT, UNKNOWN, UNPIVOT, UNSET, UPDATE, USE, USING,
-  VALUES, VAR, VARIABLE, VARYING, VIEW, WHEN, WHERE, WINDOW, WITH, WITHIN, WITHOUT, WRITE, ZONE
+  VALUES, VAR, VARIABLE, VARYING, VIEW, VIEWS, WHEN, WHERE, WINDOW, WITH, WITHIN, WITHOUT, WRITE, ZONE
 }
 
 @lexer::members {
@@ -61,7 +62,7 @@ command
   : CREATE (OR REPLACE)? (TEMP | TEMPORARY | EXTERNAL)? TABLE ifNotExists? target
     (LIKE path | '(' columnDefinitions ')')? tableOption* (AS? query)?                    # createTable
   | CREATE (OR REPLACE)? GLOBAL? (TEMP | TEMPORARY)? VIEW ifNotExists? target
-    ('(' name type? comment? (',' name type? comment?)* ')')? tableOption* (AS query)?    # createView
+    ('(' viewColumn (',' viewColumn)* ')')? tableOption* (AS query)?                      # createView
   | CREATE (OR REPLACE)? (TEMP | TEMPORARY)? FUNCTION ifNotExists? path
     ( AS string (USING word string (',' word string)*)?
     | '(' parameters=columnDefinitions? ')' (RETURNS (TABLE ('(' columns=columnDefinitions ')')? | type))?
@@ -70,7 +71,7 @@ command
   | ALTER (TABLE | VIEW | schema) target partition? alteration                            # alter
   | DROP (TEMP | TEMPORARY)? (TABLE | VIEW | FUNCTION | VARIABLE | schema) (IF EXISTS)? target
     (PURGE | CASCADE | RESTRICT)?                                                         # drop
-  | TRUNCATE TABLE target partition?                                                      # truncate
+  | TRUNCATE TABLE? target partition?                                                     # truncate
   | DECLARE (OR REPLACE)? (VAR | VARIABLE)? name type?? ((DEFAULT | '=') expr)?           # declare
   | SET (VAR | VARIABLE) (assignments | names '=' group)                                  # setVariable
   | SET ~';'*                                                                             # set
@@ -78,23 +79,37 @@ command
   | CACHE LAZY? TABLE target tableOption* (AS? query)?                                    # cache
   | (UNCACHE TABLE (IF EXISTS)? target | CLEAR CACHE)                                     # uncache
   | CALL path '(' arguments? ')'                                                          # procedure
-  | (RESET | SHOW | DESCRIBE | DESC | EXPLAIN | ANALYZE | REFRESH | MSCK | REPAIR | ADD | COMMENT)
-    ~';'*                                                                                 # utility
+  | COMMENT ON (TABLE | VIEW | COLUMN | schema) target IS (string | NULL)                 # commentOn
+  | SHOW ( what=CURRENT schema
+         | what=(COLUMNS | PARTITIONS) (IN | FROM)? target ((IN | FROM) target)?
+         | what=CREATE TABLE target
+         | what=TBLPROPERTIES target ('(' property ')')?
+         | ( what=(CATALOGS | SCHEMAS | DATABASES | NAMESPACES | TABLES | VIEWS)
+           | TABLE what=EXTENDED
+           | WORD? what=FUNCTIONS) ((IN | FROM) target)? (LIKE? string)?)                 # show
+  | (DESCRIBE | DESC)
+    ((schema | FUNCTION | TABLE)? (EXTENDED | FORMATTED)? target path? | QUERY? query)    # describe
+  | (ANALYZE | REFRESH | MSCK | REPAIR) ~';'*                                             # refresh
+  | (RESET | SHOW | EXPLAIN | ADD) ~';'*                                                  # utility
   ;
+viewColumn : name type? comment? ;
 alteration
-  : (ADD | REPLACE) (COLUMN | COLUMNS) ('(' columnDefinitions ')' | columnDefinitions)
-  | DROP (COLUMN | COLUMNS) (IF EXISTS)? paths (',' path)*
-  | RENAME (COLUMN path)? TO (partition | path)
+  : (ADD | DROP | REPLACE) PARTITION FIELD item (WITH item)?                              # partitionFields
+  | ADD ifNotExists? (partition (LOCATION string)?)+                                      # addPartitions
+  | DROP (IF EXISTS)? partition (',' partition)* PURGE?                                   # dropPartitions
+  | RECOVER PARTITIONS                                                                    # recoverPartitions
+  | (ADD | REPLACE) (COLUMN | COLUMNS)? ifNotExists?
+    ('(' columnDefinitions ')' | columnDefinitions)                                       # addColumns
+  | DROP (COLUMN | COLUMNS)? (IF EXISTS)? paths (',' path)*                               # dropColumns
+  | RENAME TO (partition | path)                                                          # renameTo
+  | RENAME COLUMN? path TO name                                                           # renameColumn
   | (ALTER | CHANGE) COLUMN? path
-    (TYPE type | (SET | DROP) NOT NULL | DROP DEFAULT | SET? columnOption | columnDefinition)
-  | (ADD | DROP | REPLACE) PARTITION FIELD item (WITH item)?
-  | ADD ifNotExists? (partition (LOCATION string)?)+
-  | DROP (IF EXISTS)? partition (',' partition)* PURGE?
-  | RECOVER PARTITIONS
-  | SET tableOption
-  | UNSET TBLPROPERTIES (IF EXISTS)? properties
-  | WRITE ORDERED BY orderItems
-  | AS query
+    ( (SET DATA)? TYPE type | DROP (NOT NULL | DEFAULT) | SET? columnOption
+    | columnDefinition)                                                                   # changeColumn
+  | SET tableOption                                                                       # setOption
+  | UNSET (TBLPROPERTIES | DBPROPERTIES | PROPERTIES) (IF EXISTS)? properties             # unsetProperties
+  | WRITE ORDERED BY orderItems                                                           # orderWrites
+  | AS query                                                                              # newQuery
   ;
 schema : SCHEMA | DATABASE | NAMESPACE ;
 target : IDENTIFIER '(' expr ')' | path ;
@@ -278,18 +293,19 @@ names : '(' name (',' name)* ','? ')' ;
 // The name of a function.
 plainWord
   : WORD | QUOTED_NAME | ADD | AFTER | ALTER | ANALYZE | ANTI | ARRAY | AT | BUCKETS | BY | CACHE | CALL
-  | CASCADE | CATALOG | CHANGE | CLEAR | CLUSTER | CLUSTERED | COLUMN | COLUMNS | COMMENT | CONTAINS
-  | CREATE | CURRENT | DATA | DATABASE | DBPROPERTIES | DECLARE | DEFAULT | DELETE | DELIMITED
-  | DESCRIBE | DETERMINISTIC | DIRECTORY | DISTRIBUTE | DIV | DROP | EVOLUTION | EXCLUDE | EXPLAIN
-  | EXTERNAL | FIELD | FILTER | FIRST | FORMAT | FUNCTION | GLOBAL | GROUPING | IDENTIFIER | IF | IGNORE
-  | INCLUDE | INPUTFORMAT | INSERT | INTO | ISNULL | LAMBDA | LANGUAGE | LAST | LAZY | LOCAL | LOCATION
-  | MAP | MATCHED | MATERIALIZED | MERGE | MINUS | MSCK | NAME | NAMESPACE | NEXT | NOTNULL | OPTIONS
-  | ORDERED | OUTPUTFORMAT | OVERWRITE | PARTITION | PARTITIONED | PARTITIONS | PLACING
-  | POSITIONAL | PRECISION | PROPERTIES | PURGE | RANGE | READS | RECOVER | REFRESH | REGEXP | RENAME
-  | REPAIR | REPLACE | RESET | RESPECT | RESTRICT | RETURN | RETURNS | ROW | ROWS | SCHEMA | SEMI | SERDE
-  | SERDEPROPERTIES | SET | SHOW | SORT | SORTED | SOURCE | SQL | STORED | STRUCT | TABLE | TARGET
-  | TBLPROPERTIES | TEMP | TEMPORARY | TIME | TRUNCATE | TYPE | UNCACHE | UNIT | UNKNOWN | UNSET
-  | UPDATE | USE | VAR | VARIABLE | VARYING | VIEW | WITHOUT | WRITE | ZONE
+  | CASCADE | CATALOG | CATALOGS | CHANGE | CLEAR | CLUSTER | CLUSTERED | COLUMN | COLUMNS | COMMENT
+  | CONTAINS | CREATE | CURRENT | DATA | DATABASE | DATABASES | DBPROPERTIES | DECLARE | DEFAULT
+  | DELETE | DELIMITED | DESCRIBE | DETERMINISTIC | DIRECTORY | DISTRIBUTE | DIV | DROP | EVOLUTION
+  | EXCLUDE | EXPLAIN | EXTENDED | EXTERNAL | FIELD | FILTER | FIRST | FORMAT | FORMATTED | FUNCTION
+  | FUNCTIONS | GLOBAL | GROUPING | IDENTIFIER | IF | IGNORE | INCLUDE | INPUTFORMAT | INSERT | INTO
+  | ISNULL | LAMBDA | LANGUAGE | LAST | LAZY | LOCAL | LOCATION | MAP | MATCHED | MATERIALIZED | MERGE
+  | MINUS | MSCK | NAME | NAMESPACE | NAMESPACES | NEXT | NOTNULL | OF | OPTIONS | ORDERED
+  | OUTPUTFORMAT | OVERWRITE | PARTITION | PARTITIONED | PARTITIONS | PLACING | POSITIONAL | PRECISION
+  | PROPERTIES | PURGE | QUERY | RANGE | READS | RECOVER | REFRESH | REGEXP | RENAME | REPAIR | REPLACE
+  | RESET | RESPECT | RESTRICT | RETURN | RETURNS | ROW | ROWS | SCHEMA | SCHEMAS | SEMI | SERDE
+  | SERDEPROPERTIES | SET | SHOW | SORT | SORTED | SOURCE | SQL | STORED | STRUCT | TABLE | TABLES
+  | TARGET | TBLPROPERTIES | TEMP | TEMPORARY | TIME | TRUNCATE | TYPE | UNCACHE | UNIT | UNKNOWN
+  | UNSET | UPDATE | USE | VAR | VARIABLE | VARYING | VIEW | VIEWS | WITHOUT | WRITE | ZONE
   ;
 // An alias without AS.
 word

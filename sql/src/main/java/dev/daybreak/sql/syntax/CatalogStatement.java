@@ -1,5 +1,7 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.table.TableEdit;
+import dev.daybreak.plan.table.Transform;
 import dev.daybreak.sql.syntax.Expression.Name;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +11,22 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CatalogStatement extends Statement {
   /** The queries and values in it, in written order. */
   default List<Syntax> parts() {
-    return List.of();
+    return switch (this) {
+      case CreateTable table when table.query != null -> List.of(table.query);
+      case CreateView view -> List.of(view.query);
+      case CreateFunction function -> List.of(function.definition);
+      case DescribeQuery describe -> List.of(describe.query);
+      case Call call -> List.copyOf(call.arguments);
+      default -> List.of();
+    };
+  }
+
+  /** What a name may stand for. */
+  enum Kind {
+    SCHEMA,
+    TABLE,
+    VIEW,
+    FUNCTION
   }
 
   /** What a CREATE does if the name is taken. */
@@ -19,7 +36,11 @@ public sealed interface CatalogStatement extends Statement {
     REPLACE
   }
 
-  /** Its columns are listed, those of another table, or those of its query. */
+  /**
+   * Its columns are listed, those of another table, or those of its query.
+   *
+   * @param properties with any COMMENT, as {@code comment}
+   */
   record CreateTable(
       Position at,
       Name name,
@@ -30,21 +51,92 @@ public sealed interface CatalogStatement extends Statement {
       Map<String, String> properties,
       @Nullable String location,
       @Nullable Query query)
-      implements CatalogStatement {
-    @Override
-    public List<Syntax> parts() {
-      return query == null ? List.of() : List.of(query);
-    }
-  }
+      implements CatalogStatement {}
 
   /** The name has several parts if it is that of a struct's field. */
   record ColumnDefinition(Name name, TypeName type, boolean required, @Nullable String comment) {}
 
+  /** A column, or a function of one. */
+  record PartitionField(Name column, Transform transform) {}
+
   /**
-   * A column, or a function of one.
+   * A stored view.
    *
-   * @param transform as Iceberg spells it, such as {@code identity}, {@code day} or {@code
-   *     bucket[16]}
+   * @param alters whether it is ALTER VIEW, which needs one and keeps its properties
+   * @param sql the text of its query
    */
-  record PartitionField(Name column, String transform) {}
+  record CreateView(
+      Position at,
+      Name name,
+      IfTaken ifTaken,
+      boolean alters,
+      List<ViewColumn> columns,
+      Map<String, String> properties,
+      Query query,
+      String sql)
+      implements CatalogStatement {}
+
+  record ViewColumn(Name name, @Nullable String comment) {}
+
+  /**
+   * A stored function.
+   *
+   * @param sql the text that follows its name
+   */
+  record CreateFunction(
+      Position at, Name name, IfTaken ifTaken, Statement.Temporary definition, String sql)
+      implements CatalogStatement {}
+
+  record CreateSchema(Position at, Name name, IfTaken ifTaken, Map<String, String> properties)
+      implements CatalogStatement {}
+
+  record Drop(Position at, Kind kind, Name name, boolean ifExists, boolean cascade)
+      implements CatalogStatement {}
+
+  record Rename(Position at, Kind kind, Name name, Name to) implements CatalogStatement {}
+
+  /** Its edits are made together. Only those of properties apply to a view or a schema. */
+  record Alter(Position at, Kind kind, Name name, List<Edit> edits) implements CatalogStatement {}
+
+  /** A {@link TableEdit}, or one whose type the dialect has yet to give a meaning. */
+  sealed interface Edit {
+    record Plain(TableEdit edit) implements Edit {}
+
+    record AddColumn(Name column, TypeName type, boolean required, boolean ifAbsent)
+        implements Edit {}
+
+    record ChangeType(Name column, TypeName type) implements Edit {}
+  }
+
+  /**
+   * A list of names, or of what one table has.
+   *
+   * @param in the schema or the table
+   * @param pattern of the names, or the key of a property
+   */
+  record Show(Position at, Shown what, @Nullable Name in, @Nullable String pattern)
+      implements CatalogStatement {}
+
+  enum Shown {
+    CATALOGS,
+    CURRENT_SCHEMA,
+    SCHEMAS,
+    TABLES,
+    TABLES_EXTENDED,
+    VIEWS,
+    FUNCTIONS,
+    COLUMNS,
+    PROPERTIES,
+    PARTITIONS,
+    CREATE_TABLE
+  }
+
+  /** A table's kind stands for a view's too. */
+  record Describe(Position at, Kind kind, Name name, boolean extended, @Nullable Name column)
+      implements CatalogStatement {}
+
+  record DescribeQuery(Position at, Query query) implements CatalogStatement {}
+
+  record Call(Position at, Name procedure, List<Expression> arguments)
+      implements CatalogStatement {}
 }

@@ -1,16 +1,22 @@
 package dev.daybreak.sql.syntax;
 
 import com.google.common.base.Ascii;
+import dev.daybreak.sql.grammar.SqlParser.AlterContext;
 import dev.daybreak.sql.grammar.SqlParser.CacheContext;
 import dev.daybreak.sql.grammar.SqlParser.ColumnDefinitionsContext;
+import dev.daybreak.sql.grammar.SqlParser.CommentOnContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateFunctionContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateSchemaContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateTableContext;
 import dev.daybreak.sql.grammar.SqlParser.CreateViewContext;
 import dev.daybreak.sql.grammar.SqlParser.DeclareContext;
+import dev.daybreak.sql.grammar.SqlParser.DescribeContext;
 import dev.daybreak.sql.grammar.SqlParser.DropContext;
+import dev.daybreak.sql.grammar.SqlParser.ProcedureContext;
+import dev.daybreak.sql.grammar.SqlParser.RefreshContext;
 import dev.daybreak.sql.grammar.SqlParser.SetContext;
 import dev.daybreak.sql.grammar.SqlParser.SetVariableContext;
+import dev.daybreak.sql.grammar.SqlParser.ShowContext;
 import dev.daybreak.sql.grammar.SqlParser.StatementContext;
 import dev.daybreak.sql.grammar.SqlParser.TypeContext;
 import dev.daybreak.sql.grammar.SqlParser.UncacheContext;
@@ -31,11 +37,13 @@ final class StatementReader {
   private final Terminals terminals;
   private final QueryReader queries;
   private final TypeReader types;
+  private final CatalogReader catalog;
 
   StatementReader(Terminals terminals) {
     this.terminals = terminals;
     this.queries = new QueryReader(terminals);
     this.types = new TypeReader(terminals);
+    this.catalog = new CatalogReader(terminals, queries);
   }
 
   Statement statement(StatementContext rule) {
@@ -53,16 +61,16 @@ final class StatementReader {
       case CreateViewContext view
           when (view.TEMP() != null || view.TEMPORARY() != null)
               && view.GLOBAL() == null
-              && view.type().isEmpty()
+              && view.viewColumn().stream().allMatch(column -> column.type() == null)
               && view.query() != null ->
           new Statement.View(
               at,
               name(view.target()),
-              view.name().stream().map(terminals::name).toList(),
+              view.viewColumn().stream().map(column -> terminals.name(column.name())).toList(),
               queries.query(view.query()));
       case CacheContext cache when cache.query() != null ->
           new Statement.View(at, name(cache.target()), List.of(), queries.query(cache.query()));
-      case CacheContext _, UncacheContext _ -> new Statement.Tuning(at);
+      case CacheContext _, UncacheContext _, RefreshContext _ -> new Statement.Tuning(at);
       case DropContext drop
           when drop.VIEW() != null && drop.target().getStart().equals(drop.target().getStop()) ->
           new Statement.DropView(at, name(drop.target()), drop.EXISTS() != null);
@@ -85,12 +93,29 @@ final class StatementReader {
           new Statement.Command(at, "A function in Java");
       case CreateFunctionContext function
           when function.TEMP() != null || function.TEMPORARY() != null ->
-          function(function);
-      case CreateFunctionContext _ -> new Statement.Command(at, "A function that is not TEMPORARY");
-      case CreateTableContext _ -> new Statement.Command(at, "CREATE TABLE");
+          function(function, name(function.path()));
+      case CreateFunctionContext function ->
+          catalog.createFunction(
+              function, function(function, terminals.path(function.path()).last()));
+      case CreateTableContext table -> catalog.createTable(table);
+      case CreateViewContext view
+          when view.TEMP() == null
+              && view.TEMPORARY() == null
+              && view.GLOBAL() == null
+              && view.viewColumn().stream().allMatch(column -> column.type() == null)
+              && view.query() != null ->
+          catalog.createView(view);
       case CreateViewContext _ ->
-          new Statement.Command(at, "A view other than a TEMPORARY one of a query");
-      case CreateSchemaContext _ -> new Statement.Command(at, "CREATE SCHEMA");
+          new Statement.Command(at, "A view that is GLOBAL, or of anything but a query");
+      case CreateSchemaContext schema -> catalog.createSchema(schema);
+      case DropContext drop
+          when drop.TEMP() == null && drop.TEMPORARY() == null && drop.VARIABLE() == null ->
+          catalog.drop(drop);
+      case AlterContext alter -> catalog.alter(alter);
+      case CommentOnContext comment -> catalog.comment(comment);
+      case ShowContext show -> catalog.show(show);
+      case DescribeContext describe -> catalog.describe(describe);
+      case ProcedureContext call -> catalog.call(call);
       case SetVariableContext _ -> new Statement.Command(at, "SET VARIABLE of several names");
       default -> new Statement.Command(at, Ascii.toUpperCase(command.getStart().getText()));
     };
@@ -118,19 +143,18 @@ final class StatementReader {
             written.substring(sign + 1).strip());
   }
 
-  private Statement function(CreateFunctionContext rule) {
+  private Statement.Temporary function(CreateFunctionContext rule, String name) {
     Position at = Position.of(rule);
     Expression body =
         rule.expr() == null
             ? new Subquery(Position.of(rule.bareQuery()), queries.query(rule.bareQuery()))
             : queries.exprs.expr(rule.expr());
     if (rule.TABLE() == null) {
-      return new Statement.ValueFunction(
-          at, name(rule.path()), slots(rule.parameters), type(rule.type()), body);
+      return new Statement.ValueFunction(at, name, slots(rule.parameters), type(rule.type()), body);
     }
     if (body instanceof Subquery rows) {
       return new Statement.TableFunction(
-          at, name(rule.path()), slots(rule.parameters), slots(rule.columns), rows.query());
+          at, name, slots(rule.parameters), slots(rule.columns), rows.query());
     }
     throw terminals
         .text()

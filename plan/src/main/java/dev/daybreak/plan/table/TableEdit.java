@@ -1,0 +1,40 @@
+package dev.daybreak.plan.table;
+
+import dev.daybreak.plan.Type;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One change to a table's definition. A path names a column, or a field of a struct in one. */
+public sealed interface TableEdit {
+  record AddColumn(List<String> path, Type type, boolean required, boolean ifAbsent)
+      implements TableEdit {}
+
+  record DropColumn(List<String> path, boolean ifExists) implements TableEdit {}
+
+  record RenameColumn(List<String> path, String name) implements TableEdit {}
+
+  record ChangeType(List<String> path, Type type) implements TableEdit {}
+
+  record AllowNulls(List<String> path) implements TableEdit {}
+
+  record CommentColumn(List<String> path, @Nullable String comment) implements TableEdit {}
+
+  /** With no column to follow, it becomes the first. */
+  record MoveColumn(List<String> path, @Nullable String after) implements TableEdit {}
+
+  record AddPartitionField(String column, Transform transform, @Nullable String name)
+      implements TableEdit {}
+
+  /** With the identity, it may be named as the field instead of as its column. */
+  record DropPartitionField(String column, Transform transform) implements TableEdit {}
+
+  record SetProperties(Map<String, String> values) implements TableEdit {}
+
+  record UnsetProperties(List<String> keys) implements TableEdit {}
+
+  /** Asks the table's writers for this order within their files. */
+  record OrderWrites(List<Key> keys) implements TableEdit {}
+
+  record Key(String column, boolean descending, boolean nullsFirst) {}
+}

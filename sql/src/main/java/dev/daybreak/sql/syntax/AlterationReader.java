@@ -1,0 +1,163 @@
+package dev.daybreak.sql.syntax;
+
+import dev.daybreak.plan.table.TableEdit;
+import dev.daybreak.sql.grammar.SqlParser.AddColumnsContext;
+import dev.daybreak.sql.grammar.SqlParser.AlterationContext;
+import dev.daybreak.sql.grammar.SqlParser.ChangeColumnContext;
+import dev.daybreak.sql.grammar.SqlParser.ColumnDefinitionContext;
+import dev.daybreak.sql.grammar.SqlParser.ColumnOptionContext;
+import dev.daybreak.sql.grammar.SqlParser.DropColumnsContext;
+import dev.daybreak.sql.grammar.SqlParser.ItemContext;
+import dev.daybreak.sql.grammar.SqlParser.OrderWritesContext;
+import dev.daybreak.sql.grammar.SqlParser.PartitionFieldsContext;
+import dev.daybreak.sql.grammar.SqlParser.RenameColumnContext;
+import dev.daybreak.sql.grammar.SqlParser.SetOptionContext;
+import dev.daybreak.sql.grammar.SqlParser.UnsetPropertiesContext;
+import dev.daybreak.sql.syntax.CatalogStatement.ColumnDefinition;
+import dev.daybreak.sql.syntax.CatalogStatement.Edit;
+import dev.daybreak.sql.syntax.CatalogStatement.PartitionField;
+import dev.daybreak.sql.syntax.Expression.Name;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+
+/** Reads one clause of ALTER, as edits of a definition. */
+final class AlterationReader {
+  private final Terminals terminals;
+  private final QueryReader queries;
+  private final TableOptions options;
+  private final List<Edit> edits = new ArrayList<>();
+
+  private AlterationReader(Terminals terminals, QueryReader queries) {
+    this.terminals = terminals;
+    this.queries = queries;
+    options = new TableOptions(terminals, queries, List.of());
+  }
+
+  static List<Edit> edits(AlterationContext rule, Terminals terminals, QueryReader queries) {
+    var reader = new AlterationReader(terminals, queries);
+    reader.read(rule);
+    return reader.edits;
+  }
+
+  private void read(AlterationContext clause) {
+    switch (clause) {
+      case AddColumnsContext rule when rule.ADD() != null ->
+          rule.columnDefinitions()
+              .columnDefinition()
+              .forEach(column -> addColumn(column, rule.ifNotExists() != null));
+      case AddColumnsContext rule ->
+          throw refusal(rule, "REPLACE COLUMNS (write ADD COLUMNS and DROP COLUMNS)");
+      case DropColumnsContext rule ->
+          Stream.concat(
+                  terminals.paths(rule.paths()).stream(), rule.path().stream().map(terminals::path))
+              .forEach(name -> add(new TableEdit.DropColumn(name.parts(), rule.EXISTS() != null)));
+      case RenameColumnContext rule ->
+          add(
+              new TableEdit.RenameColumn(
+                  terminals.path(rule.path()).parts(), terminals.word(rule.name())));
+      case ChangeColumnContext rule -> changeColumn(rule);
+      case PartitionFieldsContext rule -> partitionFields(rule);
+      case SetOptionContext rule -> {
+        if (rule.tableOption().properties() == null && rule.tableOption().comment() == null) {
+          throw refusal(rule, "A change of a table's place or format");
+        }
+        add(
+            new TableEdit.SetProperties(
+                new TableOptions(terminals, queries, List.of(rule.tableOption())).properties));
+      }
+      case UnsetPropertiesContext rule ->
+          add(new TableEdit.UnsetProperties(options.keys(rule.properties())));
+      case OrderWritesContext rule -> orderWrites(rule);
+      default -> throw refusal(clause, "A change of one partition");
+    }
+  }
+
+  private void addColumn(ColumnDefinitionContext rule, boolean ifAbsent) {
+    ColumnDefinition column = options.column(rule);
+    edits.add(new Edit.AddColumn(column.name(), column.type(), column.required(), ifAbsent));
+    rule.columnOption().stream()
+        .filter(option -> option.NOT() == null)
+        .forEach(option -> option(column.name(), option));
+  }
+
+  private void changeColumn(ChangeColumnContext rule) {
+    Name column = terminals.path(rule.path());
+    if (rule.type() != null) {
+      edits.add(new Edit.ChangeType(column, new TypeReader(terminals).type(rule.type())));
+    } else if (rule.columnOption() != null) {
+      option(column, rule.columnOption());
+    } else if (rule.NULL() != null) {
+      add(new TableEdit.AllowNulls(column.parts()));
+    } else if (rule.columnDefinition() != null) {
+      // Hive's form gives the column a new name and type at once.
+      ColumnDefinition changed = options.column(rule.columnDefinition());
+      edits.add(new Edit.ChangeType(column, changed.type()));
+      rule.columnDefinition().columnOption().forEach(option -> option(column, option));
+      add(new TableEdit.RenameColumn(column.parts(), changed.name().last()));
+    } else {
+      throw refusal(rule, "A column's DEFAULT");
+    }
+  }
+
+  private void option(Name column, ColumnOptionContext rule) {
+    if (rule.comment() != null) {
+      add(new TableEdit.CommentColumn(column.parts(), options.comment(rule.comment())));
+    } else if (rule.FIRST() != null || rule.AFTER() != null) {
+      add(
+          new TableEdit.MoveColumn(
+              column.parts(), rule.name() == null ? null : terminals.word(rule.name())));
+    } else {
+      throw refusal(
+          rule, rule.NOT() == null ? "A column's DEFAULT" : "NOT NULL for a column that has rows");
+    }
+  }
+
+  private void partitionFields(PartitionFieldsContext rule) {
+    if ((rule.REPLACE() != null) != (rule.WITH() != null)) {
+      throw terminals.text().malformed(Position.of(rule), "REPLACE and WITH go together here.");
+    }
+    if (rule.ADD() == null) {
+      PartitionField old = fieldOf(rule.item(0));
+      add(new TableEdit.DropPartitionField(old.column().last(), old.transform()));
+    }
+    if (rule.DROP() == null) {
+      ItemContext item = rule.item().getLast();
+      PartitionField field = fieldOf(item);
+      add(
+          new TableEdit.AddPartitionField(
+              field.column().last(),
+              field.transform(),
+              item.anyName() == null ? null : terminals.word(item.anyName())));
+    }
+  }
+
+  private PartitionField fieldOf(ItemContext rule) {
+    return options.partitionField(queries.exprs.expr(rule.expr()));
+  }
+
+  private void orderWrites(OrderWritesContext rule) {
+    List<TableEdit.Key> keys = new ArrayList<>();
+    for (var item : rule.orderItems().orderItem()) {
+      if (item.expr() == null || !(queries.exprs.expr(item.expr()) instanceof Name column)) {
+        throw refusal(item, "An order by anything but columns");
+      }
+      boolean descending = item.DESC() != null;
+      keys.add(
+          new TableEdit.Key(
+              column.toString(),
+              descending,
+              item.NULLS() == null ? !descending : item.FIRST() != null));
+    }
+    add(new TableEdit.OrderWrites(keys));
+  }
+
+  private void add(TableEdit edit) {
+    edits.add(new Edit.Plain(edit));
+  }
+
+  private RuntimeException refusal(ParserRuleContext rule, String what) {
+    return terminals.text().unsupported(Position.of(rule), what);
+  }
+}
