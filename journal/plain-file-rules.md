@@ -32,6 +32,32 @@ The cost is that a table of statistics whose corner is a true total needs declar
 The second read of a large file stops once the last row's label has been seen above and every sum is a hundred times its number. A ledger whose
 running sums swing that far in every column, with subtotals labelled as its total is, would pass.
 
+### Totals with no label, or above other figures
+
+That rule still summed `,165`, `Overall,165`, and `Total,165` above `Average,55`. More words and places would never have ended. So the sum is now the evidence, in any of the
+last eleven rows with a number, and a label only lowers how much of it is needed: none beside a label, four terms and digits together beside a gap, and three of each otherwise.
+
+Refusing every sum beside a gap was not built, because a query's groups end in their null key, and `a,1`, `b,1`, `,2` is an everyday count. Each cell is of 10,000 seeded files with one column of amounts.
+
+| Rows | Amounts up to | Clean, refused | Clean with a null key last, refused | With a total and no label, refused |
+|---|--:|--:|--:|--:|
+| 3 or 4 | 10 | 0 | 94 | 8,182 |
+| | 100 | 0 | 35 | 9,986 |
+| | 10,000 | 0 | 1 | 10,000 |
+| 5 to 30 | 10 | 0 | 2 | 10,000 |
+| | 100 | 0 | 1 | 10,000 |
+| | 10,000 | 0 | 0 | 10,000 |
+
+A scan keeps a file's first 11 and last 22 rows. A row that its neighbours already outweigh is no total, so a clean file is seldom read again, and then only until its sums pass the row.
+
+Three shapes stay data, since clean files have the same bytes often enough that refusing them would be the greater harm:
+
+- Short sums, such as `Oslo,2`, `Lyon,4`, `,6`, and under an unknown label round ones, such as 100, 200, 300, 600.
+- Subtotals with no grand total. That is how a table of statistics is published, with a `Total` for each country, and its readers filter on that value.
+- Under an unknown label, a sum with negative terms. To look for it, every ledger would have to be read twice.
+
+### Titles
+
 A title was known by a colon or a gap, and a usual name. Now a record of words above a column of numbers is enough, and so
 `name,size`, `ann,large`, `bob,5`, `cy,7` needs `header=true`. The look goes 100 records down, so that a column of mixed codes seldom passes for numbers.
 

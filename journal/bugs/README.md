@@ -267,6 +267,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A total below one row, rounded rows or subtotals was summed with them](total-row-counts-twice.md)
 - [A last row `Total,Total` below subtotals was summed with them](total-shares-subtotals-label.md)
 - [A last row of totals doubled a sum](total.md)
+- [A total with no label, or above a mean, counted twice](total-without-label.md)
 - [A total below subtotals was summed if its amounts stood left of the labels](total-with-amount-first.md)
 - [trim and upper hid a stand-in for null](trim-counts-doubtful-nulls.md)
 - [TRIM with FROM left other spaces](trim-with-from.md)

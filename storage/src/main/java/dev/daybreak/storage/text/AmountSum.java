@@ -1,6 +1,7 @@
 package dev.daybreak.storage.text;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class AmountSum {
   private long amounts;
   private long terms;
   private boolean hasWords;
+  private boolean hasNegatives;
+  private boolean varies;
 
   AmountSum(String decimalMark) {
     this.decimalMark = decimalMark;
@@ -48,6 +51,8 @@ final class AmountSum {
     sum = sum.add(amount);
     amounts++;
     if (amount.signum() != 0) {
+      varies |= terms > 0 && amount.compareTo(latestTerm) != 0;
+      hasNegatives |= amount.signum() < 0;
       latestTerm = amount;
       terms++;
     }
@@ -75,6 +80,38 @@ final class AmountSum {
                 .max(total.abs().multiply(FLOAT_ERROR))
             : BigDecimal.ZERO;
     return total.subtract(sum).abs().compareTo(rounding.max(TOLERANCE)) <= 0;
+  }
+
+  /** Whether the value is the mean, to as many decimals as it has, of amounts that differ. */
+  boolean averages(String value) {
+    return terms() > 1
+        && varies
+        && amountOf(value) instanceof BigDecimal mean
+        && sum.divide(BigDecimal.valueOf(amounts), mean.scale(), RoundingMode.HALF_UP)
+                .subtract(mean)
+                .abs()
+                .compareTo(TOLERANCE)
+            <= 0;
+  }
+
+  /** Whether further amounts could bring the sum to the value, if none is negative. */
+  boolean mayGrowTo(String value) {
+    return !hasWords
+        && !hasNegatives
+        && amountOf(value) instanceof BigDecimal total
+        && sum.compareTo(total.add(total.multiply(MAX_ROUNDING))) <= 0;
+  }
+
+  /** How many digits the value has, from the first that is not zero. */
+  int digitsOf(String value) {
+    return amountOf(value) instanceof BigDecimal amount ? amount.precision() : 0;
+  }
+
+  /** As {@link #digitsOf}, but for trailing zeros: round numbers often add up by chance. */
+  int significantDigitsOf(String value) {
+    return amountOf(value) instanceof BigDecimal amount
+        ? amount.stripTrailingZeros().precision()
+        : 0;
   }
 
   /** Whether the value is no amount, or the sum is already a hundred times as large. */

@@ -7,15 +7,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.daybreak.plan.table.TextOptions;
 import dev.daybreak.storage.source.MalformedException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +27,8 @@ final class CsvRecords implements Records {
   /** Blank lines or a footer may put the end of a file in the piece after that of its total. */
   private static final int MAX_FOOTER_BYTES = 4096;
 
-  /** A total, and a footer of ten rows. */
-  private static final int TAIL_ROWS = 11;
+  /** Those that may be a total, and as many above, which mostly show that they are none. */
+  private static final int TAIL_ROWS = 2 * EdgeRows.EDGE_ROWS;
 
   private final TextFile file;
   private final long end;
@@ -55,8 +54,13 @@ final class CsvRecords implements Records {
   /** Whether this piece has yet to show that the file is not all empty rows. The first one does. */
   private boolean seeksRealRow;
 
-  /** The text of the file's first record that is not empty. Null until the first piece finds it. */
-  private @Nullable String first;
+  /** The texts of the file's first records that are not empty. Only the first piece has any. */
+  private final List<String> head = new ArrayList<>();
+
+  private final int headRows;
+
+  /** How many records so far are not empty. */
+  private long filledRows;
 
   /** The texts of the last records so far that are not empty. */
   private final Deque<String> tail = new ArrayDeque<>();
@@ -76,7 +80,7 @@ final class CsvRecords implements Records {
     this.file = file;
     this.end = end;
     this.text = text;
-    first = start == 0 ? null : "";
+    headRows = start == 0 ? EdgeRows.EDGE_ROWS : 0;
     TextWindow top = start == 0 ? text : file.open(0, 0, TextFile.USUAL_BLOCK_BYTES);
     try {
       header = CsvHeader.read(file, top);
@@ -161,8 +165,9 @@ final class CsvRecords implements Records {
               store(cells, rows++);
             }
             if (!endsEmpty) {
-              if (first == null) {
-                first = textOf(text.position(), next);
+              if (head.size() < headRows
+                  && (head.isEmpty() || next - text.position() <= MAX_FOOTER_BYTES)) {
+                head.add(textOf(text.position(), next));
               }
               tailStarts[filled % TAIL_ROWS] = text.position();
               tailEnds[filled++ % TAIL_ROWS] = next;
@@ -205,6 +210,7 @@ final class CsvRecords implements Records {
   }
 
   private void keepTail(int filled) {
+    filledRows += filled;
     for (int row = Math.max(0, filled - TAIL_ROWS); row < filled; row++) {
       String record = textOf(tailStarts[row % TAIL_ROWS], tailEnds[row % TAIL_ROWS]);
       if (record.length() > MAX_FOOTER_BYTES) {
@@ -218,29 +224,39 @@ final class CsvRecords implements Records {
 
   /** A sample sees all rows only of a short file. */
   private void checkEdges() {
-    if (first != null) {
-      EdgeRows.judgeFirst(file, fieldsOf(first));
+    boolean isLast = end == Long.MAX_VALUE || text.offset() >= file.file().size();
+    if (headRows > 0 && isLast && filledRows == tail.size()) {
+      EdgeRows.judgeAll(file, tail.stream().map(this::fieldsOf).toList());
+      return;
     }
-    if (end == Long.MAX_VALUE
-        || endsEmpty
-        || file.file().size() - text.offset() <= MAX_FOOTER_BYTES) {
-      for (String record : tail.reversed()) {
-        List<String> fields = fieldsOf(record);
-        EdgeRows.judgeLast(file, fields);
-        if (!EdgeRows.mayBeFooter(fields) && fields.size() == names.length) {
-          break;
-        }
-      }
+    EdgeRows.judgeFirst(file, head.stream().map(this::fieldsOf).toList());
+    if (isLast || endsEmpty || file.file().size() - text.offset() <= MAX_FOOTER_BYTES) {
+      EdgeRows.judgeLast(file, tail.stream().map(this::fieldsOf).toList());
     }
   }
 
-  /** A quoted delimiter gives too many, which still show whether the record has a label. */
+  /** Stripped, and without their quotes. */
   private List<String> fieldsOf(String record) {
     CsvDialect dialect = header.dialect();
-    String unquoted = record.replace(Character.toString(dialect.quote()), "");
-    return Stream.of(unquoted.split(Pattern.quote(Character.toString(dialect.delimiter())), -1))
-        .map(String::strip)
-        .toList();
+    List<String> fields = new ArrayList<>();
+    var field = new StringBuilder();
+    boolean quoted = false;
+    for (int i = 0; i < record.length(); i++) {
+      char next = record.charAt(i);
+      if (next == dialect.quote()) {
+        quoted = !quoted && (field.toString().isBlank() || record.charAt(i - 1) == next);
+      } else if (quoted && next == dialect.escape()) {
+        i++;
+      } else if (next == dialect.delimiter() && !quoted) {
+        fields.add(field.toString().strip());
+        field.setLength(0);
+      } else {
+        field.append(next);
+      }
+    }
+    fields.add(field.toString().strip());
+    fields.replaceAll(value -> file.options().nullText().contains(value) ? "" : value);
+    return fields;
   }
 
   private void check(int recordEnd) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -15,9 +16,12 @@ import java.util.stream.Stream;
 /**
  * Follows the rows of a report, to tell whether the next one is their total.
  *
- * <p>A total has a label such as {@code Total} or {@code All}, and a number that sums the rows of
- * one kind. Rows are of one kind if they have labels in the same columns: the ordinary rows have
- * none, and each level of subtotals is a kind of its own. Fields are stripped, and a null is empty.
+ * <p>A total has a number that sums the rows of one kind. Rows are of one kind if they have labels,
+ * such as {@code Total} or {@code All}, in the same columns: the ordinary rows have none, and each
+ * level of subtotals is a kind of its own. Fields are stripped, and a null is empty.
+ *
+ * <p>Numbers also add up by chance. So the less a row looks like a total, the longer its sum must
+ * be: any will do beside a label, and {@code Overall,165} needs three terms and three digits.
  */
 final class TotalRow {
   /** As spreadsheets write it in English, German, French, Spanish, Italian and Dutch. */
@@ -29,6 +33,16 @@ final class TotalRow {
   private static final Pattern OTHER_LABEL =
       Pattern.compile("(?i)all|.+ (total|result)|total .+|sub-?(total.*|sum)");
 
+  private static final Pattern MEAN =
+      Pattern.compile(
+          "(?iu)(average|avg\\.?|mean|mittelwert|durchschnitt|moyenne|promedio|media|gemiddelde):?");
+
+  /** Digits and terms together, of a sum beside a gap: all but the likes of 2 + 4 = 6. */
+  private static final int MIN_LENGTH_BESIDE_GAP = 4;
+
+  /** Terms, and also significant digits, of a sum in a row that looks like any other. */
+  private static final int MIN_LENGTH_UNMARKED = 3;
+
   /** Labels in more ways than this are ordinary values, and further kinds are not added up. */
   private static final int MAX_KINDS = 16;
 
@@ -37,6 +51,12 @@ final class TotalRow {
 
   /** By the columns that have labels. */
   private final Map<BitSet, Rows> kinds = new LinkedHashMap<>();
+
+  /** Rows with empty fields, by their columns. Subtotals with no label are among them. */
+  private final Map<BitSet, Rows> gapped = new LinkedHashMap<>();
+
+  /** The columns that some row has left empty. */
+  private final BitSet optional = new BitSet();
 
   /** For a report whose other labels are all ordinary values. */
   private final Rows all;
@@ -60,11 +80,12 @@ final class TotalRow {
 
     /** Whether one of the row's numbers is a sum that passes the test. */
     boolean anyComesTo(List<String> row, Predicate<AmountSum> test) {
+      return any(row, (sum, field) -> test.test(sum) && sum.comesTo(field));
+    }
+
+    boolean any(List<String> row, BiPredicate<AmountSum, String> test) {
       return IntStream.range(0, width)
-          .anyMatch(
-              i ->
-                  columns.get(i).stream()
-                      .anyMatch(sum -> test.test(sum) && sum.comesTo(row.get(i))));
+          .anyMatch(i -> columns.get(i).stream().anyMatch(sum -> test.test(sum, row.get(i))));
     }
 
     boolean allComeTo(List<String> row) {
@@ -76,15 +97,8 @@ final class TotalRow {
           .allMatch(i -> columns.get(i).stream().anyMatch(sum -> sum.comesTo(row.get(i))));
     }
 
-    /** If the fields are too many, any of them may be any column's. */
-    boolean areFarBeyond(List<String> fields) {
-      return IntStream.range(0, width)
-          .allMatch(
-              i ->
-                  fields.subList(i, i + 1 + fields.size() - width).stream()
-                      .allMatch(
-                          field ->
-                              columns.get(i).stream().allMatch(sum -> sum.isFarBeyond(field))));
+    boolean areFarBeyond(List<String> row) {
+      return !any(row, (sum, field) -> !sum.isFarBeyond(field));
     }
   }
 
@@ -94,18 +108,47 @@ final class TotalRow {
     all = new Rows();
   }
 
-  /** Whether the row has a label and a number, as any total does. */
-  static boolean resembles(List<String> row) {
+  /** Whether the row has a label and a number. */
+  static boolean isLabelled(List<String> row) {
     return !labelsOf(row).isEmpty() && row.stream().anyMatch(field -> Look.of(field).isMeasure());
   }
 
   private static BitSet labelsOf(List<String> row) {
     var labels = new BitSet();
     for (int i = 0; i < row.size(); i++) {
-      labels.set(
-          i, TOTAL.matcher(row.get(i)).matches() || OTHER_LABEL.matcher(row.get(i)).matches());
+      labels.set(i, isLabel(row.get(i)));
     }
     return labels;
+  }
+
+  private static boolean isLabel(String field) {
+    return TOTAL.matcher(field).matches()
+        || OTHER_LABEL.matcher(field).matches()
+        || MEAN.matcher(field).matches();
+  }
+
+  /** Whether both rows have labels, and the same ones. */
+  static boolean shareLabels(List<String> one, List<String> other) {
+    BitSet labels = labelsOf(one);
+    return !labels.isEmpty()
+        && labels.equals(labelsOf(other))
+        && labels.stream().allMatch(i -> one.get(i).equals(other.get(i)));
+  }
+
+  private static BitSet gapsOf(List<String> row) {
+    var gaps = new BitSet();
+    for (int i = 0; i < row.size(); i++) {
+      gaps.set(i, row.get(i).isEmpty());
+    }
+    return gaps;
+  }
+
+  /** Whether the row has only numbers, and leaves a column empty that all others have filled. */
+  private boolean hasGapForLabel(List<String> row) {
+    BitSet gaps = gapsOf(row);
+    gaps.andNot(optional);
+    return !gaps.isEmpty()
+        && row.stream().allMatch(field -> field.isEmpty() || AmountSum.isAmount(field));
   }
 
   private static boolean saysTotal(List<String> row) {
@@ -117,17 +160,60 @@ final class TotalRow {
     if (kinds.size() < MAX_KINDS || labels.isEmpty() || kinds.containsKey(labels)) {
       kinds.computeIfAbsent(labels, _ -> new Rows()).add(row);
     }
+    BitSet gaps = gapsOf(row);
+    optional.or(gaps);
+    if (!gaps.isEmpty() && (gapped.size() < MAX_KINDS || gapped.containsKey(gaps))) {
+      gapped.computeIfAbsent(gaps, _ -> new Rows()).add(row);
+    }
     sawTotal = sawTotal || (!labels.isEmpty() && saysTotal(row));
     if (!sawTotal) {
       all.add(row);
     }
   }
 
-  /** Whether this row is the total of those that were added. */
-  boolean matches(List<String> row) {
-    if (kinds.isEmpty() || !resembles(row)) {
+  /**
+   * Whether this row is the total of those that were added.
+   *
+   * @param atEdge whether no row with a number lies beyond it
+   */
+  boolean matches(List<String> row, boolean atEdge) {
+    if (kinds.isEmpty()) {
       return false;
     }
+    if (isLabelled(row) && row.stream().noneMatch(MEAN.asMatchPredicate())) {
+      return matchesLabelled(row);
+    }
+    if (hasGapForLabel(row)) {
+      int length = MIN_LENGTH_BESIDE_GAP + (atEdge ? 0 : 1);
+      BiPredicate<AmountSum, String> test =
+          (sum, field) -> isLong(sum, field, length) && sum.comesTo(field);
+      return ordinaryRows().any(row, test)
+          || (atEdge && gapped.values().stream().anyMatch(rows -> rows.any(row, test)));
+    }
+    return ordinaryRows()
+        .any(
+            row,
+            (sum, field) ->
+                sum.terms() >= MIN_LENGTH_UNMARKED
+                    && sum.significantDigitsOf(field) >= MIN_LENGTH_UNMARKED
+                    && sum.comesTo(field));
+  }
+
+  /** Whether this row is labelled as the mean of those that were added, and is it. */
+  boolean isMean(List<String> row) {
+    return !kinds.isEmpty()
+        && row.stream().anyMatch(MEAN.asMatchPredicate())
+        && ordinaryRows()
+            .any(
+                row,
+                (sum, field) -> isLong(sum, field, MIN_LENGTH_BESIDE_GAP) && sum.averages(field));
+  }
+
+  private static boolean isLong(AmountSum sum, String field, int length) {
+    return sum.terms() > 1 && sum.terms() + sum.digitsOf(field) >= length;
+  }
+
+  private boolean matchesLabelled(List<String> row) {
     // The file's only Total is unlikely to be an ordinary value, so less evidence will do.
     boolean onlyTotal = !sawTotal && saysTotal(row);
     Predicate<AmountSum> amounts = sum -> onlyTotal || !sum.mayBeIds();
@@ -139,16 +225,25 @@ final class TotalRow {
   }
 
   /**
-   * Whether the rows so far show a last one to be ordinary, so that the rest need not be read: its
-   * labels are usual in their columns, and its numbers are far too small.
+   * Whether some of a file's other rows show this one to be ordinary, so that the rest need not be
+   * read. With a label, that must be usual in its columns, and the numbers far too small. With
+   * neither a label nor a gap, it is enough that the sums have passed them.
    */
-  boolean rulesOut(List<String> lastFields) {
-    BitSet labels = labelsOf(lastFields);
-    boolean usual =
-        lastFields.size() == width
-            ? kinds.containsKey(labels)
-            : kinds.keySet().stream().anyMatch(kind -> !kind.isEmpty());
-    return usual && lastFields.size() >= width && ordinaryRows().areFarBeyond(lastFields);
+  boolean rulesOut(List<String> row) {
+    if (row.size() != width || kinds.isEmpty()) {
+      return false;
+    }
+    if (isLabelled(row)) {
+      return kinds.containsKey(labelsOf(row)) && ordinaryRows().areFarBeyond(row);
+    }
+    if (hasGapForLabel(row)) {
+      return ordinaryRows().areFarBeyond(row);
+    }
+    return !ordinaryRows()
+        .any(
+            row,
+            (sum, field) ->
+                sum.mayGrowTo(field) && sum.significantDigitsOf(field) >= MIN_LENGTH_UNMARKED);
   }
 
   private Rows ordinaryRows() {

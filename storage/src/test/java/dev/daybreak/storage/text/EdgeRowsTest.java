@@ -13,6 +13,7 @@ import dev.daybreak.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AfterEach;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The second read of a file whose last row may be a total. */
 class EdgeRowsTest {
-  private static final List<String> LAST = List.of("All", "9");
+  private static final List<List<String>> LAST = List.of(List.of("All", "9"));
 
   private final TaskContext task = new MemoryPool(64 << 20, 1).openTask(Path.of("unused"));
   @TempDir private Path folder;
@@ -53,17 +54,19 @@ class EdgeRowsTest {
   }
 
   @Test
-  void isNotMadeForARowWithNoLabel() throws IOException {
+  void isNotMadeForRowsLikeTheirNeighbours() throws IOException {
     TextFile file = fileOf("hub,n\nOslo,1\nLyon,9\n");
     Files.delete(folder.resolve("a.csv"));
-    assertThatCode(() -> EdgeRows.judgeLast(file, List.of("Lyon", "9"))).doesNotThrowAnyException();
+    List<List<String>> rows = Collections.nCopies(22, List.of("Lyon", "951"));
+    assertThatCode(() -> EdgeRows.judgeLast(file, rows)).doesNotThrowAnyException();
+    assertThatCode(() -> EdgeRows.judgeFirst(file, rows)).doesNotThrowAnyException();
   }
 
   @Test
   void endsEarlyIfTheLabelIsAUsualValue() throws IOException {
     TextFile file = fileOf("hub,n\n" + "Oslo,1\nAll,2\n".repeat(400_000) + "a,torn,line\nAll,9\n");
     assertThatCode(() -> EdgeRows.judgeLast(file, LAST)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> EdgeRows.judgeLast(file, List.of("All", "400000")))
+    assertThatThrownBy(() -> EdgeRows.judgeLast(file, List.of(List.of("All", "400000"))))
         .hasMessageContaining("3 fields");
   }
 }

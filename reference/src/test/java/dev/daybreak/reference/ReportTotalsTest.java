@@ -1,0 +1,124 @@
+package dev.daybreak.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.plan.table.TextOptions;
+import dev.daybreak.storage.store.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A report's total is refused by its sum, whatever its label is and whatever follows it. */
+class ReportTotalsTest {
+  private static final String ABOVE = "total of the rows above";
+
+  @TempDir Path folder;
+
+  /** The lines have spaces between them. */
+  private int count(String lines) throws IOException {
+    Path table = Files.writeString(folder.resolve("a.csv"), lines.replace(' ', '\n'));
+    Path output = folder.resolve("out.csv");
+    Files.deleteIfExists(output);
+    Reference.run(
+        "SELECT count(kg) FROM t",
+        Map.of("t", new TableSpec(table.toString(), null, List.of(), List.of(), TextOptions.NONE)),
+        output.toString(),
+        ObjectStores.fromEnvironment(),
+        Reference.Options.defaults().withPool(1, 1, 64 << 20));
+    return Integer.parseInt(Files.readAllLines(output).getLast());
+  }
+
+  private void assertRefused(String lines, String cause) {
+    assertThatThrownBy(() -> count(lines))
+        .isInstanceOf(JobException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hub,kg Oslo,100 Lyon,65 ,165",
+        "hub,kg Oslo,10 Lyon,20 ,30",
+        "hub,kg Oslo,1 Lyon,2 Rome,3 ,6",
+        "kg,hub 100,Oslo 65,Lyon 165,",
+        "id,kg 1,100 2,-65 ,35",
+        "day,hub,kg,mean 2026-01-01,Oslo,100,2.5 2026-01-02,Lyon,65,3.5 ,,165,3.0",
+        "region,hub,kg N,Oslo,4 N,Oulu,6 N,,10 S,Rome,20 S,,20 ,,30",
+        "hub,kg Oslo,100 Lyon,65 Total,165 Average,82.5",
+        "hub,kg Oslo,165 Total,165 Average,165",
+        "hub,kg Oslo,2 Lyon,4 Total,6 Count,2 Max,4",
+        "hub,kg Oslo,100 Lyon,65 ,165 Average,82.5",
+        "hub,kg Oslo,100 Lyon,65 Subtotal,165 Tax,33 Due,198",
+        "hub,kg Oslo,100 Lyon,40 Rome,25 Overall,165",
+        "kg 100 40 25 165"
+      })
+  void aTotalIsRefused(String lines) {
+    assertRefused(lines, ABOVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ",400001",
+        "Overall,400001",
+        "Total,400001 Average,1 Count,400001",
+        ",400001 Printed,2026",
+        "\"Oslo,Lyon\",400001"
+      })
+  void alsoBeyondTheSample(String end) {
+    assertRefused("hub,kg " + "Kristiansand,1 ".repeat(400_001) + end, ABOVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {123, 400_001})
+  void alsoAtTheTop(int rows) {
+    for (String label : List.of("", "World")) {
+      String top = "hub,kg %s,%d ".formatted(label, rows);
+      assertRefused(top + "Kristiansand,1 ".repeat(rows) + "Average,1", "total of the rows below");
+    }
+  }
+
+  @Test
+  void soIsTheMeanThatIsLeftOnceItIsRemoved() {
+    assertRefused("hub,kg Oslo,100 Lyon,65 Average,82.5", "mean of the rows above");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hub,kg Oslo,1 Lyon,1 ,2",
+        "hub,kg Oslo,100 Lyon,65 ,166",
+        "hub,kg Oslo,10 Lyon,20 ,30 Rome,7",
+        "hub,note,kg Oslo,a,100 Lyon,b,65 Rome,,165",
+        "hub,kg Oslo,1111 Lyon,2222 Rome,3333",
+        "hub,kg Oslo,100 Lyon,200 Rome,300 Bern,600",
+        "grade,year,kg Good,2026,30 Poor,2026,20 Average,2026,50"
+      })
+  void sumsThatChanceExplainsAreData(String lines) throws IOException {
+    assertThat(count(lines)).isEqualTo(lines.split(" ").length - 1);
+  }
+
+  @Test
+  void randomGroupsWithANullKeyAreData() throws IOException {
+    var random = new Random(1);
+    for (int file = 0; file < 100; file++) {
+      int rows = random.nextInt(5, 30);
+      var lines = new StringBuilder("hub,n,kg");
+      for (int row = 1; row <= rows; row++) {
+        String hub = row < rows ? "hub" + row : "";
+        lines.append(" %s,%d,%d".formatted(hub, random.nextInt(20), random.nextInt(5000)));
+      }
+      assertThat(count(lines.toString())).isEqualTo(rows);
+    }
+  }
+}
