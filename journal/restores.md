@@ -17,7 +17,7 @@ A job then guessed whether its table had been rebuilt, from the parents of the m
    Any other leader records the log's version in its first testimony, and later testimonies carry it on. It takes no further call to the store.
 2. **Each job from before then looks at its output at once,** and does not pin, commit or end until it has. If it finds its output, it has succeeded.
 3. **A table proves that there was no commit** only if it is the table that the job was submitted to, with every snapshot or every receipt since.
-   If there was no table then, its first snapshot must be of a job that the log shows to have pinned its input for that table.
+   If there was no table then, its first snapshot must be of a job that [pinned its input before this one could have published](#a-winner-or-a-rebuilder).
    In a catalog, no table that the job [noted as its own](creating-in-a-catalog.md) may be unaccounted for, either.
    A lost reply needs the same proof. Without it the job ends as `OUTCOME_UNKNOWN`.
 
@@ -30,10 +30,22 @@ the table's property `daybreak.receipts`, which keeps 100. A job pins the newest
 the pinned one and lacks the job, it has not. If the list has been cut short or removed, the snapshots decide as before. This needs no record of how far the list was pruned, and no sequence
 numbers, which format 1 lacks. Jobs of 0.3.0 pinned no receipt, so they rely on none. It assumes that nobody sets the property back to an older value.
 
+## A winner, or a rebuilder
+
+A job may have created its table, and finds one that another job of the pool began. That job won a race, or the table was deleted and it made it again from a copy of the rows.
+At first any job that had pinned its input for the table counted as a winner, which doubled the rows in the second case.
+
+The table cannot tell the two apart, but the order of the log can. Input is immutable once it is pinned, so a job that pinned before this one could have published has none of its rows.
+The log keeps both moments (`LoggedJob.pinnedAt`, `exposedAt`). A job can have published from its first decision to commit, or from the first cold start that it lived through,
+which the leader logs before it pins anything. The witness's last cold start would not do: one more restart would put the rebuilder before it.
+
+A winner that pinned later gives `OUTCOME_UNKNOWN`. That needs a doubt, and no client can do better, since the calls, the files and the log are the same in both histories.
+A job that may only create its table adds no rows in either, and fails as `OUTPUT_EXISTS`.
+
 ## What it costs
 
 After all coordinators have been stopped together, and so after any restart of a pool that has one, an unfinished job ends as `OUTCOME_UNKNOWN` if its table
-has been dropped, or created by an outsider, since its submission. So does one that is cancelled while its output is out of reach for 10 s.
+has been dropped, or created by an outsider or by a job from after the restart, since its submission. So does one that is cancelled while its output is out of reach for 10 s.
 In 0.3.0 those were plain ends, and wrong after images. A restart of one coordinator at a time costs nothing, provided that the log grows in between.
 
 ## Options that lost
@@ -54,8 +66,8 @@ After the restore the pool reads the same bytes in both, so it acts alike in bot
   which would be lost or restored in its turn; the credentials' folder is each machine's own, and may be read-only.
 - **An output that was published and then removed without trace is published again.** Otherwise no unfinished job could publish after a power cut.
   A bucket with versioning keeps a trace, and the first look now finds it. In 0.3.0 such a job looked only before it failed, and so published again.
-  A table that loses all trace of its creation, and is then rebuilt by a job that the pool remembers, is such a case too: that job cannot be told from the winner of a race.
-  That takes a restore and the deletion of the table's folder or, at a path, a lost reply and the deletion of its versions by hand.
+  So it is with a new table whose folder was deleted: the job writes its rows again if there is no table, or one that a job older than its own commit began.
+  Whoever also adds a saved copy of those rows to that table has them twice, whichever comes first.
 - **The key of a job that was submitted after the backup is free.** Only the output can remember it. An object refuses a second job by being there.
   A table's snapshot now holds a digest of the key and the request, so a retry that would add the rows again fails, and names the first job
   (`RestoredJobTest.aKeyThatARestoreHasFreedAddsNoRowsTwice`). Once that snapshot has expired, nothing is left to tell.

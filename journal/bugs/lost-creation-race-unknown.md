@@ -11,7 +11,7 @@ Two jobs were committing to one new table when every coordinator lost its disk. 
 The [fix for rebuilt tables](restored-append-doubles-rebuilt-table.md) took any manifest list of the job's whose parent is not in the table for a commit to a dropped one. A lost try at a creation has no parent.
 
 ## Fix
-The pool's log tells the two apart where [the winner is its own job](../restores.md). If an outsider won, the outcome is rightly unknown.
+The pool's log tells the two apart where [the winner is its own job, and pinned its input in time](../restores.md#a-winner-or-a-rebuilder). If an outsider won, the outcome is rightly unknown.
 
 ## Why it stayed open in 0.3.0
 At a path, a list with no parent was no longer counted (de0883e7), since a drop there takes the list with it. A tester then deleted only a table's versions, rebuilt it

@@ -91,6 +91,7 @@ final class JobRun implements Commit.Context {
   private final JobFigures figures;
   private final Usage usage;
   private final boolean inheritedLocalTable;
+  private final long restoredUpTo;
   private Phase phase;
   private boolean admitted;
   private Deadlines.Earliest deadlines = Deadlines.Earliest.NONE;
@@ -111,6 +112,7 @@ final class JobRun implements Commit.Context {
             && IcebergUrl.is(job.output())
             && ObjectStores.isLocal(IcebergUrl.place(job.output()));
     this.id = job.id();
+    this.restoredUpTo = restoredUpTo;
     this.leader = leader;
     this.phase = job.ending() == null ? new Phase.Waiting() : new Phase.Ended(null);
     this.calls = new JobCalls(leader);
@@ -279,7 +281,7 @@ final class JobRun implements Commit.Context {
         cleanup.openLogged();
       }
       case Change.CommitDecided _, Change.UploadDropped _ -> commit.uploadChanged(logged());
-      case Change.Pinned _, Change.Ended _, Change.Cleaned _ -> {}
+      case Change.Pinned _, Change.Exposed _, Change.Ended _, Change.Cleaned _ -> {}
     }
   }
 
@@ -333,7 +335,8 @@ final class JobRun implements Commit.Context {
       case BlockingCall.Unsettled unsettled ->
           calls.retry(commit.afterUnsettled(job.upload(), call, unsettled), unsettled.cause());
       case BlockingCall.MustAbort mustAbort -> commit.mustAbort(mustAbort);
-      case BlockingCall.BegunBy(String other) when isRival(other, job) ->
+      case BlockingCall.BegunBy(String other)
+          when CreationRace.isLostTo(leader.log().find(other), job, restoredUpTo) ->
           commit.lostRaceTo(other, job, call);
       case BlockingCall.Vanished _, BlockingCall.BegunBy _
           when call instanceof BlockingCall.Recall ->
@@ -352,18 +355,6 @@ final class JobRun implements Commit.Context {
       restoreCheck.foundNone(false);
     }
     commit.unpublished(upload, result, held.hasCancel());
-  }
-
-  /**
-   * Whether the log shows that the other job pinned its input for the same table. One that a
-   * restore has left unpinned may have read this job's rows, in the time that is forgotten.
-   */
-  private boolean isRival(String other, LoggedJob job) {
-    return leader.log().find(other) instanceof LoggedJob rival
-        && (rival.input() != null || rival.query() != null || rival.startedAt() != null)
-        && rival.action() instanceof Action.WriteTable theirs
-        && job.action() instanceof Action.WriteTable own
-        && theirs.table().equals(own.table());
   }
 
   /** Fails the job if it has yet to pin a table there. Links are judged only when it pins. */

@@ -161,6 +161,7 @@ public final class LeaderCore {
     runs.values().stream()
         .filter(run -> run.logged().ending() == null && !run.logged().steps().isEmpty())
         .forEach(loading::add);
+    CreationRace.exposures(log, restoredUpTo).forEach(host::propose);
     tellLoading();
     openAtMicros = now.micros() + PLANS_PATIENCE_MICROS;
     forecasts = new Forecasts(log, runs, pool);

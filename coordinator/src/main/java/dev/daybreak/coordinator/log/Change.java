@@ -98,6 +98,9 @@ public sealed interface Change {
       @JsonSetter(nulls = Nulls.AS_EMPTY) boolean afterDoubt)
       implements OfJob {}
 
+  /** A restore may have forgotten that the job published, at any time after this version. */
+  record Exposed(String job, long version) implements OfJob {}
+
   /** The decision to publish these parts. It wins over any later cancellation. */
   record CommitDecided(String job, int attempt, List<String> etags) implements OfJob {}
 

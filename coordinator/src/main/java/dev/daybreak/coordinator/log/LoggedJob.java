@@ -3,6 +3,7 @@ package dev.daybreak.coordinator.log;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.daybreak.api.JobState;
 import dev.daybreak.api.Rows;
 import dev.daybreak.api.Submission;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number its place in the order of submission
  * @param version the log's version when this last changed
+ * @param pinnedAt the log's version by which its input was pinned
+ * @param exposedAt the log's version after which its output may have been published: that of its
+ *     first decision to commit, or of the first cold start that it lived through
  */
 public record LoggedJob(
     long number,
@@ -29,12 +33,24 @@ public record LoggedJob(
     @Nullable Instant startedAt,
     Upload upload,
     @Nullable Ending ending,
-    boolean cleaned) {
+    boolean cleaned,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long pinnedAt,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long exposedAt) {
+
+  /** Notes the first version that shows each, also of a job that an older release stored. */
+  public LoggedJob {
+    if (pinnedAt == null && (query != null || input != null || startedAt != null)) {
+      pinnedAt = version;
+    }
+    if (exposedAt == null && upload.committing()) {
+      exposedAt = version;
+    }
+  }
 
   static LoggedJob of(Change.Submitted submitted, long version) {
     Upload upload = Upload.first(submitted.replaces());
     return new LoggedJob(
-        version, version, submitted, null, null, List.of(), null, upload, null, false);
+        version, version, submitted, null, null, List.of(), null, upload, null, false, null, null);
   }
 
   public String id() {
@@ -100,7 +116,9 @@ public record LoggedJob(
             null,
             submitted.result());
     Ending end = requireNonNull(ending).withoutProfile();
-    return new LoggedJob(number, now, kept, query, input, steps, startedAt, upload, end, cleaned);
+    return new LoggedJob(
+        number, now, kept, query, input, steps, startedAt, upload, end, cleaned, pinnedAt,
+        exposedAt);
   }
 
   /** The job after a change, or null if the change has come too late. */
@@ -108,7 +126,8 @@ public record LoggedJob(
     if (ending != null) {
       return change instanceof Change.Cleaned && !cleaned
           ? new LoggedJob(
-              number, now, submitted, null, input, List.of(), startedAt, upload, ending, true)
+              number, now, submitted, null, input, List.of(), startedAt, upload, ending, true,
+              pinnedAt, exposedAt)
           : null;
     }
     return switch (change) {
@@ -124,7 +143,9 @@ public record LoggedJob(
                   startedAt,
                   upload,
                   null,
-                  false)
+                  false,
+                  pinnedAt,
+                  exposedAt)
               : null;
       case Change.Stepped stepped ->
           query != null && stepped.number() == steps.size() ? withStep(stepped, now) : null;
@@ -132,6 +153,7 @@ public record LoggedJob(
           attempt == upload.attempt() && upload.id() == null
               ? with(upload.opened(id, afterDoubt), now)
               : null;
+      case Change.Exposed(_, long after) -> exposedAt == null ? exposed(after, now) : null;
       case Change.CommitDecided(_, int attempt, List<String> etags) ->
           attempt == upload.attempt() && upload.id() != null && !upload.publishable()
               ? with(upload.decided(etags), now)
@@ -159,16 +181,26 @@ public record LoggedJob(
     List<Blob> longer = Stream.concat(steps.stream(), Stream.of(stepped.step())).toList();
     Instant started = requireNonNullElse(startedAt, stepped.at());
     return new LoggedJob(
-        number, now, submitted, query, input, longer, started, upload, null, false);
+        number, now, submitted, query, input, longer, started, upload, null, false, pinnedAt,
+        exposedAt);
   }
 
   private LoggedJob with(Upload next, long now) {
-    return new LoggedJob(number, now, submitted, query, input, steps, startedAt, next, null, false);
+    return new LoggedJob(
+        number, now, submitted, query, input, steps, startedAt, next, null, false, pinnedAt,
+        exposedAt);
+  }
+
+  private LoggedJob exposed(long after, long now) {
+    return new LoggedJob(
+        number, now, submitted, query, input, steps, startedAt, upload, null, false, pinnedAt,
+        after);
   }
 
   private LoggedJob ended(Ending how, long now) {
     Upload closed = upload.closed(how.state() == JobState.SUCCEEDED);
     return new LoggedJob(
-        number, now, submitted, query, input, steps, startedAt, closed, how, false);
+        number, now, submitted, query, input, steps, startedAt, closed, how, false, pinnedAt,
+        exposedAt);
   }
 }

@@ -546,12 +546,15 @@ class TableCommitTest {
               return real.get();
             });
     var world = new World(leaderStore, store, root.resolve("world0/state"));
+    if (own) {
+      world.hangs = call -> call.job().equals("rival") && !(call instanceof BlockingCall.Pin);
+      submit(world, "rival", mode);
+    }
     submit(world, JOB, mode);
     world.runUntil(() -> filesOfJob().stream().anyMatch(url -> url.contains("-snap-")));
     down.set(false);
     if (own) {
       world.hangs = call -> call.job().equals(JOB);
-      submit(world, "rival", mode);
       world.runUntil(() -> world.reported.containsKey("rival"));
       world.hangs = _ -> false;
     } else {
@@ -616,6 +619,62 @@ class TableCommitTest {
     world.run(100);
     FakeTable.append(store, table, "rebuilder");
     world.workerIsUp(true);
+    world.settle();
+    assertThat(seen()).containsExactly("rebuilder");
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+  }
+
+  /** A second cold start finds the rebuilder in the log, like any job from before it. */
+  @ParameterizedTest
+  @CsvSource({
+    "APPEND,false,OUTCOME_UNKNOWN",
+    "APPEND,true,OUTCOME_UNKNOWN",
+    "CREATE,false,OUTPUT_EXISTS"
+  })
+  void evenIfAJobOfThePoolRebuildsItAfterTheRestore(Mode mode, boolean restarts, String code) {
+    World world = withNoTable();
+    submit(world, JOB, mode);
+    var backup = world.backUp();
+    world.settle();
+    drop();
+    world.reported.clear();
+    world.worker.wipe();
+    world.hangs = call -> call.job().equals(JOB);
+    world.restore(backup);
+    submit(world, "rebuilder", Mode.APPEND);
+    world.runUntil(() -> world.reported.containsKey("rebuilder"));
+    world.hangs = _ -> false;
+    if (restarts) {
+      world.restore(world.backUp());
+    }
+    world.settle();
+    assertThat(seen()).containsExactly("rebuilder");
+    assertThat(world.status(JOB).errorCode()).isEqualTo(code);
+  }
+
+  @Test
+  void evenIfOnlyAReplyWasLostBeforeAJobOfThePoolRebuiltIt() {
+    table = IcebergUrl.of(root.resolve("table").toString());
+    var lost = new AtomicBoolean();
+    var leaderStore =
+        FaultyStore.of(
+            store,
+            (method, url, real) -> {
+              Object result = real.get();
+              if (method.equals("put") && url.endsWith(".json") && !lost.getAndSet(true)) {
+                store.delete(url);
+                throw new StoreException(StoreException.Kind.DOUBTFUL, "No reply.");
+              }
+              return result;
+            });
+    var world = new World(leaderStore, store, root.resolve("state"));
+    submit(world, JOB, Mode.APPEND);
+    world.runUntil(lost::get);
+    world.hangs = call -> call.job().equals(JOB);
+    world.crash(false);
+    submit(world, "rebuilder", Mode.APPEND);
+    world.runUntil(() -> world.reported.containsKey("rebuilder"));
+    world.hangs = _ -> false;
     world.settle();
     assertThat(seen()).containsExactly("rebuilder");
     assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");

@@ -89,6 +89,18 @@ class StoredTest {
             new Change.Barrier()));
   }
 
+  /** A sample that lacks the moments of a job's pin and decision takes its last change for them. */
+  private static void assertSameButForMoments(Snapshot saved, JobLog log) {
+    Snapshot now = log.since(0);
+    assertThat(saved)
+        .usingRecursiveComparison()
+        .ignoringFields("jobs.pinnedAt", "jobs.exposedAt")
+        .withEqualsForType(Settings::equals, Settings.class)
+        .isEqualTo(now);
+    assertThat(saved.jobs()).allMatch(job -> job.pinnedAt() == job.version());
+    assertThat(Stored.decode(Stored.encode(now), Snapshot.class)).isEqualTo(now);
+  }
+
   private static byte[] sample(String name) throws IOException {
     return Files.readAllBytes(SAMPLES.resolve(name));
   }
@@ -99,7 +111,7 @@ class StoredTest {
     assertThat(log.apply(batch())).containsOnly(Verdict.ACCEPTED);
     assertThat(Stored.decode(sample("batch"), Batch.class)).isEqualTo(batch());
     Testimony testimony = Stored.decode(sample("testimony"), Testimony.class);
-    assertThat(testimony.changes().decode(Snapshot.class)).isEqualTo(log.since(0));
+    assertSameButForMoments(testimony.changes().decode(Snapshot.class), log);
     assertThat(testimony.marks()).containsEntry("c", new Mark(3, 4));
     assertThat(testimony.generation().members()).containsExactly(new Member("c", "host", 1, 2, 3));
   }
@@ -417,7 +429,7 @@ class StoredTest {
     assertThat(Stored.decode(Files.readAllBytes(samples.resolve("batch")), Batch.class))
         .isEqualTo(batch);
     byte[] saved = Files.readAllBytes(samples.resolve("snapshot"));
-    assertThat(Stored.decode(saved, Snapshot.class)).isEqualTo(log.since(0));
+    assertSameButForMoments(Stored.decode(saved, Snapshot.class), log);
     assertThat(Stored.encode(batch)[0]).isEqualTo(saved[0]);
   }
 }

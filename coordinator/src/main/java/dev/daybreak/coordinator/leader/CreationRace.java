@@ -1,0 +1,49 @@
+package dev.daybreak.coordinator.leader;
+
+import dev.daybreak.api.Submission;
+import dev.daybreak.coordinator.log.Action;
+import dev.daybreak.coordinator.log.Change;
+import dev.daybreak.coordinator.log.JobLog;
+import dev.daybreak.coordinator.log.LoggedJob;
+import dev.daybreak.plan.table.TableWrite;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the winner of a race to create a table from a job that rebuilt it.
+ *
+ * <p>Invariant: a job that may have created its table adds rows to one that another job began only
+ * if that job's input was pinned before this one could have published. Otherwise the table may have
+ * been deleted, and made again from a copy of this job's rows.
+ */
+final class CreationRace {
+  private CreationRace() {}
+
+  /** What a leader logs before it pins anything, since a later cold start would hide this one. */
+  static List<Change> exposures(JobLog log, long restoredUpTo) {
+    return log.jobs().headMap(restoredUpTo, true).values().stream()
+        .filter(job -> job.ending() == null && job.action() instanceof Action.WriteTable)
+        .filter(job -> job.exposedAt() == null)
+        .<Change>map(job -> new Change.Exposed(job.id(), restoredUpTo))
+        .toList();
+  }
+
+  /** Whether the job may go on as if it had lost a plain race to the table's first writer. */
+  static boolean isLostTo(@Nullable LoggedJob firstWriter, LoggedJob job, long restoredUpTo) {
+    if (firstWriter == null
+        || !(firstWriter.pinnedAt() instanceof Long pinnedAt)
+        || !(firstWriter.action() instanceof Action.WriteTable theirs)
+        || !(job.action() instanceof Action.WriteTable own)
+        || !theirs.table().equals(own.table())) {
+      return false;
+    }
+    return onlyCreates(job.submission())
+        || pinnedAt <= (job.exposedAt() instanceof Long logged ? logged : restoredUpTo);
+  }
+
+  /** Such a job adds nothing to the other's table, and fails because that exists. */
+  private static boolean onlyCreates(Submission job) {
+    return TableWrite.of(job.output(), job.overwrite(), job.write()) instanceof TableWrite write
+        && write.mode() == TableWrite.Mode.CREATE;
+  }
+}
