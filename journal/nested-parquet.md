@@ -24,4 +24,5 @@ Manifests get no metrics of nested fields. Daybreak skips no file by them, and o
 
 0.3.0 read arrays and objects as text, for `->>`. The first try inferred nested types, and let `->>` print them as JSON again. That changed answers: beside a `2.5`, a `1` came back as `1.0`.
 So `JsonColumns` checks the query with each such column as either type, and keeps it as text where the query would otherwise fail or print it.
-A query that uses one column in both ways, as in `p.n` and `p ->> 'n'`, still gets the printed form, as in DuckDB.
+A query that uses one column in both ways, as in `p.n` and `p ->> 'n'`, at first still got the printed form, as in DuckDB. Now the table gets a hidden column with the text, and `JsonTexts` carries it beside the value.
+A hidden field inside the struct would have needed no carrying, but would have made `1` and `1.0` two groups. A second scan column of the same name broke the planner's maps by name.

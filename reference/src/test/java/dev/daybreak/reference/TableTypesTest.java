@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries of tables whose files, or folders, disagree about a column or say nothing of it. */
 class TableTypesTest {
@@ -90,15 +91,44 @@ class TableTypesTest {
           SELECT p ->> 'n', tags[1], q.n FROM t                    | 1,a, 2.5,b,3
           SELECT p ->> 'n', len(tags) FROM t                       | 1,1 2.5,1
           SELECT p.n FROM t                                        | 1.0 2.5
+          SELECT p.n, p ->> 'n' FROM t                             | 1.0,1 2.5,2.5
+          SELECT p.n FROM t WHERE p::VARCHAR LIKE '%2.50%'         | 2.5
+          SELECT r.n, get_json_object(r, '$.n') FROM (SELECT p r FROM t ORDER BY p.n LIMIT 1) | 1.0,1
+          SELECT p ->> 'n', sum(p.n) FROM t GROUP BY 1             | 1,1.0 2.5,2.5
+          SELECT p.n, s.o ->> 'n', s.a[1] ->> 'n', s.a[-1] ->> 'n' FROM t | 1.0,1,1,0.5 2.5,0.5,,
+          SELECT x.n, x ->> 'n' FROM (SELECT unnest(s.a) x FROM t) | 0.5,0.5 1.0,1
+          SELECT x.n, x ->> 'n' FROM (SELECT p x FROM t UNION ALL SELECT s.o FROM t) WHERE x.n = 1 | 1.0,1 1.0,1
+          SELECT p.n, (CASE WHEN p.n > 2 THEN s.o ELSE p END) ->> 'n' FROM t | 1.0,1 2.5,0.5
+          WITH w AS (SELECT p FROM t) SELECT a.p ->> 'n', b.p ->> 'n' FROM w a JOIN w b ON a.p.n < b.p.n | 1,2.5
+          SELECT count(*) FROM (SELECT DISTINCT * FROM t WHERE p.n = 1 AND p ->> 'n' = '1') | 1
+          SELECT p.n, p ->> 'n', list_sort(tags)::VARCHAR FROM t   | 1.0,1,[a] 2.5,2.5,[b]
           """)
   void jsonThatIsUsedAsTextIsReadAsItWasWritten(String sql, String rows) throws IOException {
+    writeNestedJson();
+    assertThat(run(sql)).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT p.n, p ->> 'n' FROM t GROUP BY p",
+        "SELECT max(p.n), max(p) ->> 'n' FROM t",
+        "SELECT p.n, (lag(p) OVER (ORDER BY p.n))::VARCHAR FROM t",
+        "SELECT p.n, coalesce(q, p) ->> 'n', q.n FROM t",
+        "SELECT list_transform(s.a, x -> x ->> 'n') FROM t"
+      })
+  void jsonWhoseTextIsNoLongerKnownIsNotPrinted(String sql) throws IOException {
+    writeNestedJson();
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining("the file's text is no longer known");
+  }
+
+  private void writeNestedJson() throws IOException {
     Files.writeString(
         Files.createDirectories(folder.resolve("t")).resolve("a.jsonl"),
         """
-        {"p": {"n": 1}, "tags": ["a"]}
-        {"p": {"n": 2.50}, "tags": ["b"], "q": {"n": 3}}
+        {"p": {"n": 1}, "tags": ["a"], "s": {"o": {"n": 1}, "a": [{"n": 1}, {"n": 0.5}]}}
+        {"p": {"n": 2.50}, "tags": ["b"], "q": {"n": 3}, "s": {"o": {"n": 0.5}}}
         """);
-    assertThat(run(sql)).isEqualTo(rows);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.bind.JsonColumns;
+import dev.daybreak.sql.bind.JsonTexts;
 import dev.daybreak.sql.bind.ValuelessColumns;
 import dev.daybreak.sql.scalar.Coercion;
 import dev.daybreak.sql.scalar.Dialect;
@@ -90,7 +91,7 @@ public final class SqlCompiler {
               .bind();
       DoubtfulHeaders.check(script, tables);
       MixedUnits.check(select, tables);
-      return DoubtfulColumns.check(select, tables);
+      return JsonTexts.supply(DoubtfulColumns.check(select, tables), tables);
     } catch (SqlException e) {
       UnusableColumns.blame(e, script, tables.values());
       throw e;

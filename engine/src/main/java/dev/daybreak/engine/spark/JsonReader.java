@@ -8,9 +8,7 @@ import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -99,13 +97,14 @@ final class JsonReader implements SparkKernels.Body {
     return Arrays.asList(found);
   }
 
+  /** As in Spark, both of two equal keys stay, and a look-up finds the first. */
   private List<?> map(Type type, JsonParser parser, Args args) {
-    Map<String, List<@Nullable Object>> entries = new LinkedHashMap<>();
+    List<List<@Nullable Object>> entries = new ArrayList<>();
     while (!parser.nextValue().isStructEnd()) {
       String key = parser.currentName();
-      entries.putIfAbsent(key, Arrays.asList(key, read(type.value(), parser, args)));
+      entries.add(Arrays.asList(key, read(type.value(), parser, args)));
     }
-    return List.copyOf(entries.values());
+    return entries;
   }
 
   private @Nullable Object readOrSkip(Type type, JsonParser parser, Args args) {

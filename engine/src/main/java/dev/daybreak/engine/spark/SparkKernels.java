@@ -37,6 +37,7 @@ public final class SparkKernels {
     defineWithState("xxhash64", () -> new Hashes(true));
     defineWithState("to_json", JsonPrinter::new);
     defineWithState("from_json", JsonReader::new);
+    define("json_part", new JsonPart());
     defineWithState("xpath", XmlPaths::new);
   }
 

@@ -15,6 +15,7 @@ import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.SortKey;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.scalar.Dialect;
 import dev.daybreak.sql.scalar.Literals;
@@ -167,7 +168,8 @@ final class FromBinder {
     String table =
         TableNames.resolve(name, context.tables.keySet(), scope.withQueries().keySet(), text);
     TableSchema schema = Objects.requireNonNull(context.tables.get(table));
-    List<Field> fields = schema.columns();
+    List<Field> fields =
+        schema.columns().stream().filter(field -> !JsonTextColumn.isOne(field.name())).toList();
     context.count(fields.size());
     List<Symbol> columns =
         fields.stream().map(field -> context.ids.symbol(field.name(), field.type())).toList();

@@ -3,14 +3,16 @@ package dev.daybreak.sql.bind;
 import dev.daybreak.plan.Call;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.Field;
-import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
 import dev.daybreak.plan.Select;
 import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.sql.SqlException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,7 +22,7 @@ import java.util.function.ToIntFunction;
 /**
  * Decides which nested columns that were inferred from JSON a query reads as their text. {@code p
  * ->> 'n'} must give the {@code 1} that the file has. Made into a struct and printed again, that
- * could be {@code 1.0}.
+ * could be {@code 1.0}. A column that is used in both ways is left to {@link JsonTexts}.
  */
 public final class JsonColumns {
   /** Checks the query against tables. */
@@ -74,7 +76,27 @@ public final class JsonColumns {
         least = printings;
       }
     }
-    return with(text);
+    return least == 0 || least == REFUSED ? with(text) : withHiddenTexts(with(text));
+  }
+
+  /** For a query that still prints a nested value, since it also looks into it. */
+  private Map<String, TableSchema> withHiddenTexts(Map<String, TableSchema> used) {
+    Map<String, TableSchema> changed = new TreeMap<>(used);
+    for (String name : inferredFromJson) {
+      changed.computeIfPresent(
+          name,
+          (_, table) -> {
+            List<Field> columns = new ArrayList<>(table.columns());
+            columns.addAll(
+                columns.size() - table.partitionColumnCount(),
+                table.columns().stream()
+                    .filter(column -> column.type().nested())
+                    .map(column -> JsonTextColumn.of(column.name()))
+                    .toList());
+            return table.withColumns(columns);
+          });
+    }
+    return changed;
   }
 
   /** How often the query prints a nested value, if these columns are text. */
@@ -96,12 +118,7 @@ public final class JsonColumns {
     if (!(expr instanceof Call call)) {
       return 0;
     }
-    boolean prints =
-        switch (call.function()) {
-          case TRY_SPARK -> call.args().getFirst().equals(Literal.of("to_json"));
-          case CAST, TRY_CAST -> call.args().getFirst().type().nested() && call.type().string();
-          default -> false;
-        };
+    boolean prints = JsonTexts.printedBy(call) != null;
     return (prints ? 1 : 0) + call.args().stream().mapToLong(JsonColumns::printingsIn).sum();
   }
 

@@ -45,26 +45,7 @@ public record Arguments(String function, List<Expr> all) {
 
   /** JSON text, or a nested value as such. */
   Expr json(int index) {
-    return get(index).type().nested()
-        ? Call.of(
-            Function.TRY_SPARK,
-            Type.VARCHAR,
-            Literal.of("to_json"),
-            Coercion.to(asJson(get(index).type()), get(index)),
-            Exprs.FALSE,
-            Literal.of("Z"))
-        : text(index);
-  }
-
-  /** Keys are text, as is every value for which JSON has no type. */
-  private static Type asJson(Type type) {
-    if (type.kind() == Type.Kind.MAP) {
-      return Type.map(Type.VARCHAR, asJson(type.value()));
-    }
-    if (type.nested()) {
-      return type.holding(type.children().stream().map(child -> asJson(child.type())).toList());
-    }
-    return Coercion.isNumber(type) || type.equals(Type.BOOLEAN) ? type : Type.VARCHAR;
+    return get(index).type().nested() ? PrintedJson.of(get(index)) : text(index);
   }
 
   /** A BLOB, or else a string. */

@@ -7,6 +7,7 @@ import dev.daybreak.plan.Field;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.Assumptions;
 import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.JsonTextColumn;
 import dev.daybreak.storage.source.BackgroundReads;
 import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.source.MalformedException;
@@ -25,7 +26,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,14 +83,15 @@ public final class TextSource implements RowSource {
     int width = request.columns().size() + request.checked().size();
     cells = new Cells(width, width);
     request.schema().columns().forEach(column -> knownKeys.add(ScanRequest.keyOf(column.name())));
+    cellsOf = new int[request.columns().size()];
     for (Symbol column : request.columns()) {
-      columnByKey.put(ScanRequest.keyOf(column.name()), columns.size());
+      String key = ScanRequest.keyOf(JsonTextColumn.sourceOf(column.name()));
+      cellsOf[columns.size()] = columnByKey.computeIfAbsent(key, _ -> columns.size());
       columns.add(new TextColumn(column, request, cells.capacity));
     }
-    for (Symbol column : request.checked()) {
-      columnByKey.put(ScanRequest.keyOf(column.name()), columnByKey.size());
+    for (int i = 0; i < request.checked().size(); i++) {
+      columnByKey.put(ScanRequest.keyOf(request.checked().get(i).name()), columns.size() + i);
     }
-    cellsOf = IntStream.range(0, columns.size()).toArray();
     admitMarkedNames();
   }
 
