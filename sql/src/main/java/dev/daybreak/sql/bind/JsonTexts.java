@@ -199,7 +199,7 @@ public final class JsonTexts {
 
   private List<Symbol> withTexts(List<Symbol> symbols) {
     return Nodes.concat(
-        symbols, symbols.stream().map(texts::get).filter(Objects::nonNull).toList());
+        symbols, symbols.stream().flatMap(symbol -> Stream.ofNullable(texts.get(symbol))).toList());
   }
 
   private Expr supplied(Expr expr, Expr whole) {

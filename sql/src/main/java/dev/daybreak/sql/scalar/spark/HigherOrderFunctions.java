@@ -57,11 +57,13 @@ final class HigherOrderFunctions {
     functions.define(
         "transform_values",
         "map any",
-        c ->
-            NestedExprs.map(
-                NestedExprs.transform(
-                    c.get(0), entry -> NestedExprs.entry(field(entry, 0), ofPair(c, entry))),
-                false));
+        c -> {
+          // The keys are not checked again, since from_json may have kept equal ones.
+          Expr entries =
+              NestedExprs.transform(
+                  c.get(0), entry -> NestedExprs.entry(field(entry, 0), ofPair(c, entry)));
+          return Call.of(Function.REINTERPRET, NestedExprs.map(entries, false).type(), entries);
+        });
     functions.define("map_zip_with", "map map any", HigherOrderFunctions::zipMaps);
   }
 
