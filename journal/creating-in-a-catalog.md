@@ -8,6 +8,7 @@ The catalog then answers every question alike. The first must end in a creation,
 Publish by a call that consumes its source. The job creates the table under a name of its own, notes that table's UUID in the folder, and renames it.
 In the first history the job's own name is still there, and the rename is sent again. In the second it is gone though the note exists, so the job ends as `OUTCOME_UNKNOWN`.
 It cannot claim success, since someone may have dropped the table under its first name.
+So it first sends the rename again, with the same `Idempotency-Key`. A catalog that keeps keys repeats its answer, and the job succeeds as in 0.3.0. Any other finds no source, and changes nothing.
 
 The note is a file, written on condition that it is absent, and no record of the log. So `reference` has the same rule, and the coordinator needs no further step.
 A drop that deletes the folder takes the note, but also the data files, whose absence stops the job.
@@ -17,7 +18,7 @@ Only Iceberg's own server was tried. One that forbids two tables in one folder w
 
 | Option | Why not |
 |---|---|
-| `Idempotency-Key`, as in 0.3.0 | Catalogs may ignore it, or forget it |
+| `Idempotency-Key` alone, as in 0.3.0 | Catalogs may ignore it, or forget it |
 | End every lost creation as `OUTCOME_UNKNOWN` | A plain lost request, or a change of leader, would fail the job |
 | Create an empty table, and add the rows after | Readers see a table with no rows, and a failed job leaves one |
 | Look for the catalog's `00000-UUID.metadata.json` | A catalog writes it before it commits, so one that fails in between leaves the same file |

@@ -377,12 +377,32 @@ class CatalogCommitTest {
   void aNewTableThatIsDroppedAfterALostReplyIsNotMadeAgain() {
     var table = TableIdentifier.parse(name);
     loseReply(504, () -> catalog.tables().dropTable(table, false));
-    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertSucceeded(write(1, Mode.CREATE));
     assertThat(catalog.tables().tableExists(table)).isFalse();
   }
 
   @Test
+  void norIsItInACatalogThatKeepsNoKeys() {
+    var table = TableIdentifier.parse(name);
+    keepNoKeys();
+    loseReply(504, () -> catalog.tables().dropTable(table, false));
+    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(catalog.tables().tableExists(table)).isFalse();
+  }
+
+  private static void keepNoKeys() {
+    others =
+        request ->
+            new StoreRequest(
+                    request.store(),
+                    request.head().replaceAll("(?im)^Idempotency-Key.*\r\n", ""),
+                    request.body())
+                .pass();
+  }
+
+  @Test
   void norAreItsRowsAddedToOneThatAnotherJobHasRebuiltFromThem() throws Exception {
+    keepNoKeys();
     loseReply(
         504,
         () -> {

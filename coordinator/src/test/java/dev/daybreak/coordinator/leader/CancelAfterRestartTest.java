@@ -3,11 +3,13 @@ package dev.daybreak.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.daybreak.api.JobState;
+import dev.daybreak.coordinator.log.Snapshot;
 import dev.daybreak.coordinator.log.Verdict;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,28 +49,72 @@ class CancelAfterRestartTest {
     world.runUntil(() -> world.micros() > from + WAIT_MICROS);
   }
 
-  @Test
-  void aCancelDoesNotWaitForAnOutputThatHangs() {
-    restart();
+  /** With the store silent, the leader reads the same bytes in both, so neither may be CANCELLED. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelDoesNotWaitForAnOutputThatHangs(boolean publishedSinceTheCopy) {
+    Snapshot copy = world.backUp();
+    if (publishedSinceTheCopy) {
+      world.workerIsUp(true);
+      world.settle();
+      world.reported.clear();
+      world.workerIsUp(false);
+    }
+    world.putBack(copy);
     world.hangs = _ -> true;
     long cancel = world.askToCancel(JOB);
     waitAWhile();
     assertThat(world.answers).containsKey(cancel);
     assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    recover();
+    assertThat(Files.exists(output)).isEqualTo(publishedSinceTheCopy);
+  }
+
+  @Test
+  void onceTheJobHasLookedAHangLeavesNoDoubt() {
+    restart();
+    waitAWhile();
+    world.hangs = _ -> true;
+    assertCancelledInTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAChangeOfLeaderItLeavesNoDoubtEither(boolean onlyLooksHang) {
+    world.crash(false);
+    world.hangs = onlyLooksHang ? BlockingCall.Recall.class::isInstance : _ -> true;
+    assertCancelledInTime();
+  }
+
+  private void assertCancelledInTime() {
+    long cancel = world.askToCancel(JOB);
+    world.workerIsUp(true);
+    waitAWhile();
+    assertThat(world.answers).containsKey(cancel);
+    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
+    recover();
+    assertThat(output).doesNotExist();
+  }
+
+  private void recover() {
     world.hangs = _ -> false;
+    world.workerIsUp(true);
     world.settle();
   }
 
   @Test
-  void afterAChangeOfLeaderItLeavesNoDoubtEither() {
-    world.crash(false);
-    world.hangs = _ -> true;
+  void aLookThatNeverEndsHoldsACancelForTwentySeconds() {
+    restart();
+    world.hangs = BlockingCall.Recall.class::isInstance;
     long cancel = world.askToCancel(JOB);
-    waitAWhile();
+    world.workerIsUp(true);
+    long from = world.micros();
+    world.runUntil(() -> world.micros() > from + 21_000_000);
+    assertThat(world.worker.partsSent()).isPositive();
     assertThat(world.answers).containsKey(cancel);
-    assertThat(world.status(JOB).state()).isEqualTo(JobState.CANCELLED);
-    world.hangs = _ -> false;
-    world.settle();
+    assertThat(world.status(JOB).errorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    recover();
+    assertThat(output).doesNotExist();
   }
 
   @ParameterizedTest

@@ -185,11 +185,19 @@ final class CatalogClient {
         .tableMetadata();
   }
 
-  /** Like a commit, it is sent once. */
-  void rename(TableIdentifier from, TableIdentifier to) {
+  /** Like a commit, it is sent once. A catalog may answer a key that it knows as it did before. */
+  void rename(TableIdentifier from, TableIdentifier to, Map<String, String> idempotencyKey) {
     var request = RenameTableRequest.builder().withSource(from).withDestination(to).build();
     var _ =
-        call(Kind.DOUBTFUL, posting(ResourcePaths::rename, request, CatalogHttp.NoContent.class));
+        call(
+            Kind.DOUBTFUL,
+            own ->
+                http.post(
+                    own.paths.rename(),
+                    request,
+                    CatalogHttp.NoContent.class,
+                    RESTUtil.merge(own.headers, idempotencyKey),
+                    BY_STATUS));
   }
 
   /** Drops a table, and leaves its files. */

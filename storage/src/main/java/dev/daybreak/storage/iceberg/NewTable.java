@@ -7,6 +7,7 @@ import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -14,6 +15,7 @@ import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 
@@ -93,9 +95,13 @@ final class NewTable {
 
   /** Gives the table its name. It fails as a commit does. */
   void publish() {
+    Map<String, String> key = RESTUtil.idempotencyHeaders();
     try {
-      client.rename(ownName, name);
+      client.rename(ownName, name, key);
     } catch (StoreException e) {
+      if (e.kind() == StoreException.Kind.DOUBTFUL && catalogRemembersRename(key)) {
+        return;
+      }
       if (e.kind() != StoreException.Kind.REFUSED
           && e.kind() != StoreException.Kind.CONDITION_FAILED) {
         throw e;
@@ -108,6 +114,22 @@ final class NewTable {
         withdraw();
       }
       throw e;
+    }
+  }
+
+  /**
+   * Asks for a lost reply again, which is the only proof left if the table has been dropped since.
+   * With its source gone the request changes nothing, so only a catalog that keeps keys accepts it.
+   */
+  private boolean catalogRemembersRename(Map<String, String> key) {
+    try {
+      if (client.load(ownName).isPresent()) {
+        return false;
+      }
+      client.rename(ownName, name, key);
+      return true;
+    } catch (StoreException _) {
+      return false;
     }
   }
 
