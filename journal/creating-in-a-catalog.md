@@ -10,6 +10,10 @@ In the first history the job's own name is still there, and the rename is sent a
 It cannot claim success, since someone may have dropped the table under its first name.
 So it first sends the rename again, with the same `Idempotency-Key`. A catalog that keeps keys repeats its answer, and the job succeeds as in 0.3.0. Any other finds no source, and changes nothing.
 
+A rename's reply has no body, so it proves nothing. The first version trusted it, and the fault check then lost a table: a gateway answered `200 OK` by itself, the job succeeded,
+and its sweep dropped the table under its first name. Now a reply counts only if a look finds the source gone and not withdrawn, and a drop is looked at too
+(`CatalogCommitTest.aGatewaysEmptySuccessIsNoRename`). A false reply is still believed if an outsider has also dropped the job's unpublished table.
+
 The note is a file, written on condition that it is absent, and no record of the log. So `reference` has the same rule, and the coordinator needs no further step.
 A drop that deletes the folder takes the note, but also the data files, whose absence stops the job.
 

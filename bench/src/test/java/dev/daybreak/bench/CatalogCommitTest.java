@@ -457,6 +457,26 @@ class CatalogCommitTest {
     assertThat(namesOfItsFolder()).containsExactly(name);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 204})
+  void aGatewaysEmptySuccessIsNoRename(int status) throws Exception {
+    NEXT_COMMIT.set(request -> request.reply(status, ""));
+    assertSucceeded(write(1, Mode.CREATE));
+    assertThat(rows(name)).containsExactly("1");
+    assertThat(namesOfItsFolder()).containsExactly(name);
+  }
+
+  @Test
+  void norDoesItWinARaceToCreate() throws Exception {
+    NEXT_COMMIT.set(
+        request -> {
+          assertSucceeded(write(2, Mode.CREATE));
+          return request.reply(204, "");
+        });
+    assertThat(write(1, Mode.CREATE).errorCode()).isEqualTo("OUTPUT_EXISTS");
+    assertThat(rows(name)).containsExactly("2");
+  }
+
   @Test
   void aRenameThatAProxyRepeatsIsNoFailure() throws Exception {
     var renamed = new AtomicReference<String>();

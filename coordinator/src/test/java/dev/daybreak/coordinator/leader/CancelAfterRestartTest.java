@@ -49,7 +49,9 @@ class CancelAfterRestartTest {
     world.runUntil(() -> world.micros() > from + WAIT_MICROS);
   }
 
-  /** With the store silent, the leader reads the same bytes in both, so neither may be CANCELLED. */
+  /**
+   * With the store silent, the leader reads the same bytes in both, so neither may be CANCELLED.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCancelDoesNotWaitForAnOutputThatHangs(boolean publishedSinceTheCopy) {

@@ -2,6 +2,7 @@ package dev.daybreak.storage.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.daybreak.plan.JobException;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectInfo;
 import dev.daybreak.storage.store.StoreException;
@@ -99,7 +100,7 @@ final class NewTable {
     try {
       client.rename(ownName, name, key);
     } catch (StoreException e) {
-      if (e.kind() == StoreException.Kind.DOUBTFUL && catalogRemembersRename(key)) {
+      if (e.kind() == StoreException.Kind.DOUBTFUL && hasLeft() && catalogRemembersRename(key)) {
         return;
       }
       if (e.kind() != StoreException.Kind.REFUSED
@@ -115,6 +116,24 @@ final class NewTable {
       }
       throw e;
     }
+    if (!hasLeft()) {
+      throw new StoreException(
+          StoreException.Kind.DOUBTFUL,
+          "A rename to %s was answered, but cannot be seen. Check what stands before the catalog."
+              .formatted(name));
+    }
+  }
+
+  /**
+   * Whether a look shows that a rename has consumed the table. The reply cannot: it has no body, so
+   * a gateway may have sent it in the catalog's place.
+   */
+  private boolean hasLeft() {
+    try {
+      return client.load(ownName).isEmpty() && mayHaveBeenPublished();
+    } catch (StoreException | JobException _) {
+      return false;
+    }
   }
 
   /**
@@ -123,9 +142,6 @@ final class NewTable {
    */
   private boolean catalogRemembersRename(Map<String, String> key) {
     try {
-      if (client.load(ownName).isPresent()) {
-        return false;
-      }
       client.rename(ownName, name, key);
       return true;
     } catch (StoreException _) {
@@ -175,6 +191,11 @@ final class NewTable {
     try {
       if (client.load(ownName).isPresent()) {
         client.drop(ownName);
+        if (client.load(ownName).isPresent()) {
+          throw new StoreException(
+              StoreException.Kind.TRY_AGAIN,
+              "A drop of %s was answered, but the table is still there.".formatted(ownName));
+        }
       }
     } catch (StoreException e) {
       // A pool that may only append need not be allowed to ask for other names.
