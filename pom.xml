@@ -14,6 +14,7 @@
     <module>storage</module>
     <module>planner</module>
     <module>sql</module>
+    <module>script</module>
     <module>task</module>
     <module>reference</module>
     <module>protocol</module>
@@ -70,6 +71,11 @@
       <dependency>
         <groupId>dev.daybreak</groupId>
         <artifactId>daybreak-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.daybreak</groupId>
+        <artifactId>daybreak-script</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

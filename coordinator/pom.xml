@@ -28,6 +28,10 @@
     </dependency>
     <dependency>
       <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-script</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
       <artifactId>daybreak-planner</artifactId>
     </dependency>
     <dependency>

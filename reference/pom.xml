@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>dev.daybreak</groupId>
+      <artifactId>daybreak-script</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.daybreak</groupId>
       <artifactId>daybreak-task</artifactId>
     </dependency>
     <dependency>

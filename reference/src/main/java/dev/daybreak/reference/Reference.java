@@ -4,7 +4,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
-import dev.daybreak.plan.Select;
 import dev.daybreak.plan.stage.PoolShape;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
@@ -15,20 +14,17 @@ import dev.daybreak.plan.stage.Step;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
 import dev.daybreak.plan.table.TableOutput;
-import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.planner.Explain;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.script.QueryPlans;
 import dev.daybreak.sql.Environment;
-import dev.daybreak.sql.OrderedShapes;
-import dev.daybreak.sql.PartialStars;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
-import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.store.Condition;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.ObjectStores;
@@ -154,11 +150,18 @@ public final class Reference {
             write,
             write == null ? null : Targets.look(store, catalog, outputUrl, write, _ -> {}));
     Query query = plan(sql, tables, target, store, catalog, options.environment());
+    execute(query, outputUrl, store, options, stager);
+  }
+
+  /** Runs a query that has been planned, and publishes its output. */
+  static void execute(
+      Query query, String outputUrl, ObjectStore store, Options options, Stager stager) {
+    Catalog catalog = options.catalog();
     try (LocalStages stages = new LocalStages(store, options)) {
-      if (write == null) {
+      if (query.output() == null) {
         Outputs.requireRoomFor(store, outputUrl);
       }
-      if (write == null && store.head(outputUrl).isPresent()) {
+      if (query.output() == null && store.head(outputUrl).isPresent()) {
         throw new JobException(
             ErrorCode.OUTPUT_EXISTS,
             "Cannot write %s: it exists. Choose another location.".formatted(outputUrl));
@@ -212,20 +215,13 @@ public final class Reference {
       Environment environment) {
     Tables tables = new Tables(store, catalog);
     Map<String, PinnedTable> pinned = new TreeMap<>();
-    Map<String, TableSchema> schemas = new TreeMap<>();
     for (String name : SqlCompiler.tablesUsed(sql, specs.keySet(), catalog.exists(), environment)) {
       PinnedTable table =
           tables.pin(specs.getOrDefault(name, TableSpec.of(IcebergUrl.inCatalog(name))));
       pinned.put(name, table);
     }
-    pinned.putAll(
-        SqlCompiler.withJsonAsUsed(
-            sql, pinned, FileKind::areAllJson, environment, target::misfits));
-    pinned.forEach((name, table) -> schemas.put(name, table.schema()));
-    Select select = SqlCompiler.compile(sql, schemas, environment, target::misfits);
-    Map<String, PinnedTable> guarded = PartialStars.guard(sql, pinned, environment);
     return KeptFiles.pin(
-        target.queryOf(select, OrderedShapes.guard(select, guarded)), store, _ -> {});
+        QueryPlans.plan(environment.parse(sql), pinned, target, environment), store, _ -> {});
   }
 
   private static void publish(Stage last, LocalStages stages, String url, ObjectStore store) {

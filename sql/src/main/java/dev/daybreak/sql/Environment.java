@@ -24,7 +24,8 @@ public record Environment(
     return new Environment(now, ZoneOffset.UTC, Map.of());
   }
 
-  Script parse(String sql) {
+  /** Reads the text of a job that has an output. */
+  public Script parse(String sql) {
     return Script.parse(sql, language, zone, parameters);
   }
 }

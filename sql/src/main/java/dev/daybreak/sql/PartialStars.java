@@ -20,11 +20,10 @@ public final class PartialStars {
 
   /** The tables, marked so that they are read as strictly as the query needs. */
   public static Map<String, PinnedTable> guard(
-      String sql, Map<String, PinnedTable> tables, Environment environment) {
+      Script script, Map<String, PinnedTable> tables, Environment environment) {
     if (tables.values().stream().noneMatch(PartialStars::isSampled)) {
       return tables;
     }
-    Script script = environment.parse(sql);
     if (SyntaxTrees.find(script, Syntax.class).noneMatch(PartialStars::isPartial)) {
       return CapturedNames.guard(script, tables, environment);
     }

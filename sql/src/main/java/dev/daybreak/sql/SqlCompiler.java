@@ -48,7 +48,7 @@ public final class SqlCompiler {
 
   /** The tables, with those nested columns of JSON files as text that the query uses as text. */
   public static Map<String, PinnedTable> withJsonAsUsed(
-      String sql,
+      Script script,
       Map<String, PinnedTable> tables,
       Predicate<PinnedTable> isJson,
       Environment environment,
@@ -64,7 +64,7 @@ public final class SqlCompiler {
         });
     Map<String, TableSchema> used =
         new JsonColumns(
-                schemas, inferred, trial -> compile(sql, trial, environment, misfits), misfits)
+                schemas, inferred, trial -> compile(script, trial, environment, misfits), misfits)
             .asUsed();
     Map<String, PinnedTable> changed = new TreeMap<>(tables);
     changed.replaceAll((name, table) -> table.with(used.getOrDefault(name, table.schema())));
@@ -74,16 +74,15 @@ public final class SqlCompiler {
   /** Checks a query against its tables, and builds its operator tree. */
   public static Select compile(
       String sql, Map<String, TableSchema> tables, Environment environment) {
-    return compile(sql, tables, environment, _ -> 0);
+    return compile(environment.parse(sql), tables, environment, _ -> 0);
   }
 
   /** The same. Columns with no value get the types with which the fewest outputs are misfits. */
   public static Select compile(
-      String sql,
+      Script script,
       Map<String, TableSchema> tables,
       Environment environment,
       ToIntFunction<Select> misfits) {
-    Script script = environment.parse(sql);
     try {
       Select select =
           new ValuelessColumns(

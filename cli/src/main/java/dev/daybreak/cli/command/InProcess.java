@@ -4,6 +4,7 @@ import dev.daybreak.api.Explanation;
 import dev.daybreak.plan.table.TableSpec;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.reference.Reference;
+import dev.daybreak.reference.ReferenceScript;
 import dev.daybreak.sql.Environment;
 import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.syntax.Language;
@@ -32,6 +33,14 @@ final class InProcess {
         Reference.Options.defaults().withEnvironment(environment(request)).withCatalog(catalog);
     try (ObjectStores stores = ObjectStores.fromEnvironment()) {
       Reference.run(request.sql(), tables(request), output, write, stores, options);
+    }
+  }
+
+  static void runScript(Explanation.Request request, Catalog catalog) {
+    var options =
+        Reference.Options.defaults().withEnvironment(environment(request)).withCatalog(catalog);
+    try (ObjectStores stores = ObjectStores.fromEnvironment()) {
+      ReferenceScript.run(request.sql(), tables(request), null, stores, options);
     }
   }
 

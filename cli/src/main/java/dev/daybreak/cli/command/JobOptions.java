@@ -3,21 +3,23 @@ package dev.daybreak.cli.command;
 import dev.daybreak.cli.io.UserFiles;
 import dev.daybreak.plan.table.IcebergUrl;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** A job's SQL and its output. */
 final class JobOptions {
-  @Parameters(paramLabel = "Q.sql", description = "A file with one SELECT, or - for the input.")
+  @Parameters(
+      paramLabel = "Q.sql",
+      description = "A file with one SELECT or a script, or - for the input.")
   private Path sqlFile;
 
   @Option(
       names = "--output",
-      required = true,
       paramLabel = "URL",
       description =
-          "The .parquet or .csv object to write, or a table: iceberg:FOLDER, or NAMESPACE.TABLE in the catalog.")
-  private String output;
+          "The .parquet or .csv object to write, or a table: iceberg:FOLDER, or NAMESPACE.TABLE in the catalog. A script has none.")
+  private @Nullable String output;
 
   String sql() {
     return UserFiles.readText(sqlFile);
@@ -27,7 +29,8 @@ final class JobOptions {
     return String.valueOf(sqlFile.getFileName()).replaceFirst("\\.sql$", "");
   }
 
-  String output() {
-    return UserFiles.absolute(IcebergUrl.ofOutput(output));
+  /** Null for a script. */
+  @Nullable String output() {
+    return output == null ? null : UserFiles.absolute(IcebergUrl.ofOutput(output));
   }
 }

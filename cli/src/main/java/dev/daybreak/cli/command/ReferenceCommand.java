@@ -25,11 +25,16 @@ public final class ReferenceCommand implements Runnable {
     var request =
         new Explanation.Request(
             job.sql(), query.tables(), query.parameters(), null, query.dialect());
-    TableWrite table = TableWrite.of(job.output(), write.overwrite, write.table());
+    var catalog = new Catalog(config == null ? null : PoolConfig.read(config).catalog());
+    if (!(job.output() instanceof String output)) {
+      write.requireNone();
+      InProcess.runScript(request, catalog);
+      return;
+    }
+    TableWrite table = TableWrite.of(output, write.overwrite, write.table());
     if (table == null && write.overwrite) {
       throw UserFiles.invalid("reference overwrites only tables. Delete the object first.");
     }
-    var catalog = new Catalog(config == null ? null : PoolConfig.read(config).catalog());
-    InProcess.run(request, job.output(), table, catalog);
+    InProcess.run(request, output, table, catalog);
   }
 }

@@ -1,5 +1,7 @@
 package dev.daybreak.cli.command;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.daybreak.api.JobStatus;
 import dev.daybreak.api.Submission;
 import dev.daybreak.api.client.Client;
@@ -58,7 +60,7 @@ public final class SubmitCommand implements Callable<Integer> {
             job.sql(),
             query.tables(),
             query.parameters(),
-            job.output(),
+            requireNonNullElse(job.output(), ""),
             write.overwrite,
             team,
             name == null ? job.fileStem() : name,

@@ -40,4 +40,12 @@ final class WriteOptions {
             : overwritePartitions ? TableWrite.Mode.OVERWRITE_PARTITIONS : null;
     return mode == null && partitionBy.isEmpty() ? null : new TableWrite(mode, partitionBy);
   }
+
+  /** A script's statements say how they write. */
+  void requireNone() {
+    if (overwrite || table() != null) {
+      throw UserFiles.invalid(
+          "--overwrite, --append and the options for partitions need an --output.");
+    }
+  }
 }

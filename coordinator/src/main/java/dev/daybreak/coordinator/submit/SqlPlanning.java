@@ -10,26 +10,21 @@ import dev.daybreak.coordinator.log.Stored;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.OutputFormat;
 import dev.daybreak.plan.Query;
-import dev.daybreak.plan.Select;
 import dev.daybreak.plan.stage.Stage;
 import dev.daybreak.plan.stage.Stager;
 import dev.daybreak.plan.table.IcebergUrl;
 import dev.daybreak.plan.table.PinnedTable;
-import dev.daybreak.plan.table.TableSchema;
 import dev.daybreak.plan.table.TableWrite;
 import dev.daybreak.plan.table.TargetTable;
 import dev.daybreak.planner.AdaptiveStager;
 import dev.daybreak.planner.Explain;
 import dev.daybreak.planner.QueryTarget;
 import dev.daybreak.planner.stage.Sizing;
+import dev.daybreak.script.QueryPlans;
 import dev.daybreak.sql.Environment;
-import dev.daybreak.sql.OrderedShapes;
-import dev.daybreak.sql.PartialStars;
-import dev.daybreak.sql.SqlCompiler;
 import dev.daybreak.sql.syntax.Language;
 import dev.daybreak.storage.iceberg.Catalog;
 import dev.daybreak.storage.iceberg.Targets;
-import dev.daybreak.storage.source.FileKind;
 import dev.daybreak.storage.store.ObjectStore;
 import dev.daybreak.storage.store.Room;
 import dev.daybreak.storage.store.StoreException;
@@ -116,13 +111,7 @@ public final class SqlPlanning implements Planning {
 
   private static Query plan(
       String sql, Map<String, PinnedTable> listed, QueryTarget target, Environment environment) {
-    Map<String, PinnedTable> pinned =
-        SqlCompiler.withJsonAsUsed(sql, listed, FileKind::areAllJson, environment, target::misfits);
-    Map<String, TableSchema> schemas = new TreeMap<>();
-    pinned.forEach((name, table) -> schemas.put(name, table.schema()));
-    Select select = SqlCompiler.compile(sql, schemas, environment, target::misfits);
-    Map<String, PinnedTable> guarded = PartialStars.guard(sql, pinned, environment);
-    Query query = target.queryOf(select, OrderedShapes.guard(select, guarded));
+    Query query = QueryPlans.plan(environment.parse(sql), listed, target, environment);
     var _ = PlanSize.check(query.select());
     // Each leader explains it as it loads it, and all jobs wait for that.
     var _ = Explain.of(query);

@@ -8,6 +8,7 @@ import dev.daybreak.plan.Function;
 import dev.daybreak.plan.Ids;
 import dev.daybreak.plan.Interrupts;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.table.TableSchema;
@@ -21,6 +22,7 @@ import dev.daybreak.sql.scalar.Unrounded;
 import dev.daybreak.sql.scalar.spark.SparkDialect;
 import dev.daybreak.sql.syntax.Expression.Name;
 import dev.daybreak.sql.syntax.Limits;
+import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.SparkSettings;
 import dev.daybreak.sql.syntax.SqlText;
@@ -32,12 +34,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** What all parts of one statement share while it is bound. */
 final class Context {
-  final SqlText text;
   final Map<String, TableSchema> tables;
-  final Dialect dialect;
+
+  /** The values of the variables that earlier statements of the script have set. */
+  final Map<String, Literal> variables;
+
+  /** Of the statement, or of the view or function that is being bound. So are the next two. */
+  Origin origin;
+
+  SqlText text;
+  Dialect dialect;
 
   /** Whether names and clauses follow Spark's rules. Those of values are the dialect's. */
   final boolean spark;
@@ -64,7 +74,7 @@ final class Context {
   int expressionDepth;
 
   int expressionsBound;
-  private final ZonedDateTime now;
+  private ZonedDateTime now;
   private long size;
 
   Context(
@@ -73,13 +83,31 @@ final class Context {
       ZonedDateTime now,
       Map<ValuelessColumns.Name, Type> valuelessTypes) {
     this.valuelessTypes = valuelessTypes;
-    this.text = script.text();
     this.tables = tables;
-    SparkSettings settings = script.spark();
-    this.spark = settings != null;
-    this.dialect =
+    this.variables = script.variables();
+    this.spark = script.origin().spark() != null;
+    this.now = now;
+    enter(script.origin());
+  }
+
+  /** Binds what was written elsewhere in the script, under the settings that held there. */
+  <T> T within(Origin other, Supplier<T> step) {
+    Origin caller = origin;
+    enter(other);
+    try {
+      return step.get();
+    } finally {
+      enter(caller);
+    }
+  }
+
+  private void enter(Origin other) {
+    SparkSettings settings = other.spark();
+    origin = other;
+    text = other.text();
+    dialect =
         settings == null ? Dialect.DUCKDB : new SparkDialect(settings.ansi(), settings.zone());
-    this.now = settings == null ? now : now.withZoneSameInstant(settings.zone());
+    now = settings == null ? now : now.withZoneSameInstant(settings.zone());
   }
 
   /** The value of a function without arguments, if it reads the pinned clock. */

@@ -166,7 +166,8 @@ final class FromBinder {
       return text.at(name, named::use);
     }
     String table =
-        TableNames.resolve(name, context.tables.keySet(), scope.withQueries().keySet(), text);
+        TableNames.resolve(
+            name, context.tables.keySet(), scope.withQueries().keySet(), context.origin);
     TableSchema schema = Objects.requireNonNull(context.tables.get(table));
     List<Field> fields =
         schema.columns().stream().filter(field -> !JsonTextColumn.isOne(field.name())).toList();

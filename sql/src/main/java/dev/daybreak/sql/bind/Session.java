@@ -1,9 +1,11 @@
 package dev.daybreak.sql.bind;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.Expr;
 import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.Type;
@@ -13,6 +15,7 @@ import dev.daybreak.sql.syntax.Expression.NamedArgument;
 import dev.daybreak.sql.syntax.Invocation;
 import dev.daybreak.sql.syntax.Limits;
 import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Origin;
 import dev.daybreak.sql.syntax.Query;
 import dev.daybreak.sql.syntax.Script;
 import dev.daybreak.sql.syntax.Statement;
@@ -39,14 +42,23 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
   static final Session EMPTY = new Session(Scope.EMPTY, Map.of(), Map.of());
 
   /** Only a variable has a type. */
-  record Defined(Statement.Temporary statement, @Nullable Type type, Session before) {}
+  record Defined(
+      Statement.Temporary statement, @Nullable Type type, Session before, Origin origin) {
+    Defined(Statement.Temporary statement, @Nullable Type type, Session before, Context context) {
+      this(statement, type, before, context.origin);
+    }
+  }
 
   /** Leaves the context in the session of the script's query. */
   static void define(Script script, Context context) {
     Set<String> used = new HashSet<>();
-    for (Statement.Temporary statement : script.definitions()) {
+    for (Script.Definition definition : script.defined()) {
+      Statement.Temporary statement = definition.statement();
       context.session =
-          context.text.at(statement, () -> context.session.with(statement, used, context));
+          context.within(
+              definition.origin(),
+              () ->
+                  context.text.at(statement, () -> context.session.with(statement, used, context)));
       if (!(statement instanceof Statement.Variable)) {
         SyntaxTrees.find(statement, Name.class)
             .forEach(name -> used.add(Names.fold(name.parts().getFirst())));
@@ -84,7 +96,8 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
       case Statement.Variable variable ->
           new Session(
               views,
-              plus(variables, name, new Defined(variable, typeOf(variable, context), this)),
+              plus(
+                  variables, name, new Defined(variable, typeOf(variable, context), this, context)),
               functions);
       default -> {
         if (context.dialect.functions().contains(name)
@@ -92,16 +105,24 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
           throw context.text.unsupported(statement, "A function with the name of a built-in one");
         }
         yield new Session(
-            views, variables, plus(functions, name, new Defined(statement, null, this)));
+            views, variables, plus(functions, name, new Defined(statement, null, this, context)));
       }
     };
   }
 
   private @Nullable Type typeOf(Statement.Variable variable, Context context) {
     if (!variable.declares()) {
+      if (context.variables.get(Names.fold(variable.name())) instanceof Literal earlier) {
+        return earlier.type();
+      }
       return Optional.ofNullable(variables.get(Names.fold(variable.name())))
           .orElseThrow(
-              () -> context.text.unknown(variable, "variable", variable.name(), variables.keySet()))
+              () ->
+                  context.text.unknown(
+                      variable,
+                      "variable",
+                      variable.name(),
+                      Sets.union(variables.keySet(), context.variables.keySet())))
           .type;
     }
     return variable.type() == null
@@ -117,22 +138,24 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
   }
 
   Optional<Expr> variable(String name, Context context) {
-    return variables.get(name) instanceof Defined(Statement.Variable variable, var type, var before)
+    return variables.get(name)
+            instanceof Defined(Statement.Variable variable, var type, var before, var origin)
         ? Optional.of(
             context.cast(
-                before.within(context, () -> value(variable.value(), before.views, context)),
+                before.within(
+                    origin, context, () -> value(variable.value(), before.views, context)),
                 Objects.requireNonNull(type)))
-        : Optional.empty();
+        : Optional.ofNullable(context.variables.get(name));
   }
 
   /** The call's value, if the script defines its function. */
   Optional<Expr> call(Invocation call, ExprBinder exprs, Context context) {
     if (!(functions.get(call.name())
-        instanceof Defined(Statement.ValueFunction function, var _, var before))) {
+        instanceof Defined(Statement.ValueFunction function, var _, var before, var origin))) {
       return Optional.empty();
     }
-    Scope scope = before.parameters(function.parameters(), call, exprs::bind, context);
-    Expr value = before.within(context, () -> value(function.body(), scope, context));
+    Scope scope = before.parameters(function.parameters(), call, exprs::bind, origin, context);
+    Expr value = before.within(origin, context, () -> value(function.body(), scope, context));
     return Optional.of(
         function.result() == null
             ? value
@@ -142,14 +165,19 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
   /** The call's rows, if the script defines its function. */
   Optional<Table> table(Invocation call, ExprBinder exprs, Context context) {
     if (!(functions.get(call.name())
-        instanceof Defined(Statement.TableFunction function, var _, var before))) {
+        instanceof Defined(Statement.TableFunction function, var _, var before, var origin))) {
       return Optional.empty();
     }
     Scope scope =
         before.parameters(
-            function.parameters(), call, arg -> exprs.bindPerRow(arg, "this argument"), context);
+            function.parameters(),
+            call,
+            arg -> exprs.bindPerRow(arg, "this argument"),
+            origin,
+            context);
     Table body =
         before.within(
+            origin,
             context,
             () ->
                 context.subqueries.inside(
@@ -185,6 +213,7 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
       List<Statement.Slot> slots,
       Invocation call,
       Function<Expression, Expr> bind,
+      Origin origin,
       Context context) {
     Map<String, Expr> given = new HashMap<>();
     for (Expression arg : call.requirePlain().args()) {
@@ -211,7 +240,8 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
                   () ->
                       Optional.ofNullable(slot.otherwise())
                           .map(
-                              otherwise -> within(context, () -> value(otherwise, views, context))))
+                              otherwise ->
+                                  within(origin, context, () -> value(otherwise, views, context))))
               .orElseThrow(
                   () ->
                       context.text.error(
@@ -233,7 +263,7 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
     return new ExprBinder(context, scope).bindPerRow(body, "this definition");
   }
 
-  private <T> T within(Context context, Supplier<T> step) {
+  private <T> T within(Origin origin, Context context, Supplier<T> step) {
     if (++context.definitionDepth > Limits.DEFINITION_DEPTH) {
       throw new JobException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -242,7 +272,7 @@ record Session(Scope views, Map<String, Defined> variables, Map<String, Defined>
     }
     Session caller = context.session;
     context.session = this;
-    T result = step.get();
+    T result = context.within(origin, step);
     context.session = caller;
     context.definitionDepth--;
     return result;

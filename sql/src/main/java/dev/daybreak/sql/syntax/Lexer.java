@@ -49,7 +49,22 @@ final class Lexer {
     return tokens;
   }
 
-  /** The same, with no check of parentheses. */
+  /** The tokens of each statement that is not empty, without the semicolons. */
+  static List<List<Token>> statements(SqlText text, Language language) {
+    List<List<Token>> statements = new ArrayList<>();
+    List<Token> tokens = scan(text, language);
+    for (int start = 0, end = 0; end < tokens.size(); end++) {
+      if (end == tokens.size() - 1 || tokens.get(end).getType() == SqlParser.SEMICOLON) {
+        if (end > start) {
+          statements.add(tokens.subList(start, end));
+        }
+        start = end + 1;
+      }
+    }
+    return statements;
+  }
+
+  /** All tokens, with no check of parentheses. */
   static List<Token> scan(SqlText text, Language language) {
     String sql = text.sql();
     if (sql.length() > Limits.CHARACTERS) {

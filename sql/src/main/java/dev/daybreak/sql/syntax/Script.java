@@ -1,29 +1,41 @@
 package dev.daybreak.sql.syntax;
 
+import dev.daybreak.plan.Literal;
 import dev.daybreak.plan.NameCase;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A job's text, which is one query and what that may use.
+ * One query, and what it may use.
  *
- * @param text with its variables filled in
- * @param spark null in DuckDB's dialect
+ * @param defined each after those that it uses
+ * @param variables the values that earlier statements have left, by folded name
  */
 public record Script(
-    SqlText text, @Nullable SparkSettings spark, List<Statement.Temporary> definitions, Query query)
+    Origin origin, List<Definition> defined, Map<String, Literal> variables, Query query)
     implements Syntax {
-  /** The zone holds until the script sets another. */
+  /** A view, a function or a variable, and where it was written. */
+  public record Definition(Origin origin, Statement.Temporary statement) {}
+
+  public SqlText text() {
+    return origin.text();
+  }
+
+  public List<Statement.Temporary> definitions() {
+    return defined.stream().map(Definition::statement).toList();
+  }
+
+  /** The text of a job that has an output. The zone holds until the text sets another. */
   public static Script parse(
       String sql, Language language, ZoneId zone, Map<String, String> parameters) {
     SqlText written = new SqlText(sql);
     if (language == Language.DUCKDB) {
-      return new Script(written, null, List.of(), Parser.parse(written, parameters));
+      return new Script(
+          new Origin(written, null, null), List.of(), Map.of(), Parser.parse(written, parameters));
     }
-    SqlText text = Substitution.fill(written, parameters);
+    SqlText text = Substitution.fill(written, Map.of(), parameters);
     SparkSettings settings = new SparkSettings(true, zone);
     List<Statement.Temporary> definitions = new ArrayList<>();
     Query query = null;
@@ -72,7 +84,12 @@ public record Script(
     if (query == null) {
       throw text.malformed(new Position(0), "A job must end in a query.");
     }
-    return new Script(text, settings, definitions, query);
+    var origin = new Origin(text, settings, null);
+    return new Script(
+        origin,
+        definitions.stream().map(each -> new Definition(origin, each)).toList(),
+        Map.of(),
+        query);
   }
 
   @Override

@@ -22,7 +22,8 @@ public record SparkSettings(boolean ansi, ZoneId zone) {
               + "|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes|m..PartitionNum)"
               + "|(parquet|orc)\\.(compression\\.codec|enableVectorizedReader|filterPushdown))");
 
-  SparkSettings with(String name, String value) {
+  /** Refuses a setting that could change an answer, and is not followed. */
+  public SparkSettings with(String name, String value) {
     if (name.equals(ANSI)) {
       if (!value.matches("(?i)true|false")) {
         throw new JobException(ErrorCode.INVALID_ARGUMENT, ANSI + " is true or false.");

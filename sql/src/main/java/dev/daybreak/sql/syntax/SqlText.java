@@ -93,12 +93,12 @@ public record SqlText(String sql) {
     return column(node.at()) == failure.column() && line(node.at()) == failure.line();
   }
 
-  private int line(Position position) {
-    return (int) (sql.substring(0, position.offset()) + " ").lines().count();
+  int line(Position position) {
+    return (int) (sql.substring(0, offsetOf(position)) + " ").lines().count();
   }
 
-  private int column(Position position) {
-    int offset = position.offset();
+  int column(Position position) {
+    int offset = offsetOf(position);
     return offset - Math.max(sql.lastIndexOf('\n', offset - 1), sql.lastIndexOf('\r', offset - 1));
   }
 
@@ -108,5 +108,10 @@ public record SqlText(String sql) {
     int from = Math.max(0, at - EXCERPT_MARGIN);
     int to = Math.min(text.length(), at + EXCERPT_MARGIN);
     return "  " + text.substring(from, to) + "\n  " + " ".repeat(at - from) + "^";
+  }
+
+  /** A check of a whole query may blame a part of a view, which has a text of its own. */
+  private int offsetOf(Position position) {
+    return Math.min(position.offset(), sql.length());
   }
 }

@@ -4,7 +4,6 @@ import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.sql.SqlException;
 import dev.daybreak.sql.grammar.SqlParser;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,7 @@ import org.antlr.v4.runtime.Token;
  * <p>Invariant: a parameter adds no clause or statement. So what the script itself has SET is
  * filled in first, as text, and a parameter within that is then judged where it lands.
  */
-final class Substitution {
+public final class Substitution {
   private static final String PREFIX = "(?:(?:hivevar|hiveconf|spark|sparkconf):)?";
   private static final Pattern REFERENCE = Pattern.compile("\\$\\{" + PREFIX + "([^\\s${}]+)}");
   private static final Pattern SETTING =
@@ -28,14 +27,21 @@ final class Substitution {
 
   private Substitution() {}
 
-  static SqlText fill(SqlText written, Map<String, String> parameters) {
+  /** The name under which SET keeps a value: {@code hivevar:day} is {@code day}. */
+  public static String nameOf(String written) {
+    return written.replaceFirst("(?i)^" + PREFIX, "");
+  }
+
+  /** The settings are what statements before this text have SET. */
+  static SqlText fill(
+      SqlText written, Map<String, String> settings, Map<String, String> parameters) {
     if (!written.sql().contains("${")) {
       return written;
     }
-    SqlText text = withOwnVariables(written);
+    SqlText text = withOwnVariables(written, settings);
     StringBuilder out = new StringBuilder();
     int copied = 0;
-    for (List<Token> statement : statements(text)) {
+    for (List<Token> statement : Lexer.statements(text, Language.SPARK)) {
       if (SETTING.matcher(source(statement, text)).matches()) {
         continue;
       }
@@ -52,7 +58,7 @@ final class Substitution {
   }
 
   /** The text with each known name's value as it is. */
-  static String plain(String text, Map<String, String> values) {
+  public static String plain(String text, Map<String, String> values) {
     return replaced(text, (reference, name) -> values.getOrDefault(name, reference));
   }
 
@@ -70,11 +76,11 @@ final class Substitution {
     return found.appendTail(out).toString();
   }
 
-  private static SqlText withOwnVariables(SqlText text) {
-    Map<String, String> variables = new HashMap<>();
+  private static SqlText withOwnVariables(SqlText text, Map<String, String> settings) {
+    Map<String, String> variables = new HashMap<>(settings);
     StringBuilder out = new StringBuilder();
     int copied = 0;
-    for (List<Token> statement : statements(text)) {
+    for (List<Token> statement : Lexer.statements(text, Language.SPARK)) {
       String filled = plain(source(statement, text), variables);
       requireSize(
           out.append(text.sql(), copied, statement.getFirst().getStartIndex()).append(filled));
@@ -142,20 +148,6 @@ final class Substitution {
     return offset >= 0
         && offset < text.sql().length()
         && text.sql().substring(offset, offset + 1).matches("\\w");
-  }
-
-  private static List<List<Token>> statements(SqlText text) {
-    List<List<Token>> statements = new ArrayList<>();
-    List<Token> tokens = Lexer.scan(text, Language.SPARK);
-    for (int start = 0, end = 0; end < tokens.size(); end++) {
-      if (end == tokens.size() - 1 || tokens.get(end).getType() == SqlParser.SEMICOLON) {
-        if (end > start) {
-          statements.add(tokens.subList(start, end));
-        }
-        start = end + 1;
-      }
-    }
-    return statements;
   }
 
   private static String source(List<Token> tokens, SqlText text) {

@@ -5,51 +5,79 @@ import com.google.common.graph.Traverser;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.NameCase;
 import dev.daybreak.sql.syntax.Expression.Name;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Finds the tables that a query reads. */
 public final class TableNames {
   private final Set<String> known;
   private final boolean hasCatalog;
-  private final SqlText text;
+  private Origin origin;
   private final Set<String> used = new LinkedHashSet<>();
 
-  private TableNames(Set<String> known, boolean hasCatalog, SqlText text) {
+  private TableNames(Set<String> known, boolean hasCatalog, Origin origin) {
     this.known = known;
     this.hasCatalog = hasCatalog;
-    this.text = text;
+    this.origin = origin;
   }
 
   public static Set<String> usedBy(Script script, Set<String> known, boolean hasCatalog) {
-    TableNames names = new TableNames(known, hasCatalog, script.text());
+    TableNames names = new TableNames(known, hasCatalog, script.origin());
     Set<String> views = new HashSet<>();
-    for (Syntax statement : SyntaxTrees.children(script)) {
-      names.visit(statement, views);
-      if (statement instanceof Statement.View view) {
+    for (Script.Definition definition : script.defined()) {
+      names.origin = definition.origin();
+      names.visit(definition.statement(), views);
+      if (definition.statement() instanceof Statement.View view) {
         views.add(Names.fold(view.name()));
       }
     }
+    names.origin = script.origin();
+    names.visit(script.query(), views);
     return names.used;
   }
 
+  /** The names of tables and views in a statement, less those that its own WITH defines. */
+  public static List<Name> within(Syntax statement, SqlText text) {
+    List<Name> names = new ArrayList<>();
+    visit(statement, Set.of(), text, (name, _) -> names.add(name));
+    return names;
+  }
+
   /** The known table that a name means. A match in the same case wins. */
-  public static String resolve(Name name, Set<String> known, Set<String> withNames, SqlText text) {
-    String wanted = name.toString();
-    if (known.contains(wanted)) {
-      return wanted;
-    }
-    return known.stream()
-        .filter(NameCase.sameAs(wanted))
-        .sorted()
+  public static String resolve(Name name, Set<String> known, Set<String> withNames, Origin origin) {
+    return Stream.of(name.toString(), qualified(name, origin))
+        .flatMap(
+            wanted ->
+                known.contains(wanted)
+                    ? Stream.of(wanted)
+                    : known.stream().filter(NameCase.sameAs(wanted)).sorted())
         .findFirst()
-        .orElseThrow(() -> text.unknown(name, "table", wanted, Sets.union(known, withNames)));
+        .orElseThrow(
+            () ->
+                origin
+                    .text()
+                    .unknown(name, "table", name.toString(), Sets.union(known, withNames)));
+  }
+
+  /** The name that a table would have in the catalog. */
+  public static String qualified(Name name, Origin origin) {
+    return name.isSimple() && origin.namespace() != null
+        ? origin.namespace() + "." + name
+        : name.toString();
+  }
+
+  private void visit(Syntax root, Set<String> views) {
+    visit(root, views, origin.text(), (name, withNames) -> used.add(tableOf(name, withNames)));
   }
 
   /** It recurses only for a WITH, since a chain is as deep as it is long. */
-  private void visit(Syntax root, Set<String> withNames) {
+  private static void visit(
+      Syntax root, Set<String> withNames, SqlText text, BiConsumer<Name, Set<String>> table) {
     for (Syntax node :
         Traverser.<Syntax>forTree(
                 each -> each instanceof Query.With ? List.of() : SyntaxTrees.children(each))
@@ -58,13 +86,13 @@ public final class TableNames {
         case Query.With with -> {
           Set<String> visible = new HashSet<>(withNames);
           for (Query.Definition item : items(with, text)) {
-            visit(item.query(), visible);
+            visit(item.query(), visible, text, table);
             visible.add(Names.fold(item.name()));
           }
-          visit(with.body(), visible);
+          visit(with.body(), visible, text, table);
         }
         case Source.Named(var _, var name) when !withNames.contains(Names.fold(name.toString())) ->
-            used.add(tableOf(name, withNames));
+            table.accept(name, withNames);
         default -> {}
       }
     }
@@ -73,8 +101,10 @@ public final class TableNames {
   private String tableOf(Name name, Set<String> withNames) {
     String wanted = name.toString();
     boolean inCatalog =
-        hasCatalog && !name.isSimple() && known.stream().noneMatch(NameCase.sameAs(wanted));
-    return inCatalog ? wanted : resolve(name, known, withNames, text);
+        hasCatalog
+            && (!name.isSimple() || origin.namespace() != null)
+            && known.stream().noneMatch(NameCase.sameAs(wanted));
+    return inCatalog ? qualified(name, origin) : resolve(name, known, withNames, origin);
   }
 
   /** The queries that a WITH names. */

@@ -1,0 +1,130 @@
+package dev.daybreak.reference;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.planner.AdaptiveStager;
+import dev.daybreak.script.Bound;
+import dev.daybreak.script.CatalogChanges;
+import dev.daybreak.script.CatalogIntent;
+import dev.daybreak.script.Failed;
+import dev.daybreak.script.KnownRows;
+import dev.daybreak.script.SessionState;
+import dev.daybreak.script.StatementBinder;
+import dev.daybreak.script.Variables;
+import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.store.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a script's statements in this process, in order, up to the first that fails. */
+public final class ReferenceScript {
+  private final LocalResources resources;
+  private final Reference.Options options;
+  private final Path scratch;
+  private SessionState session = SessionState.INITIAL;
+
+  private ReferenceScript(LocalResources resources, Reference.Options options, Path scratch) {
+    this.resources = resources;
+    this.options = options;
+    this.scratch = scratch;
+  }
+
+  /**
+   * Runs the script.
+   *
+   * @param output an object that gets the last statement's rows, if it has any; null to discard
+   *     them
+   */
+  public static void run(
+      String sql,
+      Map<String, TableSpec> tables,
+      @Nullable String output,
+      ObjectStore store,
+      Reference.Options options) {
+    List<StatementText> statements =
+        StatementBinder.check(sql, SessionState.INITIAL, options.environment());
+    try {
+      Path scratch = Files.createTempDirectory(options.scratch(), "daybreak-script");
+      try {
+        var script =
+            new ReferenceScript(
+                new LocalResources(store, options.catalog(), tables), options, scratch);
+        for (int n = 1; n <= statements.size(); n++) {
+          script.run(
+              statements.get(n - 1), n, statements.size(), n == statements.size() ? output : null);
+        }
+      } finally {
+        MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void run(StatementText statement, int number, int count, @Nullable String output)
+      throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        OutputFormat format = output == null ? OutputFormat.PARQUET : OutputFormat.of(output);
+        carryOut(
+            StatementBinder.bind(statement, session, options.environment(), resources, format),
+            output);
+        return;
+      } catch (JobException e) {
+        if (!Failed.mayRunAgain(e.code(), attempt)) {
+          throw new JobException(
+              e.code(), Failed.reason(number, count, statement.line(), e.getMessage()), e);
+        }
+      }
+    }
+  }
+
+  private void carryOut(Bound bound, @Nullable String output) throws IOException {
+    Path unseen = scratch.resolve("rows.parquet").toAbsolutePath();
+    switch (bound) {
+      case Bound.SessionChange(SessionState next) -> session = next;
+      case Bound.Assignment(String variable, Query query) -> {
+        execute(query, unseen.toString());
+        Type type = query.select().fields().getFirst().type();
+        session =
+            Variables.assign(
+                session, variable, Variables.read(resources.store(), unseen.toString(), type));
+      }
+      case Bound.Rows(Query query) -> execute(query, requireNonNullElse(output, unseen.toString()));
+      case Bound.Listing listing -> {
+        if (output != null) {
+          execute(KnownRows.queryOf(listing, OutputFormat.of(output)), output);
+        }
+      }
+      case Bound.Writes(List<Bound.Write> writes) -> {
+        for (Bound.Write write : writes) {
+          try {
+            execute(write.query(), write.output());
+          } catch (JobException e) {
+            throw write.equals(writes.getFirst()) ? e : Failed.afterOtherInserts(e);
+          }
+        }
+      }
+      case Bound.CatalogChange(CatalogIntent intent) ->
+          CatalogChanges.apply(intent, "reference-" + UUID.randomUUID(), false, resources);
+    }
+    Files.deleteIfExists(unseen);
+  }
+
+  private void execute(Query query, String url) {
+    Reference.execute(query, url, resources.store(), options, new AdaptiveStager(options.sizing()));
+  }
+}

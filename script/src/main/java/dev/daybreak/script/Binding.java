@@ -1,0 +1,176 @@
+package dev.daybreak.script;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.table.IcebergUrl;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.plan.table.TableWrite;
+import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.syntax.Expression.Name;
+import dev.daybreak.sql.syntax.Origin;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.sql.syntax.Substitution;
+import dev.daybreak.sql.syntax.TableNames;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.iceberg.Targets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * One statement's surroundings while it is bound, and the steps that all kinds of statement share.
+ */
+public final class Binding {
+  private final StatementText source;
+  private final SessionState session;
+  private final Environment environment;
+  private final Resources resources;
+  private final OutputFormat format;
+  private final Origin origin;
+
+  /** So that all queries of one statement read the same files. */
+  private final Map<String, PinnedTable> pinned = new TreeMap<>();
+
+  /**
+   * @param source with its variables filled in
+   * @param format of the object in which a query's rows are returned
+   */
+  Binding(
+      StatementText source,
+      SessionState session,
+      Environment environment,
+      Resources resources,
+      OutputFormat format) {
+    this.source = source;
+    this.session = session;
+    this.environment = environment;
+    this.resources = resources;
+    this.format = format;
+    this.origin =
+        new Origin(source.placed(), Settings.spark(session, environment), session.namespace());
+  }
+
+  /** The same statement in another session. */
+  Binding in(SessionState other) {
+    return new Binding(source, other, environment, resources, format);
+  }
+
+  /** The statement, with its variables filled in. */
+  public StatementText source() {
+    return source;
+  }
+
+  /** For errors that point into the statement. */
+  public SqlText text() {
+    return origin.text();
+  }
+
+  public Origin origin() {
+    return origin;
+  }
+
+  public SessionState session() {
+    return session;
+  }
+
+  public Environment environment() {
+    return environment;
+  }
+
+  public Resources resources() {
+    return resources;
+  }
+
+  /** What SET has given, such as {@code spark.sql.sources.partitionOverwriteMode}. */
+  public Optional<String> setting(String name) {
+    return Optional.ofNullable(session.settings().get(name))
+        .map(value -> Substitution.plain(value, environment.parameters()));
+  }
+
+  /** The {@code namespace.table} that a name means in the catalog. */
+  public String tableName(Name name) {
+    return TableNames.qualified(name, origin);
+  }
+
+  /** The URL of a table to write, with its folder. It need not exist, but must be granted. */
+  public String locate(Name name) {
+    String located = resources.catalog().locate(IcebergUrl.inCatalog(tableName(name)));
+    return Catalog.checkFolder(
+        located,
+        "write",
+        () -> {
+          resources.checkWrite(IcebergUrl.place(located));
+          return located;
+        });
+  }
+
+  /** Looks at a located table. Call this before pinning any input, which may be that table. */
+  public QueryTarget target(String located, TableWrite write) {
+    return new QueryTarget(
+        OutputFormat.PARQUET,
+        write,
+        Targets.look(
+            resources.store(), resources.catalog(), located, write, resources::checkWrite));
+  }
+
+  /** The target of a query whose rows are returned or discarded. */
+  public QueryTarget rowsTarget() {
+    return new QueryTarget(format, null, null);
+  }
+
+  /**
+   * A query of this statement, or one made up for it, with the views and functions that it uses.
+   */
+  public Script scriptOf(Query query) {
+    return scriptOf(List.of(), query);
+  }
+
+  /** The same, where the query may also use these. */
+  Script scriptOf(List<Statement.Temporary> own, Query query) {
+    var used = new UsedDefinitions(session, environment);
+    own.forEach(definition -> used.add(new Script.Definition(origin, definition)));
+    used.addThoseOf(query, origin);
+    return new Script(origin, used.inOrder(), session.variables(), query);
+  }
+
+  /** The tables that a query reads. Each is pinned once for the whole statement. */
+  public Map<String, PinnedTable> pin(Script script) {
+    Set<String> given = resources.tableNames();
+    Set<String> used = TableNames.usedBy(script, given, resources.catalog().exists());
+    Map<String, TableSpec> wanted = new TreeMap<>();
+    for (String name : Sets.difference(used, pinned.keySet())) {
+      wanted.put(
+          name,
+          given.contains(name) ? resources.table(name) : TableSpec.of(IcebergUrl.inCatalog(name)));
+    }
+    pinned.putAll(resources.pin(wanted));
+    return new TreeMap<>(Maps.filterKeys(pinned, used::contains));
+  }
+
+  /** Checks a query, and gives its names and types. It is not optimised. */
+  public Select check(Script script) {
+    Map<String, PinnedTable> tables = pin(script);
+    return resources.withinBudget(
+        tables.values(),
+        () -> SqlCompiler.compile(script, QueryPlans.schemasOf(tables), environment, _ -> 0));
+  }
+
+  /** Pins a query's input, and plans it. */
+  public dev.daybreak.plan.Query plan(Script script, QueryTarget target) {
+    Map<String, PinnedTable> tables = pin(script);
+    return resources.pinKeptFiles(
+        resources.withinBudget(
+            tables.values(), () -> QueryPlans.plan(script, tables, target, environment)));
+  }
+}

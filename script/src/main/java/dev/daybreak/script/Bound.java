@@ -1,0 +1,41 @@
+package dev.daybreak.script;
+
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Query;
+import java.util.List;
+
+/**
+ * What one statement comes to, in its session and with the tables as they are when its turn comes.
+ */
+public sealed interface Bound {
+  /** Changes the session at most. A statement with nothing to do gives the session as it was. */
+  record SessionChange(SessionState next) implements Bound {}
+
+  /** Gives a variable the one value of a query, whose format is Parquet. */
+  record Assignment(String variable, Query query) implements Bound {}
+
+  /** A query whose rows are returned or discarded. */
+  record Rows(Query query) implements Bound {}
+
+  /** Rows that are already known, such as those of SHOW and DESCRIBE. No worker is needed. */
+  record Listing(List<Field> columns, List<List<Literal>> rows) implements Bound {}
+
+  /** Commits to tables, in order. There are several only for Hive's insert into several tables. */
+  record Writes(List<Write> writes) implements Bound {
+    public static Writes of(String output, Query query) {
+      return new Writes(List.of(new Write(output, query)));
+    }
+  }
+
+  /**
+   * One commit.
+   *
+   * @param output the table, as {@link Binding#locate} gives it
+   * @param query whose output says how it is committed
+   */
+  record Write(String output, Query query) {}
+
+  /** Changes the catalog, and writes no rows. */
+  record CatalogChange(CatalogIntent intent) implements Bound {}
+}

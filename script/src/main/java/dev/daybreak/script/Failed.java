@@ -1,0 +1,40 @@
+package dev.daybreak.script;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import org.jspecify.annotations.Nullable;
+
+/** What becomes of a statement that has failed. */
+public final class Failed {
+  private static final int MAX_ATTEMPTS = 10;
+
+  private Failed() {}
+
+  /** One that has lost a race for its table has committed nothing, and is bound again. */
+  public static boolean mayRunAgain(ErrorCode code, int attempts) {
+    return code.name().equals("WRITE_CONFLICT") && attempts < MAX_ATTEMPTS;
+  }
+
+  /** An insert into several tables is not run again once one of them has its rows. */
+  public static JobException afterOtherInserts(JobException cause) {
+    ErrorCode code =
+        cause.code().name().equals("WRITE_CONFLICT") ? ErrorCode.INPUT_CHANGED : cause.code();
+    return new JobException(
+        code, cause.getMessage() + "\nThe statement's earlier inserts have been committed.", cause);
+  }
+
+  /** Why a script has stopped, and what it had done. Statements count from 1. */
+  public static String reason(int number, int count, int line, @Nullable String cause) {
+    if (count == 1) {
+      return String.valueOf(cause);
+    }
+    String done =
+        switch (number) {
+          case 1 -> "No other statement has run.";
+          case 2 -> "Statement 1 has run, and is not undone.";
+          default -> "Statements 1 to %d have run, and are not undone.".formatted(number - 1);
+        };
+    return "Statement %d of %d, at line %d, failed. %s\n%s"
+        .formatted(number, count, line, done, cause);
+  }
+}

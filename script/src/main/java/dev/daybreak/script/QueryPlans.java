@@ -1,0 +1,35 @@
+package dev.daybreak.script;
+
+import com.google.common.collect.Maps;
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.Select;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSchema;
+import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.OrderedShapes;
+import dev.daybreak.sql.PartialStars;
+import dev.daybreak.sql.SqlCompiler;
+import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.storage.source.FileKind;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** From a query's syntax and its listed tables to the plan that is pinned. It does no I/O. */
+public final class QueryPlans {
+  private QueryPlans() {}
+
+  public static Query plan(
+      Script script, Map<String, PinnedTable> listed, QueryTarget target, Environment environment) {
+    Map<String, PinnedTable> pinned =
+        SqlCompiler.withJsonAsUsed(
+            script, listed, FileKind::areAllJson, environment, target::misfits);
+    Select select = SqlCompiler.compile(script, schemasOf(pinned), environment, target::misfits);
+    Map<String, PinnedTable> guarded = PartialStars.guard(script, pinned, environment);
+    return target.queryOf(select, OrderedShapes.guard(select, guarded));
+  }
+
+  public static Map<String, TableSchema> schemasOf(Map<String, PinnedTable> tables) {
+    return new TreeMap<>(Maps.transformValues(tables, PinnedTable::schema));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.daybreak.script;
+
+import dev.daybreak.plan.Query;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.iceberg.Catalog;
+import dev.daybreak.storage.store.ObjectStore;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * What a statement may reach, and on whose terms. On a pool those are its team's grants and
+ * budgets.
+ */
+public interface Resources {
+  ObjectStore store();
+
+  Catalog catalog();
+
+  /**
+   * The tables that have names outside the catalog: those that the job was given, and its team's.
+   */
+  Set<String> tableNames();
+
+  /** One of {@link #tableNames}. */
+  TableSpec table(String name);
+
+  /** Lists the tables, and refuses any that may not be read. */
+  Map<String, PinnedTable> pin(Map<String, TableSpec> tables);
+
+  /** Throws for a place in the store that may not be read. */
+  void checkRead(String url);
+
+  /** Throws for a place in the store that may not be written. */
+  void checkWrite(String url);
+
+  /** Runs work that only computes, and whose time and memory depend on the user's SQL. */
+  <T> T withinBudget(Collection<PinnedTable> tables, Supplier<T> work);
+
+  /** Pins the files that a query's filters keep. */
+  Query pinKeptFiles(Query query);
+}

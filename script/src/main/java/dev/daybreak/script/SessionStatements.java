@@ -1,0 +1,72 @@
+package dev.daybreak.script;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.planner.QueryTarget;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.Names;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.Script;
+import dev.daybreak.sql.syntax.SparkSettings;
+import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.StatementText;
+import java.util.List;
+import java.util.Map;
+
+/** Binds the statements that define something for the rest of their session. */
+final class SessionStatements {
+  private SessionStatements() {}
+
+  static Bound define(Statement.Temporary statement, Binding binding) {
+    return switch (statement) {
+      case Statement.Variable variable -> assign(variable, binding);
+      case Statement.View view -> {
+        Binding after = binding.in(with(SessionState.Kind.VIEW, view, binding));
+        var _ = after.check(after.scriptOf(query("SELECT * FROM %s", view.name(), binding)));
+        yield new Bound.SessionChange(after.session());
+      }
+      case Statement.ValueFunction _, Statement.TableFunction _ -> {
+        // Its body is bound at each call, but its name and the tables in it can be checked now.
+        var _ =
+            binding.check(
+                binding.scriptOf(List.of(statement), query("SELECT 1 AS %s", "one", binding)));
+        yield new Bound.SessionChange(with(SessionState.Kind.FUNCTION, statement, binding));
+      }
+    };
+  }
+
+  private static SessionState with(
+      SessionState.Kind kind, Statement.Temporary statement, Binding binding) {
+    SparkSettings spark =
+        requireNonNullElse(
+            binding.origin().spark(), new SparkSettings(true, binding.environment().zone()));
+    SessionState session = binding.session();
+    return session.with(
+        new SessionState.Definition(
+            kind,
+            Names.fold(statement.name()),
+            binding.source(),
+            spark.ansi(),
+            spark.zone().getId(),
+            session.namespace()));
+  }
+
+  /** The value is worked out now, so later statements see it whatever becomes of its tables. */
+  private static Bound assign(Statement.Variable variable, Binding binding) {
+    Script script =
+        binding.scriptOf(List.of(variable), query("SELECT %s AS value", variable.name(), binding));
+    var query = binding.plan(script, new QueryTarget(OutputFormat.PARQUET, null, null));
+    return KnownRows.of(query).orElse(null) instanceof Bound.Listing known
+        ? new Bound.SessionChange(
+            Variables.assign(
+                binding.session(), variable.name(), known.rows().getFirst().getFirst()))
+        : new Bound.Assignment(variable.name(), query);
+  }
+
+  private static Query query(String template, String name, Binding binding) {
+    String quote = binding.environment().language() == Language.SPARK ? "`" : "\"";
+    String sql = template.replace("%s", quote + name.replace(quote, quote + quote) + quote);
+    return (Query) new StatementText(sql, 1, 1).parse(binding.environment().language(), Map.of());
+  }
+}

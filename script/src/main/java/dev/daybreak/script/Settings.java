@@ -1,0 +1,58 @@
+package dev.daybreak.script;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.Language;
+import dev.daybreak.sql.syntax.SparkSettings;
+import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.sql.syntax.Substitution;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What SET does to a session, and what follows from it. None of it needs a table. */
+final class Settings {
+  /** DuckDB's settings that can change no answer. */
+  private static final Pattern ONLY_TUNE_DUCKDB =
+      Pattern.compile(
+          "(?i)threads|worker_threads|memory_limit|max_memory|temp_directory|max_temp_directory_size"
+              + "|preserve_insertion_order|enable_progress_bar|enable_object_cache");
+
+  private Settings() {}
+
+  static SessionState after(
+      Statement.Setting setting, SessionState session, Environment environment) {
+    Map<String, String> parameters = environment.parameters();
+    String name = Substitution.nameOf(Substitution.plain(setting.name(), parameters));
+    if (environment.language() == Language.DUCKDB && !ONLY_TUNE_DUCKDB.matcher(name).matches()) {
+      throw new JobException(
+          ErrorCode.NOT_SUPPORTED,
+          "The setting %s may change an answer, and is not supported.".formatted(name));
+    }
+    SessionState next = session.withSetting(name, setting.value());
+    var _ = spark(next, environment);
+    return next;
+  }
+
+  /** Null in DuckDB's dialect. */
+  static @Nullable SparkSettings spark(SessionState session, Environment environment) {
+    if (environment.language() != Language.SPARK) {
+      return null;
+    }
+    var settings = new SparkSettings(true, environment.zone());
+    for (var setting : session.settings().entrySet()) {
+      settings =
+          settings.with(
+              setting.getKey(), Substitution.plain(setting.getValue(), environment.parameters()));
+    }
+    return settings;
+  }
+
+  static StatementText fill(StatementText written, SessionState session, Environment environment) {
+    return environment.language() == Language.SPARK
+        ? written.filled(session.settings(), environment.parameters())
+        : written;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.daybreak.script;
+
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.OutputFormat;
+import dev.daybreak.sql.Environment;
+import dev.daybreak.sql.syntax.CatalogStatement;
+import dev.daybreak.sql.syntax.Query;
+import dev.daybreak.sql.syntax.RowChange;
+import dev.daybreak.sql.syntax.SqlText;
+import dev.daybreak.sql.syntax.Statement;
+import dev.daybreak.sql.syntax.StatementText;
+import dev.daybreak.storage.store.StoreException;
+import java.util.List;
+
+/** The way into this module. */
+public final class StatementBinder {
+  public static final int MAX_STATEMENTS = 1000;
+
+  private StatementBinder() {}
+
+  /**
+   * A script's statements. It refuses all that can be told without a table, so that a mistyped last
+   * statement does not stop a script whose first have had their effects.
+   */
+  public static List<StatementText> check(
+      String script, SessionState start, Environment environment) {
+    List<StatementText> statements = StatementText.split(script, environment.language());
+    if (statements.size() > MAX_STATEMENTS) {
+      throw new JobException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The script has %d statements, and the limit is %d."
+              .formatted(statements.size(), MAX_STATEMENTS));
+    }
+    SessionState session = start;
+    for (StatementText written : statements) {
+      StatementText source = Settings.fill(written, session, environment);
+      SqlText text = source.placed();
+      SessionState before = session;
+      switch (source.parse(environment.language(), environment.parameters())) {
+        case Statement.Setting setting ->
+            session = text.at(setting, () -> Settings.after(setting, before, environment));
+        case Statement.Command command -> throw text.unsupported(command, command.name());
+        default -> {}
+      }
+    }
+    return statements;
+  }
+
+  /**
+   * Binds a statement whose turn has come. It may read the store and the catalog, and writes
+   * nothing.
+   *
+   * @param format of the object in which a query's rows would be returned
+   */
+  public static Bound bind(
+      StatementText written,
+      SessionState session,
+      Environment environment,
+      Resources resources,
+      OutputFormat format) {
+    StatementText source = Settings.fill(written, session, environment);
+    Statement statement =
+        resources.withinBudget(
+            List.of(), () -> source.parse(environment.language(), environment.parameters()));
+    try {
+      return bind(statement, new Binding(source, session, environment, resources, format));
+    } catch (StoreException e) {
+      throw e.asJobException();
+    }
+  }
+
+  private static Bound bind(Statement statement, Binding binding) {
+    SessionState session = binding.session();
+    SqlText text = binding.text();
+    return switch (statement) {
+      case Query query ->
+          new Bound.Rows(binding.plan(binding.scriptOf(query), binding.rowsTarget()));
+      case Statement.Setting setting ->
+          new Bound.SessionChange(
+              text.at(setting, () -> Settings.after(setting, session, binding.environment())));
+      case Statement.Temporary definition -> SessionStatements.define(definition, binding);
+      case Statement.DropView drop ->
+          new Bound.SessionChange(session.without(SessionState.Kind.VIEW, drop.name()));
+      case Statement.Tuning _ -> new Bound.SessionChange(session);
+      case RowChange _ -> throw text.unsupported(statement, "A change of a table's rows");
+      case CatalogStatement _ -> throw text.unsupported(statement, "A change of the catalog");
+      case Statement.Command command -> throw text.unsupported(command, command.name());
+    };
+  }
+}

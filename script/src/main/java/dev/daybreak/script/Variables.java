@@ -1,0 +1,76 @@
+package dev.daybreak.script;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.daybreak.engine.column.BatchStream;
+import dev.daybreak.engine.expr.Constants;
+import dev.daybreak.engine.memory.MemoryPool;
+import dev.daybreak.engine.memory.TaskContext;
+import dev.daybreak.plan.ErrorCode;
+import dev.daybreak.plan.Field;
+import dev.daybreak.plan.Ids;
+import dev.daybreak.plan.JobException;
+import dev.daybreak.plan.Literal;
+import dev.daybreak.plan.Node;
+import dev.daybreak.plan.Symbol;
+import dev.daybreak.plan.Type;
+import dev.daybreak.plan.table.FilePiece;
+import dev.daybreak.plan.table.PinnedTable;
+import dev.daybreak.plan.table.TableFormat;
+import dev.daybreak.plan.table.TableSpec;
+import dev.daybreak.storage.scan.Scanner;
+import dev.daybreak.storage.store.ObjectStore;
+import dev.daybreak.storage.table.Tables;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Gives variables their values. */
+public final class Variables {
+  /** Each value is logged, and is written out wherever it is used. */
+  public static final int MAX_BYTES = 1 << 20;
+
+  private static final long READ_MEMORY_BYTES = 64L << 20;
+
+  private Variables() {}
+
+  public static SessionState assign(SessionState session, String name, Literal value) {
+    int length =
+        switch (value) {
+          case Literal.Text text -> text.value().length();
+          case Literal.Nested nested -> nested.bytes().length();
+          case Literal.Null _, Literal.Exact _, Literal.Real _ -> 0;
+        };
+    if (length > MAX_BYTES) {
+      throw tooLarge();
+    }
+    return session.withVariable(name, value);
+  }
+
+  /** The value that an assignment's query has written to this object. */
+  public static Literal read(ObjectStore store, String url, Type type) {
+    PinnedTable table =
+        new Tables(store)
+            .pin(
+                new TableSpec(
+                    url, TableFormat.PARQUET, List.of(new Field("value", type)), List.of()));
+    if (table.sumOfSizes() > 2L * MAX_BYTES) {
+      throw tooLarge();
+    }
+    List<Symbol> columns = List.of(new Ids(0).symbol("value", type));
+    var scan = new Node.Scan(0, url, columns, List.of(), columns);
+    List<FilePiece> pieces =
+        table.files().stream().map(file -> new FilePiece(file, 0, file.size())).toList();
+    var pool = new MemoryPool(READ_MEMORY_BYTES, 1);
+    try (TaskContext task = pool.openTask(Path.of(System.getProperty("java.io.tmpdir", ".")));
+        BatchStream rows =
+            new Scanner(store, pool, false)
+                .open(url, scan, List.of(), table.schema(), pieces, task)) {
+      return Constants.valueAt(requireNonNull(rows.next()).column(0), 0, type);
+    }
+  }
+
+  private static JobException tooLarge() {
+    return new JobException(
+        ErrorCode.LIMIT_EXCEEDED, "A variable's value can have 1 MiB at most. Keep it in a table.");
+  }
+}
