@@ -42,6 +42,7 @@ class SchedulerArchitectureTest {
   private static final Set<String> ORDERS =
       Set.of(
           "Attempts.handOut",
+          "Attempts.instruct",
           "Attempts.setPriority",
           "Attempts.recall",
           "Attempts.cancel",

@@ -190,6 +190,15 @@ public sealed interface ToLeader {
    */
   record RunsCopied(long request, List<RunId> runs) implements ToLeader {}
 
+  /** Follows {@link Register}: the cores that its process may use. Its slots may be more. */
+  record Cores(int count) implements ToLeader {}
+
+  /** Follows {@link Register}: an earlier session made the worker this owner of the stage. */
+  record Owning(StageId stage, int owner) implements ToLeader {}
+
+  /** An owner has held a slot for so long to combine rows that it took in. */
+  record Folded(StageId stage, long slotMicros, long waitMicros) implements ToLeader {}
+
   /**
    * The space for runs, fetched blocks and spills.
    *

@@ -112,6 +112,24 @@ public sealed interface ToWorker {
    */
   record CopyRuns(long request, Peer from, List<RunId> runs) implements ToWorker {}
 
+  /**
+   * The worker is this one of the {@link dev.daybreak.plan.stage.Owners} of a stage that it has the
+   * program of. What it takes in only spares later tasks their fetching, so it may drop that at any
+   * time. It says {@link ToLeader.Owning} in each later session.
+   *
+   * @param splits how many the stage has
+   */
+  record Own(StageId stage, int owner, int splits) implements ToWorker {}
+
+  /** An owner may now take in its buckets of the runs that these workers have made. No answer. */
+  record TakeIn(StageId stage, int priority, List<Offer> offers) implements ToWorker {
+    /** A holder, and the size of all its runs of the stage. */
+    public record Offer(Peer holder, long bytes) {}
+  }
+
+  /** Delete what was taken in as this owner. Has no answer. */
+  record Disown(StageId stage, int owner) implements ToWorker {}
+
   /** The answer to {@link ToLeader.Leaving}: waiting longer would save no work. */
   record MayStop() implements ToWorker {}
 

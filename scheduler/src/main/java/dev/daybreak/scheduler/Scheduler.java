@@ -31,6 +31,7 @@ import dev.daybreak.scheduler.membership.Liveness;
 import dev.daybreak.scheduler.membership.Member;
 import dev.daybreak.scheduler.membership.Sessions;
 import dev.daybreak.scheduler.membership.Worker;
+import dev.daybreak.scheduler.placement.IntakeRounds;
 import dev.daybreak.scheduler.placement.Ownership;
 import dev.daybreak.scheduler.placement.Placement;
 import dev.daybreak.scheduler.placement.Stealing;
@@ -78,6 +79,7 @@ public final class Scheduler {
   private final Ranking ranking;
   private final Hogging hogging;
   private final Placement placement;
+  private final IntakeRounds intakeRounds;
   private final Stealing stealing;
   private final Stragglers stragglers;
   private final Replicator replicator;
@@ -113,6 +115,7 @@ public final class Scheduler {
     ranking = new Ranking(state);
     hogging = new Hogging(state, attempts, ranking);
     placement = new Placement(state, attempts, new TaskSize(state, ranking));
+    intakeRounds = new IntakeRounds(state, attempts, adoption, ranking);
     stealing = new Stealing(state, attempts, placement);
     stragglers = new Stragglers(state, attempts);
     replicator = new Replicator(state, runs);
@@ -152,6 +155,7 @@ public final class Scheduler {
       draining.advance();
     }
     ranking.rankIfDue();
+    intakeRounds.advance(ticks);
 
     placement.place(newlyRunnable);
     state.jobs.indexChanged();
@@ -256,6 +260,7 @@ public final class Scheduler {
     stage.lastHandedMicros = state.now;
     stage.affinity.ownBy(Ownership.of(stage, state));
     crashes.stageAdded(stage);
+    intakeRounds.stageAdded(stage);
   }
 
   private void end(Job job) {
@@ -343,6 +348,9 @@ public final class Scheduler {
           missingInputs.peerReached();
         }
       }
+      case ToLeader.Owning seat -> intakeRounds.claim(worker, seat);
+      case ToLeader.Folded report -> accounts.folded(worker, report);
+      case ToLeader.Cores(int count) -> worker.cores = Math.clamp(count, 1, worker.slots);
       case ToLeader.Crossing() -> worker.heardAtPing = state.ping;
       case ToLeader.Metered measured -> accounts.poolTime.metered(worker, measured);
       case ToLeader.Crashed(String cause) -> {

@@ -2,6 +2,7 @@ package dev.daybreak.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.daybreak.protocol.ToLeader;
 import dev.daybreak.scheduler.core.Micros;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +19,26 @@ class StragglersTest {
   @Test
   void scansThatAreLateOnManyWorkersAreLeftToTheirStore() {
     assertThat(duplicatesIfLateOn(6)).isZero();
+  }
+
+  /** Three tasks had a core each and took a second. Eight on one core will take eight. */
+  @Test
+  void tasksThatShareACoreAreNotLateUntilTheyHaveHadTheirTurns() {
+    Rig rig = new Rig(1, 8);
+    rig.say("w0", new ToLeader.Cores(1));
+    rig.submit("job", Rig.scan(0, 11));
+    for (int i = 0; i < 3; i++) {
+      Rig.Held alone = rig.tasks.getFirst();
+      rig.begin(alone);
+      rig.pass(Micros.SECOND);
+      rig.finish(alone);
+    }
+    List.copyOf(rig.tasks).forEach(rig::begin);
+    rig.start("w1");
+    rig.pass(9 * Micros.SECOND);
+    assertThat(rig.on("w1")).isEmpty();
+    rig.pass(25 * Micros.SECOND);
+    assertThat(rig.on("w1")).hasSize(8);
   }
 
   private static int duplicatesIfLateOn(int workers) {

@@ -72,6 +72,8 @@ final class ControlHost implements Host {
             : command);
     if (command instanceof Command.Send(long link, ToLeader.Register _)) {
       commands.accept(new Command.Send(link, meter.read()));
+      commands.accept(
+          new Command.Send(link, new ToLeader.Cores(Runtime.getRuntime().availableProcessors())));
     }
   }
 

@@ -13,6 +13,9 @@ final class Meter {
     if (event instanceof Event.TaskSealed sealed) {
       slotMicros += sealed.slotMicros();
       waitMicros += sealed.waitMicros();
+    } else if (event instanceof Event.Folded folded) {
+      slotMicros += folded.slotMicros();
+      waitMicros += folded.waitMicros();
     } else if (event instanceof Event.TaskStopped stopped) {
       slotMicros += stopped.slotMicros();
     }

@@ -37,6 +37,7 @@ final class Slots implements AutoCloseable {
   private final Lease lease;
   private final SlotGate gate;
   private final ExecutorService threads;
+  private final Folds folds;
   private final Map<Long, SlotGroup> running = new ConcurrentHashMap<>();
 
   Slots(
@@ -58,6 +59,11 @@ final class Slots implements AutoCloseable {
     threads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("slot-", 0).stackSize(STACK_BYTES).daemon().factory());
+    folds = new Folds(memory, store, threads, events);
+  }
+
+  void fold(Command.Fold fold) {
+    folds.start(fold, new HeldSlot(fold.task(), fold.priority(), gate, lease, _ -> {}));
   }
 
   void start(Command.Start start) {
@@ -91,12 +97,14 @@ final class Slots implements AutoCloseable {
   }
 
   void cancel(long task) {
+    folds.cancel(task);
     if (running.get(task) instanceof SlotGroup group) {
       group.cancel();
     }
   }
 
   void setPriority(long task, int priority) {
+    folds.setPriority(task, priority);
     if (running.get(task) instanceof SlotGroup group) {
       group.setPriority(priority);
     }
@@ -105,6 +113,7 @@ final class Slots implements AutoCloseable {
   @Override
   public void close() {
     running.keySet().forEach(this::cancel);
+    folds.cancelAll();
     threads.close();
   }
 

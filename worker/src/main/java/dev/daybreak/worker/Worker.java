@@ -210,6 +210,7 @@ public final class Worker implements AutoCloseable {
         slots.start(start);
         memoryWatch.wake();
       }
+      case Command.Fold fold -> slots.fold(fold);
       case Command.SetPriority(long task, int priority) -> slots.setPriority(task, priority);
       case Command.Cancel(long task) -> slots.cancel(task);
       case Command.Summarize summarize -> chore(() -> host.post(summarize(summarize)));

@@ -150,6 +150,7 @@ final class LightWorker {
       case Command.ListRuns list -> events.add(new Event.Listed(list.request(), List.of()));
       case Command.Fetch fetch -> events.add(new Event.FetchFailed(fetch.file()));
       case Command.Copy copy -> events.add(new Event.FetchFailed(copy.file()));
+      case Command.Fold fold -> events.add(new Event.FoldFailed(fold.file()));
       case Command.Cancel _,
           Command.SetPriority _,
           Command.Disconnect _,

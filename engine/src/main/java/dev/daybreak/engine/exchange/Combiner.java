@@ -1,7 +1,5 @@
 package dev.daybreak.engine.exchange;
 
-import dev.daybreak.engine.aggregate.Aggregation;
-import dev.daybreak.engine.block.BlockReader;
 import dev.daybreak.engine.block.BlockSink;
 import dev.daybreak.engine.block.BlockWriter;
 import dev.daybreak.engine.column.Batch;
@@ -10,7 +8,6 @@ import dev.daybreak.engine.column.Columns;
 import dev.daybreak.engine.column.StreamSequence;
 import dev.daybreak.engine.hash.KeyHash;
 import dev.daybreak.engine.memory.TaskContext;
-import dev.daybreak.engine.sort.TopPerGroupOperator;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Type;
 import dev.daybreak.plan.stage.Sink;
@@ -31,6 +28,7 @@ public final class Combiner implements AutoCloseable {
 
   private final Node root;
   private final List<Type> types;
+  private final StateMerger merger;
   private final Sink.Hash sink;
   private final BlockSink run;
   private final int partitions;
@@ -43,6 +41,7 @@ public final class Combiner implements AutoCloseable {
     this.root = root;
     this.run = run;
     types = Columns.types(root.outputs());
+    merger = new StateMerger(root);
     partitions = Math.min(sink.buckets(), MOST_PARTITIONS);
     sections = Math.min(partitions, Math.max(LEAST_SECTIONS, Integer.highestOneBit(8 * threads)));
     // Each section is sampled by itself.
@@ -90,16 +89,10 @@ public final class Combiner implements AutoCloseable {
   }
 
   private void merge(KeyStates.Merge merge, TaskContext task) {
-    int[] oneBucket = new int[Batch.MAX_ROWS];
+
     BlockSink kept =
         (_, _, bytes, offset, length) -> states.addMerged(merge.partition(), bytes, offset, length);
-    try (BatchStream groups = merged(merge.blocks(), task);
-        var writer = new BlockWriter(types, 1, kept, task)) {
-      for (Batch batch = groups.next(); batch != null; batch = groups.next()) {
-        writer.write(batch, oneBucket);
-      }
-      writer.flush();
-    }
+    merger.rewrite(merge.blocks(), kept, task);
   }
 
   private void emit(KeyStates.Emit emit, TaskContext task) {
@@ -107,26 +100,11 @@ public final class Combiner implements AutoCloseable {
     int buckets = sink.buckets() / sections;
     int first = emit.section() * buckets;
     try (var groups =
-        new StreamSequence(blocks.size(), i -> merged(blocks.get(i), task), () -> {})) {
+        new StreamSequence(blocks.size(), i -> merger.merged(blocks.get(i), task), () -> {})) {
       record(
           ExchangeWriter.write(
               groups, root.outputs(), sink, first, first + buckets, this::append, task));
     }
-  }
-
-  private BatchStream merged(PagedBlocks blocks, TaskContext task) {
-    BatchStream rows = new BlockReader(types, blocks, task);
-    return root instanceof Node.TopPerGroup top
-        ? new TopPerGroupOperator(
-            task.once(
-                this,
-                Node.TopPerGroup.class,
-                () ->
-                    new Node.TopPerGroup(
-                        top.input(), top.partition(), top.order(), top.limit(), false)),
-            rows,
-            task)
-        : Aggregation.merge((Node.Aggregate) root, rows, task);
   }
 
   private synchronized void append(int bucket, int rows, byte[] bytes, int offset, int length) {

@@ -168,7 +168,7 @@ public final class ExchangeWriter {
   private static Router router(
       Sink sink, List<Symbol> layout, HotKeys hotKeys, RowSampler sampler) {
     return switch (sink) {
-      case Sink.Hash(var keys, int count, _, _) -> {
+      case Sink.Hash(var keys, int count, _, _, _) -> {
         KeyHash hash = KeyHash.routing(Columns.positions(keys, layout));
         yield (batch, buckets) -> {
           long[] hashes = hash.hash(batch);

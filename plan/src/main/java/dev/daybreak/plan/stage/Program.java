@@ -6,6 +6,7 @@ import dev.daybreak.plan.Symbol;
 import dev.daybreak.plan.table.TableSchema;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every split of a stage does. A worker is sent it once.
@@ -27,5 +28,21 @@ public record Program(Node root, Sink sink, Map<String, TableSchema> tables) {
       case Node.TopPerGroup top when top.partial() -> top.partition();
       default -> List.of();
     };
+  }
+
+  /** Null unless workers take in its runs while it runs. */
+  public @Nullable Owners owners() {
+    return sink instanceof Sink.Hash hash ? hash.owners() : null;
+  }
+
+  /** Whether one bucket's rows, of any of its runs, can be combined into rows of the same form. */
+  public boolean folds() {
+    return sink instanceof Sink.Hash hash
+        && switch (root) {
+          case Node.Aggregate aggregate ->
+              aggregate.mayRepeatKeys() && aggregate.keys().containsAll(hash.keys());
+          case Node.TopPerGroup top -> top.partial() && top.partition().containsAll(hash.keys());
+          default -> false;
+        };
   }
 }

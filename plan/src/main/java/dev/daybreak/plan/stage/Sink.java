@@ -26,10 +26,30 @@ public sealed interface Sink {
    *
    * @param buckets a power of two
    * @param samples about how many values of the sampled columns each task reports
+   * @param ownerCount null unless its buckets have {@link Owners}
    */
-  record Hash(List<Symbol> keys, int buckets, List<Symbol> sampled, int samples) implements Sink {
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Hash(
+      List<Symbol> keys,
+      int buckets,
+      List<Symbol> sampled,
+      int samples,
+      @Nullable Integer ownerCount)
+      implements Sink {
+    public Hash(List<Symbol> keys, int buckets, List<Symbol> sampled, int samples) {
+      this(keys, buckets, sampled, samples, null);
+    }
+
     public Hash(List<Symbol> keys, int buckets) {
       this(keys, buckets, List.of(), 0);
+    }
+
+    public Hash ownedBy(int count) {
+      return new Hash(keys, buckets, sampled, samples, count);
+    }
+
+    public @Nullable Owners owners() {
+      return ownerCount == null ? null : new Owners(ownerCount, buckets);
     }
   }
 

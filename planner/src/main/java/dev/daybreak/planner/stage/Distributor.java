@@ -131,9 +131,12 @@ public final class Distributor {
    */
   private Node merge(Node.Unary consumer, Flow combined, List<Symbol> group, List<Symbol> keys) {
     List<Symbol> lyingBy = combined.hashedAmong(group).stream().map(group::get).toList();
-    return !lyingBy.isEmpty() && combined.readsAllBuckets()
-        ? Nodes.withInput(consumer, cutter.cutInPlace(combined, lyingBy))
-        : exchange(consumer, combined, keys);
+    if (!lyingBy.isEmpty() && combined.readsAllBuckets()) {
+      return Nodes.withInput(consumer, cutter.cutInPlace(combined, lyingBy));
+    }
+    Sink sink =
+        OwnedExchanges.ofCombined(cutter, combined.node(), cutter.sinkBy(keys, combined.node()));
+    return Nodes.withInput(consumer, cutter.cut(combined, sink));
   }
 
   private Flow aggregate(Node.Aggregate node, List<Symbol> wanted) {

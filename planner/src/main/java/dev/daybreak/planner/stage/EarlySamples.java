@@ -68,7 +68,7 @@ final class EarlySamples {
     }
     int wanted = SPARE * RangeBounds.SAMPLES_PER_RANGE * RangeBounds.count(rows, cutter.sizing());
     int perTask = Math.min(Math.ceilDiv(wanted, tasks), MAX_SAMPLES_PER_TASK);
-    return new Sink.Hash(hash.keys(), hash.buckets(), sampled, perTask);
+    return new Sink.Hash(hash.keys(), hash.buckets(), sampled, perTask, hash.ownerCount());
   }
 
   /** Ranges for the node's rows, or null if no input's sample promises even ones. */

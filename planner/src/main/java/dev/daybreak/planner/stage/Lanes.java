@@ -3,6 +3,7 @@ package dev.daybreak.planner.stage;
 import dev.daybreak.plan.JoinKind;
 import dev.daybreak.plan.Node;
 import dev.daybreak.plan.Nodes;
+import dev.daybreak.plan.stage.Owners;
 import dev.daybreak.plan.stage.Remainder;
 import dev.daybreak.plan.stage.Sink;
 import dev.daybreak.plan.stage.Slice;
@@ -39,7 +40,10 @@ final class Lanes {
   private final long[] rows;
   private final double hotRows;
 
-  /** The lanes at which the largest read goes on in another worker's run. */
+  /**
+   * The lanes at which the largest read goes on in another worker's run, or an owner's next split
+   * starts.
+   */
   private final BitSet seams = new BitSet();
 
   /** {@code rowWise} says whether the operators above the node treat each row by itself. */
@@ -67,10 +71,23 @@ final class Lanes {
             .mapToDouble(read -> cutter.estimator().rows(read) * cutter.weight(read))
             .sum();
     double wanted = Math.max(2 * weighed / laneRows, gathered == null ? 1 : gathered.wideBuckets());
+    Owners owners =
+        largest != null
+                && largest.only() == null
+                && scans.isEmpty()
+                && cutter.input(largest).sink() instanceof Sink.Hash hash
+                && hash.buckets() == buckets
+                && hash.owners() instanceof Owners found
+                && OwnedExchanges.fills(found, total, cutter.sizing())
+            ? found
+            : null;
     // Ranges of an order, and some buckets of a stage, are only ever read alone, and their number
     // need not be a power of two.
     count =
-        !scans.isEmpty() || reads.getFirst().only() != null || Integer.bitCount(buckets) != 1
+        owners != null
+                || !scans.isEmpty()
+                || reads.getFirst().only() != null
+                || Integer.bitCount(buckets) != 1
             ? buckets
             : Integer.highestOneBit((int) Math.clamp(wanted, 1, buckets));
     scanned = scans.stream().map(scan -> cutter.bucketed().inLanes(scan, count)).toList();
@@ -81,9 +98,12 @@ final class Lanes {
           .forEach(
               start -> seams.set((int) ((long) (start - range.from()) * count / buckets(largest))));
     }
+    if (owners != null) {
+      seams.or(OwnedExchanges.seams(owners, total / targetRows, cutter.pool()));
+    }
     // A run that is read where it lies is one split, if that is not far too much.
     this.targetRows =
-        gathered == null
+        gathered == null && owners == null
             ? targetRows
             : Math.max(
                 targetRows,

@@ -120,7 +120,11 @@ public final class SharedStages {
             Math.max(
                 (long) BUCKETS_PER_WORKER * workers(exchange, table),
                 table.rows() / (laneRows * MAX_LANES_PER_BUCKET)));
-    Sink sink = new Sink.Hash(keyAmong(own, exchange), buckets);
+    var byKey = new Sink.Hash(keyAmong(own, exchange), buckets);
+    Sink sink =
+        replicaFor(scan, exchange, table).count() == 1
+            ? OwnedExchanges.among(workers(exchange, table), byKey)
+            : byKey;
     double micros = cutter.costs().micros(rows, sink);
     List<Split> splits =
         new SplitLayout(cutter, rows, micros).splitsOf((double) laneRows * LANES_PER_SCAN);

@@ -23,6 +23,15 @@ public final class Lateness {
     return computing + stage.uploads.expectedMicros(attempt) + Tuning.GRACE_MICROS;
   }
 
+  /**
+   * How long it has waited or run, had it shared its core no more than the tasks that set its
+   * stage's pace. Eight tasks on one core each take eight times as long, and none is late.
+   */
+  public static long elapsedMicros(Attempt attempt, long now) {
+    double asCrowded = attempt.coreMicros(now) * attempt.stage.crowding.rate(1, 1);
+    return Math.min(now - attempt.sinceMicros, Math.round(asCrowded));
+  }
+
   /** How long it has run since it became late. */
   public static long overdueMicros(Attempt attempt, long now) {
     return attempt.started

@@ -32,6 +32,9 @@ public final class Attempt {
   /** Its worker's slot clock when it started, or was adopted. */
   long clockAtStart;
 
+  /** Its worker's core clock at {@link #sinceMicros}. */
+  private long coreClockSince;
+
   /** It was running before this session, and that time has been counted. */
   public boolean startedEarlier;
 
@@ -95,6 +98,16 @@ public final class Attempt {
   /** The time on the clock since it started, but for its pauses. */
   public long ranMicros(long now) {
     return started ? Objects.requireNonNullElse(pausedSince, now) - sinceMicros - pausedMicros : 0;
+  }
+
+  void restartClock(long now) {
+    sinceMicros = now;
+    coreClockSince = worker.coreClock.read(now);
+  }
+
+  /** The time since {@link #sinceMicros}, less the turns of the tasks that shared its core. */
+  public long coreMicros(long now) {
+    return worker.coreClock.read(now) - coreClockSince;
   }
 
   public boolean isWide() {

@@ -51,9 +51,7 @@ public final class Attempts {
   }
 
   public void handOut(Worker worker, StageState stage, Range range, int priority, TaskKind kind) {
-    if (stage.mutableDefined.add(worker)) {
-      state.outbox.send(worker, stage.definition);
-    }
+    define(worker, stage);
     stage.inputs.forEach(input -> announceHolders(worker, input));
     boolean alone = stage.suspects.anyIsolated(range);
     if (alone) {
@@ -73,6 +71,21 @@ public final class Attempts {
             priority,
             alone,
             kind));
+  }
+
+  /** Tells a worker of a stage that it need have no task of. It may then keep something of it. */
+  public void instruct(Worker worker, StageState stage, ToWorker order) {
+    if (worker.live) {
+      define(worker, stage);
+      stage.job.keptOn(worker);
+      state.outbox.send(worker, order);
+    }
+  }
+
+  private void define(Worker worker, StageState stage) {
+    if (stage.mutableDefined.add(worker)) {
+      state.outbox.send(worker, stage.definition);
+    }
   }
 
   /** Takes on a task that the worker was given in an earlier session. */
@@ -116,7 +129,7 @@ public final class Attempts {
 
   private void add(Attempt attempt) {
     StageState stage = attempt.stage;
-    attempt.sinceMicros = state.now;
+    attempt.restartClock(state.now);
     byId.put(attempt.id, attempt);
     attempt.worker.add(attempt);
     stage.mutableAttempts.add(attempt);
@@ -136,14 +149,14 @@ public final class Attempts {
     attempt.started = true;
     attempt.clockAtStart = attempt.worker.slotClock.read(state.now);
     attempt.blocked = false;
-    attempt.sinceMicros = state.now;
+    attempt.restartClock(state.now);
     count(attempt, 1);
   }
 
   void setBlocked(Attempt attempt, boolean waits) {
     count(attempt, -1);
     attempt.blocked = waits;
-    attempt.sinceMicros = state.now;
+    attempt.restartClock(state.now);
     count(attempt, 1);
   }
 
@@ -224,6 +237,7 @@ public final class Attempts {
     if (attempt.started) {
       worker.running += slots;
       worker.slotClock.loadChanged(state.now, worker.running, worker.slots);
+      worker.coreClock.loadChanged(state.now, Math.min(worker.running, worker.slots), worker.cores);
       attempt.stage.running += slots;
       attempt.job().team.running += slots;
       state.pool.running += slots;

@@ -131,6 +131,10 @@ public final class Splits {
     return pending.previousSetBit(from);
   }
 
+  public boolean anyRequired() {
+    return !required.isEmpty();
+  }
+
   boolean anyRequired(Range range) {
     return !required.get(range.start(), range.end()).isEmpty();
   }

@@ -11,6 +11,7 @@ import dev.daybreak.scheduler.forecast.Overdue;
 import dev.daybreak.scheduler.forecast.Pace;
 import dev.daybreak.scheduler.membership.Worker;
 import dev.daybreak.scheduler.placement.KeyRepeats;
+import dev.daybreak.scheduler.placement.OwnerSeats;
 import dev.daybreak.scheduler.placement.SplitAffinity;
 import dev.daybreak.scheduler.placement.SplitOrder;
 import dev.daybreak.scheduler.placement.UploadWindow;
@@ -108,10 +109,15 @@ public final class StageState {
 
   // What each policy keeps of it.
   public final Pace pace = new Pace();
+
+  /** Its ended tasks' time on the clock, over their {@link Attempt#coreMicros}. */
+  public final Pace crowding = new Pace();
+
   public final Overdue overdue = new Overdue();
   public final SplitOrder splitOrder = new SplitOrder(this);
   public final SplitAffinity affinity = new SplitAffinity(this);
   public final KeyRepeats repeats;
+  public final OwnerSeats seats;
   public final UploadWindow uploads = new UploadWindow(this);
   public final StageCopies copies = new StageCopies();
   public final StageStats stats = new StageStats();
@@ -121,6 +127,7 @@ public final class StageState {
     this.id = new StageId(job.id, plan.id(), digest);
     this.plan = plan;
     this.repeats = new KeyRepeats(plan);
+    this.seats = new OwnerSeats(plan.program().owners());
     Map<Integer, StageId> ids = new TreeMap<>();
     plan.inputs().forEach(number -> ids.put(number, job.stage(number).id));
     this.inputIds = Collections.unmodifiableMap(ids);

@@ -65,6 +65,13 @@ public final class Worker {
 
   public int running;
   public final SlotClock slotClock = new SlotClock();
+
+  /** No more than its slots. */
+  public int cores;
+
+  /** It runs slow while the tasks in its slots are more than its cores. */
+  public final SlotClock coreClock = new SlotClock();
+
   public int alone;
   public int wide;
 
@@ -81,6 +88,7 @@ public final class Worker {
     this.peer = register.peer();
     this.incarnation = register.incarnation();
     this.slots = register.slots();
+    this.cores = slots;
     this.memoryBytes = register.memoryBytes();
     this.disk = register.disk();
   }

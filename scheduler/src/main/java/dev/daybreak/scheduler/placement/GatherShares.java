@@ -59,8 +59,9 @@ final class GatherShares {
               .stage(stage.plan.splits().get(split).slices().getFirst().stage())
               .plan
               .buckets();
+      Worker inPlace = usable.get(place(stage.plan, split, buckets, usable.size()));
       give(
-          requireNonNull(shares.get(usable.get(place(stage.plan, split, buckets, usable.size())))),
+          requireNonNull(shares.get(requireNonNullElse(OwnerSeats.ownerOf(stage, split), inPlace))),
           split);
     }
     if (replicaOf(stage.plan, usable.size()).count() > 1) {

@@ -71,9 +71,9 @@ final class OwnedSplits {
         || stage.micros(stage.splits.cost(split)) >= Tuning.FAR * moveMicros(stage, split);
   }
 
-  /** A gather fetches as much anywhere, so it waits for its owner only as long as it would run. */
+  /** A gather with no intake fetches as much anywhere, so it waits only as long as it would run. */
   private double moveMicros(StageState stage, int split) {
-    return stage.job.shared != null
+    return stage.job.shared != null && OwnerSeats.ownerOf(stage, split) == null
         ? stage.micros(stage.splits.cost(split)) / Tuning.FAR
         : state.tuning.moveMicros(stage.affinity.bytes(split));
   }

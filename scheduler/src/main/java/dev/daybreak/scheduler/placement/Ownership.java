@@ -23,6 +23,9 @@ public enum Ownership {
   /** The holder of the few runs that have most of its input. */
   BY_HOLDER,
 
+  /** The worker that has been taking in its buckets. */
+  BY_INTAKE,
+
   /**
    * A shared exchange is gathered evenly, and alike for all tables, whoever is free at the time.
    */
@@ -39,6 +42,14 @@ public enum Ownership {
     if (2 * IntStream.range(0, count).filter(split -> mainInput(stage, split) != null).count()
         > count) {
       return BY_HOLDER;
+    }
+    // Under a new leader, the owners may have yet to say who they are.
+    if (stage.inputs.stream()
+        .anyMatch(
+            input ->
+                input.seats.anyTaken()
+                    || (stage.job.inherited && input.seats.workers.length > 0))) {
+      return BY_INTAKE;
     }
     return isScannedByOthers(stage, state) ? BY_PIECE : NONE;
   }
@@ -63,6 +74,7 @@ public enum Ownership {
     return switch (this) {
       case NONE -> _ -> null;
       case BY_HOLDER -> split -> holder(stage, split);
+      case BY_INTAKE -> split -> OwnerSeats.ownerOf(stage, split);
       case BY_BUCKET -> new GatherShares(stage, pool.usable)::owner;
       case BY_PIECE -> split -> byPiece(stage, split, pool);
     };

@@ -51,7 +51,7 @@ public final class SplitAffinity {
   void refresh(Pool pool) {
     long version = pool.version + stage.splits.reopened();
     for (StageState input : stage.inputs) {
-      version += input.version;
+      version += input.version + input.seats.version;
     }
     if (version != seenVersion) {
       assign(pool);

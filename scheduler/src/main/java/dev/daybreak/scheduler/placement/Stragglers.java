@@ -28,7 +28,7 @@ public final class Stragglers {
   }
 
   public void duplicateLate() {
-    int spare = state.vacancies.idleSlots();
+    int spare = state.vacancies.idleCores();
     Map<StageState, Boolean> heldUp = new HashMap<>();
     Map<StageState, Boolean> slowStore = new HashMap<>();
     for (Attempt attempt : attempts.all()) {
@@ -101,7 +101,7 @@ public final class Stragglers {
     // A wide task's splits are spread over many idle slots, so its duplicate ends soon.
     double lateWhenIdle = wide ? Tuning.SLIGHTLY_LATE : Tuning.LATE;
     // With no slot to spare, a duplicate is dear.
-    if (elapsed
+    if (Lateness.elapsedMicros(attempt, state.now)
         < Lateness.allowedMicros(attempt) * (spare && trusted ? lateWhenIdle : Tuning.VERY_LATE)) {
       return false;
     }

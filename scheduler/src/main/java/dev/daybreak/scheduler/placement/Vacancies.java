@@ -28,6 +28,11 @@ public final class Vacancies {
     return idle.stream().mapToInt(worker -> worker.queue.idleSlots()).sum();
   }
 
+  /** The idle slots whose tasks would not have to share a core. */
+  int idleCores() {
+    return idle.stream().mapToInt(worker -> Math.max(0, worker.cores - worker.active)).sum();
+  }
+
   private static void include(Set<Worker> set, Worker worker, boolean member) {
     if (member) {
       set.add(worker);

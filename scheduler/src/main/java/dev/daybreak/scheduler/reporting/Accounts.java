@@ -11,6 +11,7 @@ import dev.daybreak.scheduler.lineage.Job;
 import dev.daybreak.scheduler.lineage.SharedStage;
 import dev.daybreak.scheduler.lineage.StageState;
 import dev.daybreak.scheduler.membership.Pool;
+import dev.daybreak.scheduler.membership.Worker;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -113,6 +114,7 @@ public final class Accounts {
     }
     stage.uploads.ended(attempt, state.now);
     stage.pace.record(cost, micros);
+    stage.crowding.record(attempt.coreMicros(state.now), state.now - attempt.sinceMicros);
     stage.job.estimate.pace.record(cost, micros);
     state.jobs.pace.record(cost, micros);
     state.fetchCost.finished(attempt);
@@ -131,15 +133,27 @@ public final class Accounts {
     }
   }
 
+  /** An owner's folds count with the stage whose rows they combine. */
+  public void folded(Worker worker, ToLeader.Folded report) {
+    if (state.jobs.find(report.stage()) instanceof StageState stage) {
+      var time = new SlotTime(report.slotMicros() - report.waitMicros(), 0, 0, report.waitMicros());
+      book(worker, stage, time, time);
+    }
+  }
+
   private void book(Attempt attempt, SlotTime time) {
-    StageState stage = attempt.stage;
-    Job job = stage.job;
     SlotTime unseen = attempt.startedEarlier ? time.atMost(attempt.heldMicros(state.now)) : time;
+    book(attempt.worker, attempt.stage, time, unseen);
+  }
+
+  /** {@code unseen} is the part of the time that no earlier session has counted. */
+  private void book(Worker worker, StageState stage, SlotTime time, SlotTime unseen) {
+    Job job = stage.job;
     stage.stats.slotTime = stage.stats.slotTime.plus(unseen);
     job.stats.slotTime = job.stats.slotTime.plus(unseen);
     divide(job, unseen.total(), (payer, micros) -> payer.team.usedMicros += micros);
     divide(job, time.total(), (payer, micros) -> payer.team.unbilledMicros += micros);
-    poolTime.book(attempt.worker, time);
+    poolTime.book(worker, time);
   }
 
   /** Gives an amount to a job or, if that runs a shared stage, in equal parts to its readers. */

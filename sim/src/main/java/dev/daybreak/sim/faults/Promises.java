@@ -48,6 +48,7 @@ final class Promises {
 
   long sharedRuns;
   long wideRuns;
+  long folds;
 
   private final World world;
   private boolean firstWorkerHidden;

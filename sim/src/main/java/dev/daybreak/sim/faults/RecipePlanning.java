@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * as a real stager may, so a decision that is used before it is logged shows as a wrong answer.
  */
 final class RecipePlanning extends StandInPlanning implements Planning {
-  static final Sink BY_KEY = new Sink.Hash(List.of(), Recipe.KEYS);
+  static final Sink.Hash BY_KEY = new Sink.Hash(List.of(), Recipe.KEYS);
 
   private static final Program COMBINING =
       new Program(
@@ -48,6 +48,10 @@ final class RecipePlanning extends StandInPlanning implements Planning {
               NOTHING, List.of(new Symbol(0, "key", Type.BIGINT)), List.of(), 1, true),
           BY_KEY,
           Map.of());
+
+  /** Its owners fold it, and it suits no wide task. */
+  private static final Node FOLDING =
+      new Node.TopPerGroup(new Node.Read(0, 0, false, List.of()), List.of(), List.of(), 1, true);
 
   private final World world;
 
@@ -174,7 +178,7 @@ final class RecipePlanning extends StandInPlanning implements Planning {
       if (exchange == null) {
         return null;
       }
-      var cuts = new SharedCuts(table, exchange);
+      var cuts = new SharedCuts(table, exchange, world.hasOwners);
       var source = new Sharing.Source(exchange, cuts.rows());
       int scan = base - 2 * (index + 1);
       if (shared.putIfAbsent(scan, source) == null) {
@@ -234,6 +238,10 @@ final class RecipePlanning extends StandInPlanning implements Planning {
     }
     int maxRange = (operator.combines() ? 16 : 1) << world.random.nextInt(5);
     Program program = operator.combines() ? COMBINING : programOf(BY_KEY);
+    if (world.hasOwners && world.chance(0.8)) {
+      Node root = operator.combines() || world.chance(0.3) ? program.root() : FOLDING;
+      program = new Program(root, BY_KEY.ownedBy(1 + world.random.nextInt(8)), program.tables());
+    }
     return new Stage(id, "", program, splits, maxRange, operator.bytes());
   }
 

@@ -29,6 +29,7 @@ public final class Seeds {
     LongAdder outputs = new LongAdder();
     LongAdder sharing = new LongAdder();
     LongAdder wide = new LongAdder();
+    LongAdder folding = new LongAdder();
     LongAdder failed = new LongAdder();
     LongStream.range(first, first + count)
         .parallel()
@@ -41,6 +42,7 @@ public final class Seeds {
                 outputs.add(outcome.jobsSucceeded());
                 sharing.add(Long.signum(outcome.sharedRuns()));
                 wide.add(Long.signum(outcome.wideRuns()));
+                folding.add(Long.signum(outcome.folds()));
               } catch (RuntimeException | AssertionError e) {
                 failed.increment();
                 System.out.println("seed " + seed + ": " + e);
@@ -50,7 +52,8 @@ public final class Seeds {
         "%d of %d seeds failed. The rest had %d events, %d faults and %d right outputs.%n",
         failed.sum(), count, events.sum(), faults.sum(), outputs.sum());
     System.out.printf(
-        "%d of those ran shared stages, and %d wide tasks.%n", sharing.sum(), wide.sum());
+        "%d of those ran shared stages, %d wide tasks, and %d folds.%n",
+        sharing.sum(), wide.sum(), folding.sum());
     System.exit(failed.sum() == 0 ? 0 : 1);
   }
 }

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The two stages of a shared exchange, which every job must cut alike. */
-record SharedCuts(InputTable table, SharedExchange exchange) {
+record SharedCuts(InputTable table, SharedExchange exchange, boolean owned) {
   /** The root of both programs. Its id is the table's number. */
   Node.Scan rows() {
     List<Symbol> columns = new ArrayList<>();
@@ -34,7 +34,11 @@ record SharedCuts(InputTable table, SharedExchange exchange) {
       var rows = new Split.Rows(skip, (split + 1) * records / count - skip);
       splits.add(new Split(List.of(), List.of(), 1, table.scan().micros() / count, rows));
     }
-    return stage(id, RecipePlanning.BY_KEY, splits, 1 << table.number());
+    Sink sink =
+        owned
+            ? RecipePlanning.BY_KEY.ownedBy(Math.max(1, exchange.pool().workers()))
+            : RecipePlanning.BY_KEY;
+    return stage(id, sink, splits, 1 << table.number());
   }
 
   Stage gather(int id, int scanned, int scanSplits) {

@@ -209,6 +209,8 @@ final class SimWorker {
       case Command.Fetch fetch -> transfers.fetch(fetch);
       case Command.Copy copy -> transfers.copy(copy);
       case Command.Start start -> begin(start);
+      case Command.Fold fold ->
+          life.after(slowness * world.between(MILLI, 300 * MILLI), () -> fold(fold));
       case Command.SetPriority(long task, int priority) ->
           running.computeIfPresent(
               task, (_, old) -> new Command.Start(old.work(), priority, old.file(), old.inputs()));
@@ -335,6 +337,30 @@ final class SimWorker {
     if (running.remove(task) != null) {
       handle(new Event.TaskStopped(task, code, "simulated " + code, micros));
     }
+  }
+
+  /** Sizes are nominal here. At this one an owner folds every few runs, and fills up with more. */
+  static long inMemory(SimFile file) {
+    return file.rows.size() * (32L << 20);
+  }
+
+  /** As in a real fold, the first run gets the rows of them all. */
+  private void fold(Command.Fold fold) {
+    SimFile output = new SimFile(fold.stage(), null);
+    long[] sums = new long[Recipe.KEYS];
+    for (Command.Source source : fold.sources()) {
+      SimFile input = disk.get(source.file());
+      if (input == null || input.corrupt || diskFault != null) {
+        handle(new Event.FoldFailed(fold.file()));
+        return;
+      }
+      Recipe.add(
+          requireNonNull(input.rows.get(source.range())), fold.fromBucket(), fold.toBucket(), sums);
+      output.rows.put(source.range(), output.rows.isEmpty() ? sums : new long[Recipe.KEYS]);
+    }
+    disk.put(fold.file(), output);
+    world.promises.folds++;
+    handle(new Event.Folded(fold.file(), inMemory(output) / output.rows.size(), 0, MILLI, 0));
   }
 
   private void summarize(Command.Summarize order) {

@@ -19,6 +19,9 @@ public final class Simulation {
   /** From this one on, there may be a crowd of jobs, racks, and sharing that breaks for good. */
   static final long FIRST_CROWDED_SEED = 2_000_001;
 
+  /** From this seed on, exchanges have owners. */
+  static final long FIRST_OWNED_SEED = 3_000_001;
+
   private static final long TIME_TO_FINISH = 20 * MINUTE;
   private static final long TIME_TO_CLEAN_UP = MINUTE;
 
@@ -36,6 +39,7 @@ public final class Simulation {
       long jobsSucceeded,
       long sharedRuns,
       long wideRuns,
+      long folds,
       long fingerprint) {}
 
   private final World world;
@@ -58,7 +62,9 @@ public final class Simulation {
   public static Outcome run(long seed, @Nullable Consumer<String> tracer) {
     Simulation simulation = new Simulation(new World(seed, tracer));
     simulation.drawFaults();
-    if (seed >= FIRST_CROWDED_SEED) {
+    if (seed >= FIRST_OWNED_SEED) {
+      simulation.drawOwners();
+    } else if (seed >= FIRST_CROWDED_SEED) {
       simulation.drawCrowd();
     } else if (seed >= FIRST_SHARING_SEED) {
       simulation.drawInputTables();
@@ -126,6 +132,7 @@ public final class Simulation {
         world.promises.succeeded(),
         world.promises.sharedRuns,
         world.promises.wideRuns,
+        world.promises.folds,
         world.fingerprint());
   }
 
@@ -144,6 +151,13 @@ public final class Simulation {
     fewestJobs = Math.max(fewestJobs, 4);
     for (int i = 0, count = 1 + world.random.nextInt(InputTable.MOST); i < count; i++) {
       world.inputTables.add(InputTable.draw(world, i));
+    }
+  }
+
+  private void drawOwners() {
+    world.hasOwners = true;
+    if (world.chance(0.4)) {
+      drawInputTables();
     }
   }
 

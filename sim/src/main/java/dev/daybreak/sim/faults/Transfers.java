@@ -43,7 +43,10 @@ final class Transfers {
 
   private Runnable listWithBlocks(
       SimWorker peer, Command.ListRuns list, Command.Along along, List<Range> held) {
-    List<Range> chosen = peer.control.soleRuns(list.stage(), along.splits());
+    List<Range> chosen =
+        peer.control.soleRuns(list.stage(), along.splits()).stream()
+            .filter(run -> !along.had().contains(run))
+            .toList();
     SimFile blocks = new SimFile(list.stage(), null);
     Runnable store =
         serve(peer, along.file(), blocks, chosen, along.fromBucket(), along.toBucket());
@@ -131,7 +134,8 @@ final class Transfers {
     }
     boolean whole = content.run == null || !content.rows.isEmpty();
     self.disk.put(file, whole ? content : new SimFile(content.stage, null));
-    self.handle(new Event.Fetched(file, content.bytes, content.bytes, missing, corrupt));
+    self.handle(
+        new Event.Fetched(file, SimWorker.inMemory(content), content.bytes, missing, corrupt));
   }
 
   /** The server's function gives what the asker does when the answer reaches it. */

@@ -40,6 +40,9 @@ final class World {
   /** Whether every task of a shared stage throws. */
   boolean sharingBroken;
 
+  /** Whether most exchanges have owners, which take in their runs early. */
+  boolean hasOwners;
+
   /** If not null, jobs write to this in place of objects. */
   @Nullable SimTable table;
 

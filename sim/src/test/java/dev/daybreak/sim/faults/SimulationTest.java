@@ -48,6 +48,13 @@ class SimulationTest {
   }
 
   @Test
+  void soDoOwnersThatTakeInAndFoldRuns() {
+    assertThat(LongStream.range(0, 200).mapToObj(i -> passing(Simulation.FIRST_OWNED_SEED + i)))
+        .filteredOn(outcome -> outcome.folds() > 0)
+        .hasSizeGreaterThan(80);
+  }
+
+  @Test
   void soDoCrowdsOnRacks() {
     assertThat(LongStream.range(0, 60).mapToObj(i -> passing(Simulation.FIRST_CROWDED_SEED + i)))
         .filteredOn(outcome -> outcome.jobsSucceeded() >= Tuning.CROWD_JOBS)

@@ -17,6 +17,12 @@ final class Blob {
   /** Whether it is a run that was made here, and of which no peer has asked for a copy. */
   boolean sole;
 
+  /** Whether the rows of its runs have been combined, so that it counts for all of them or none. */
+  boolean folded;
+
+  /** Of the blocks that a fetch or a fold put in it. */
+  long bytes;
+
   boolean present;
   long diskBytes;
   int references;

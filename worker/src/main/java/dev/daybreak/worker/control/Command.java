@@ -39,9 +39,17 @@ public sealed interface Command {
   /**
    * Some buckets of a peer's {@link WorkerControl#soleRuns} among these splits, and the file for
    * them. The peer sends none if they are more than {@code mostBytes}.
+   *
+   * @param had the runs that it has sent before, and leaves out
    */
   record Along(
-      long file, int fromBucket, int toBucket, Range splits, long expectedBytes, int mostBytes) {}
+      long file,
+      int fromBucket,
+      int toBucket,
+      Range splits,
+      long expectedBytes,
+      int mostBytes,
+      List<Range> had) {}
 
   /**
    * Fetch some buckets of a peer's runs into a file. Answered by {@link Event.Fetched}, {@link
@@ -86,6 +94,25 @@ public sealed interface Command {
    * @param inputs all of its slices. Those of one stage and range of splits share no bucket
    */
   record Start(Work work, int priority, long file, List<Input> inputs) implements Command {}
+
+  /**
+   * Combine the rows of some runs, bucket by bucket, into a file that stands for them all. It waits
+   * for a slot like a task that has started. Answered by {@link Event.Folded} or {@link
+   * Event.FoldFailed}.
+   *
+   * @param task below zero, for {@link SetPriority} and {@link Cancel}
+   * @param sources disjoint, and in order
+   */
+  record Fold(
+      long task,
+      int priority,
+      long file,
+      StageId stage,
+      Program program,
+      int fromBucket,
+      int toBucket,
+      List<Source> sources)
+      implements Command {}
 
   /** A task that has started now has this priority. No answer. */
   record SetPriority(long task, int priority) implements Command {}

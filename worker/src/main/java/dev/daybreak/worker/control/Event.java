@@ -85,6 +85,17 @@ public sealed interface Event {
   /** The task failed or was cancelled. It left no file, and its slot is free. */
   record TaskStopped(long task, ErrorCode code, String message, long slotMicros) implements Event {}
 
+  /**
+   * A {@link Command.Fold} has made its file.
+   *
+   * @param diskBytes zero if it is kept in memory
+   */
+  record Folded(long file, long bytes, long diskBytes, long slotMicros, long waitMicros)
+      implements Event {}
+
+  /** A {@link Command.Fold} failed or was cancelled, and left no file. */
+  record FoldFailed(long file) implements Event {}
+
   /** A {@link Command.Summarize} is taking long, and has just read another file. */
   record Summarizing() implements Event {}
 

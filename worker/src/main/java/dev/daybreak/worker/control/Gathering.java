@@ -130,6 +130,7 @@ final class Gathering {
   /** Takes a file out of every cover. The caller then calls {@link #fill}. */
   void remove(Blob blob) {
     blob.stage.needs.forEach(need -> need.remove(blob, _ -> true));
+    blob.stage.intakes.values().forEach(intake -> intake.lose(blob));
     blob.stage.news++;
   }
 
@@ -144,7 +145,11 @@ final class Gathering {
     takeWhatIsHere(need);
     takeFromPeers(need);
     if (need.hasGaps() && need.asking.isEmpty() && need.stage.allHoldersHeard()) {
+      boolean hadFolded = need.hasFolded();
       useWiderRuns(need);
+      if (hadFolded && !need.hasFolded()) {
+        fill(need);
+      }
     }
   }
 
@@ -168,7 +173,7 @@ final class Gathering {
       if (!need.hasGaps() || holder.isHeard() || need.asking.contains(holder)) {
         continue;
       }
-      if (bytesEach <= mostAlongBytes(need)) {
+      if (!need.primed && bytesEach <= mostAlongBytes(need)) {
         listWithBlocks(need, holder, bytesEach);
       } else if (holder.state == Holder.State.UNASKED) {
         list(new Listing(need, holder, null), null);
@@ -195,7 +200,8 @@ final class Gathering {
             need.toBucket,
             need.splits,
             expectedBytes,
-            mostAlongBytes(need)));
+            mostAlongBytes(need),
+            List.of()));
   }
 
   private void list(Listing listing, Command.@Nullable Along along) {

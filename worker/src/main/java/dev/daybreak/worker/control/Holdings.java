@@ -17,9 +17,12 @@ final class Holdings {
   private final Blobs blobs;
   private final Gathering gathering;
   private final Needs needs;
+  private final Intakes intakes;
   private final Map<String, JobState> jobs = new LinkedHashMap<>();
 
-  Holdings(String self, Outbox out, Blobs blobs, Gathering gathering, Needs needs) {
+  Holdings(
+      String self, Outbox out, Blobs blobs, Gathering gathering, Needs needs, Intakes intakes) {
+    this.intakes = intakes;
     this.self = self;
     this.out = out;
     this.blobs = blobs;
@@ -91,6 +94,7 @@ final class Holdings {
     jobs.remove(job.name);
     job.dropped = true;
     gathering.forget(job);
+    intakes.drop(intake -> intake.stage.job.equals(job));
     for (StageState stage : job.stages.values()) {
       needs.discardUnused(stage);
       stage.runs.values().forEach(blobs::release);
@@ -106,6 +110,7 @@ final class Holdings {
   boolean makeRoom() {
     long usedBytes = blobs.disk().usedBytes();
     stages().forEach(needs::discardUnused);
+    intakes.drop(intake -> intake.readers().isEmpty());
     return blobs.disk().usedBytes() < usedBytes;
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some buckets of a range of a stage's splits, and the cover of them that has been put together so
@@ -39,6 +40,12 @@ final class Need {
   /** The holders that may be sending its blocks along with their lists. */
   final Set<Holder> asking = new HashSet<>();
 
+  /** Set while it waits for the end of what this owner of its buckets has under way. */
+  @Nullable Intake intake;
+
+  /** Whether it began with runs that were taken in, which their holders must not send again. */
+  boolean primed;
+
   private final Blobs blobs;
   // A stage may have 300,000 runs, so each takes a reference and some bits, and no object.
   private final Map<Blob, List<Range>> runs = new LinkedHashMap<>();
@@ -67,7 +74,7 @@ final class Need {
 
   /** Whether its gaps should be filled now. */
   boolean isHungry() {
-    return hasGaps() && tasks > 0;
+    return hasGaps() && tasks > 0 && intake == null;
   }
 
   boolean isLocal() {
@@ -110,12 +117,19 @@ final class Need {
     awaited.remove(blob);
   }
 
-  /** Lets go of the unwanted runs of one file. */
-  void remove(Blob blob, Predicate<Range> unwanted) {
+  /** Adds all that another has. Its files may have more buckets. */
+  void addAll(Need other) {
+    other.runs.forEach((blob, inBlob) -> inBlob.forEach(run -> add(run, blob)));
+  }
+
+  /** Lets go of the unwanted runs of one file, or of all that have been folded with one. */
+  void remove(Blob blob, Predicate<Range> named) {
     List<Range> inBlob = runs.get(blob);
     if (inBlob == null) {
       return;
     }
+    // Invariant: no run counts twice. Its rows cannot be taken out of a fold.
+    Predicate<Range> unwanted = blob.folded && inBlob.stream().anyMatch(named) ? _ -> true : named;
     for (Range run : inBlob.stream().filter(unwanted).toList()) {
       covered.clear(run.start(), run.end());
       coveredSplits -= run.size();
@@ -148,11 +162,20 @@ final class Need {
     return gaps;
   }
 
+  boolean hasFolded() {
+    return runs.keySet().stream().anyMatch(blob -> blob.folded);
+  }
+
   Command.Input toInput(int number) {
+    return new Command.Input(number, fromBucket, toBucket, splits, sources());
+  }
+
+  /** In order. */
+  List<Command.Source> sources() {
     List<Command.Source> sources = new ArrayList<>();
     runs.forEach(
         (blob, inBlob) -> inBlob.forEach(run -> sources.add(new Command.Source(blob.file, run))));
     sources.sort(Comparator.comparing(Command.Source::range));
-    return new Command.Input(number, fromBucket, toBucket, splits, sources);
+    return sources;
   }
 }

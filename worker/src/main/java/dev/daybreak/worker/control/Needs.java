@@ -67,7 +67,7 @@ final class Needs {
   private void open(StageState stage, Range splits, Wanted wanted, Consumer<Need> opened) {
     Purpose purpose = wanted.byEverySplit ? Purpose.BROADCAST : Purpose.TASK;
     for (int from = wanted.buckets.nextSetBit(0); from >= 0; ) {
-      int to = wanted.buckets.nextClearBit(from);
+      int to = Intake.nextEdge(stage, from, wanted.buckets.nextClearBit(from));
       Need need = find(stage, from, to, splits, purpose);
       need.tasks++;
       need.expectedBytes = wanted.bytes * (to - from) / wanted.buckets.cardinality();
@@ -120,6 +120,10 @@ final class Needs {
       }
     }
     Need need = new Need(blobs, stage, from, to, splits, purpose);
+    if (purpose == Purpose.TASK) {
+      need.intake =
+          stage.intakes.values().stream().filter(own -> own.serves(need)).findFirst().orElse(null);
+    }
     stage.needs.add(need);
     return need;
   }

@@ -20,6 +20,10 @@ final class StageState {
   final NavigableMap<Range, Blob> runs = new TreeMap<>();
   final Map<String, Holder> holders = new LinkedHashMap<>();
   final List<Need> needs = new ArrayList<>();
+
+  /** By the number of each owner that this worker is. */
+  final Map<Integer, Intake> intakes = new TreeMap<>();
+
   ToWorker.@Nullable DefineStage definition;
 
   /** Grows whenever a task that lacks some of this stage has reason to say so again. */

@@ -248,7 +248,7 @@ final class Tasks {
         }
       }
       for (Need need : task.needs) {
-        if (need.hasGaps() && need.asking.isEmpty()) {
+        if (need.isHungry() && need.asking.isEmpty()) {
           tellWhatIsLacking(task, need.stage);
         }
       }
@@ -273,6 +273,12 @@ final class Tasks {
 
   void forEachWaiting(BiConsumer<StageId, Boolean> action) {
     waiting.values().forEach(task -> action.accept(task.stage.id, task.hasInput()));
+  }
+
+  /** Whether a task is to run with nothing beside it, so that a crash would be its own. */
+  boolean anyAlone() {
+    return waiting.values().stream().anyMatch(task -> task.order.alone())
+        || running.values().stream().anyMatch(run -> run.task.order.alone());
   }
 
   int count() {
@@ -361,7 +367,10 @@ final class Tasks {
         || !input.allHoldersHeard()
         || task.needs.stream()
             .anyMatch(
-                need -> need.stage.equals(input) && need.hasGaps() && !need.asking.isEmpty())) {
+                need ->
+                    need.stage.equals(input)
+                        && need.hasGaps()
+                        && (need.intake != null || !need.asking.isEmpty()))) {
       return;
     }
     task.told.put(input, input.news);

@@ -33,6 +33,7 @@ public final class WorkerControl {
   private final Blobs blobs;
   private final Gathering gathering;
   private final Needs needs;
+  private final Intakes intakes;
   private final Holdings holdings;
   private final Tasks tasks;
   private final IncomingReplicas replicas;
@@ -48,7 +49,8 @@ public final class WorkerControl {
     blobs = new Blobs(out, self.diskBytes);
     gathering = new Gathering(self.peer.name(), out, blobs);
     needs = new Needs(blobs, gathering);
-    holdings = new Holdings(self.peer.name(), out, blobs, gathering, needs);
+    intakes = new Intakes(self.peer.name(), self.memoryBytes, out, blobs, gathering);
+    holdings = new Holdings(self.peer.name(), out, blobs, gathering, needs, intakes);
     tasks = new Tasks(self.slots, out, blobs, needs, holdings);
     replicas = new IncomingReplicas(out, blobs, holdings);
     summaries = new Summaries(out, blobs, holdings);
@@ -72,13 +74,21 @@ public final class WorkerControl {
         leaving = true;
         out.tell(new ToLeader.Leaving());
       }
-      case Event.Listed listed -> gathering.listed(listed);
+      case Event.Listed listed -> {
+        if (!intakes.listed(listed.request(), listed.sent())) {
+          gathering.listed(listed);
+        }
+      }
       case Event.CopyAsked(RunId run) -> {
         if (holdings.find(run) instanceof Blob blob) {
           blob.sole = false;
         }
       }
-      case Event.ListFailed(long request) -> gathering.listFailed(request);
+      case Event.ListFailed(long request) -> {
+        if (!intakes.listed(request, List.of())) {
+          gathering.listFailed(request);
+        }
+      }
       case Event.Fetched fetched -> fetched(fetched);
       case Event.FetchFailed(long file) -> {
         if (blobs.awaited(file) instanceof Blob blob) {
@@ -98,11 +108,14 @@ public final class WorkerControl {
           out.tell(new ToLeader.KeysSeen(task, sketch));
       case Event.TaskSealed sealed -> tasks.sealed(sealed);
       case Event.TaskStopped stopped -> tasks.stopped(stopped);
+      case Event.Folded folded -> intakes.folded(folded);
+      case Event.FoldFailed(long file) -> intakes.foldFailed(file);
       case Event.Summarizing() -> out.tell(new ToLeader.Summarizing());
       case Event.Summarized merged -> summaries.merged(merged.request(), merged.summary());
       case Event.SummaryRefused(long request) -> summaries.refused(request);
       case Event.SummaryFailed(long request, long file) -> summaries.failed(request, file);
     }
+    intakes.advance(tasks::anyAlone);
     tasks.advance();
     if (leaving && !stopOrdered && isEmpty()) {
       stopOrdered = true;
@@ -171,6 +184,10 @@ public final class WorkerControl {
       case ToWorker.CancelTask(long task) -> tasks.cancel(task);
       case ToWorker.Summarize order -> summaries.start(order);
       case ToWorker.CopyRuns order -> replicas.start(order);
+      case ToWorker.Own order -> intakes.own(holdings.stage(order.stage()), order);
+      case ToWorker.TakeIn order -> intakes.offer(holdings.stage(order.stage()), order);
+      case ToWorker.Disown(StageId stage, int owner) ->
+          intakes.drop(intake -> intake.stage.id.equals(stage) && intake.owner == owner);
       case ToWorker.Linked _ -> {}
       case ToWorker.MayStop() -> out.add(new Command.Stop());
       case ToWorker.DropRuns(List<RunId> runs) -> runs.forEach(holdings::drop);
@@ -196,6 +213,7 @@ public final class WorkerControl {
             tasks.inventory(),
             holdings.programs()));
     tasks.tellWhichArePaused();
+    intakes.tellWhichAreOwned();
     if (excessBytes > 0) {
       out.tell(new ToLeader.OverMemory(excessBytes));
     }
@@ -212,6 +230,7 @@ public final class WorkerControl {
       return;
     }
     blobs.arrived(blob, fetched.diskBytes());
+    blob.bytes = fetched.bytes();
     if (!fetched.corrupt().isEmpty()) {
       List<RunId> runs = fetched.corrupt().stream().map(r -> new RunId(blob.stage.id, r)).toList();
       out.tell(new ToLeader.RunsLost(blob.source.peer.name(), runs));
@@ -255,6 +274,7 @@ public final class WorkerControl {
     for (String peer : peers) {
       out.add(new Command.Disconnect(peer));
       gathering.forget(peer);
+      intakes.forget(peer);
       blobs.awaitedFrom(peer).forEach(this::unanswered);
     }
     for (StageState stage : holdings.stages()) {

@@ -7,6 +7,7 @@ import dev.daybreak.engine.memory.DiskSpace;
 import dev.daybreak.plan.ErrorCode;
 import dev.daybreak.plan.JobException;
 import dev.daybreak.plan.stage.StageSummary;
+import dev.daybreak.protocol.Range;
 import dev.daybreak.protocol.RunId;
 import dev.daybreak.protocol.StageId;
 import dev.daybreak.storage.store.FolderLock;
@@ -150,6 +151,22 @@ public final class FileStore implements AutoCloseable {
     long bytes = sealed instanceof DiskBacking disk ? disk.bytes : sealed.index().bytes();
     add(file, StoredFile.ofRun(run, bytes, sealed));
     return bytes;
+  }
+
+  /** Room for what a fold makes of fetched blocks. A restart deletes it, as it does those. */
+  public RunDraft newFold(long file) {
+    return new RunDraft(this, file, newPath(FileContents.FETCHED), memory);
+  }
+
+  /** The size of a file's blocks, and the part of that which is on disk. */
+  public record Size(long bytes, long diskBytes) {}
+
+  /** Ends a fold, which stands for these runs. They are in order. */
+  public Size sealFold(long file, RunDraft draft, Kind kind, List<Range> runs) {
+    Backing sealed = draft.sealAsFetched(runs.getFirst().start());
+    long bytes = sealed.index().bytes();
+    add(file, new StoredFile(kind, runs, bytes, sealed));
+    return new Size(bytes, sealed instanceof DiskBacking ? bytes : 0);
   }
 
   /** Writes every run that is in memory to disk now. */

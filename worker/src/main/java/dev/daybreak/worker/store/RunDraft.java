@@ -61,6 +61,22 @@ public final class RunDraft implements BlockSink, AutoCloseable {
     return backing;
   }
 
+  /** Ends it as fetched blocks, all of which count as the run that starts at this split. */
+  Backing sealAsFetched(int run) {
+    Backing backing;
+    if (writer == null) {
+      backing = new MemoryBacking(pages, segment.build().ofRun(run));
+    } else {
+      RunIndex index =
+          writeSegment()
+              .seal(built -> FileContents.ofFetch(built.ofRun(run)).labelFor(path))
+              .index();
+      backing = store.written(path, FileContents.ofFetch(index.ofRun(run)));
+    }
+    sealed = true;
+    return backing;
+  }
+
   @Override
   public void close() {
     if (!sealed) {

@@ -53,7 +53,8 @@ final class PeerFrames {
                   in.readInt(),
                   in.readInt(),
                   readRanges(in).getFirst(),
-                  in.readInt());
+                  in.readInt(),
+                  readRanges(in));
           case RUNS -> new Reply.Runs(readRanges(in));
           case BLOCKS ->
               new Reply.Blocks(
@@ -78,7 +79,7 @@ final class PeerFrames {
         writeStage(out.writeByte(LIST_WITH_BLOCKS), list.stage());
         out.writeInt(list.fromBucket()).writeInt(list.toBucket());
         writeRanges(out, List.of(list.splits()));
-        out.writeInt(list.mostBytes());
+        writeRanges(out.writeInt(list.mostBytes()), list.had());
       }
       case Reply.Runs runs -> writeRanges(out.writeByte(RUNS), runs.ranges());
       case Reply.Blocks blocks -> {

@@ -16,9 +16,11 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -135,8 +137,16 @@ public final class PeerServer extends ByteToMessageDecoder {
     return switch (answering) {
       case null -> null;
       case Request.ListRuns(StageId stage) -> () -> alone(new Reply.Runs(host.heldRuns(stage)));
-      case Request.ListWithBlocks(StageId stage, int from, int to, Range splits, int mostBytes) -> {
-        var listing = new Reply.Listing(host.heldRuns(stage), host.soleRuns(stage, splits));
+      case Request.ListWithBlocks(
+              StageId stage,
+              int from,
+              int to,
+              Range splits,
+              int mostBytes,
+              List<Range> had) -> {
+        List<Range> chosen = new ArrayList<>(host.soleRuns(stage, splits));
+        chosen.removeAll(Set.copyOf(had));
+        var listing = new Reply.Listing(host.heldRuns(stage), chosen);
         Outgoing blocks = ownRuns(new Request.Buckets(stage, from, to, listing.chosen()));
         yield () -> beginOrOnlyList(blocks, listing, mostBytes);
       }

@@ -18,8 +18,11 @@ sealed interface Request {
   /**
    * The same, with some buckets of the receiver's sole runs among these splits. Answered by {@link
    * Reply.Blocks} with a listing, or by {@link Reply.Runs} if there are none, or too much.
+   *
+   * @param had the runs to leave out
    */
-  record ListWithBlocks(StageId stage, int fromBucket, int toBucket, Range splits, int mostBytes)
+  record ListWithBlocks(
+      StageId stage, int fromBucket, int toBucket, Range splits, int mostBytes, List<Range> had)
       implements Request {}
 
   /** Some buckets of some runs. Answered by {@link Reply.Blocks}. */
